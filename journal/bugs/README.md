@@ -12,6 +12,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
+- [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever takes that port while `serve` is stopped can get a page's token
+- [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address can keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that has given up on its own peers ends the wait of a copy
 - [grant-ladder](grant-ladder.md): one live write can carry in any number of branches of a revoked key that can grant
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
@@ -25,14 +27,19 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-grants](many-grants.md): with 1.8 million grants a write waits 7 s, and a start takes 6
+- [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes take minutes to arrive if the list leaves their grant out
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders can add more generated NOT NULL columns than fit their budget, and one then reads NULL
+- [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
+- [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app works for a thief's group if the thief's grant reaches the device first
 - [planted-grant-chosen](planted-grant-chosen.md): a device can still take a thief's grant for the honest one
+- [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger can cease to fire, and a view can read the other's table
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica lets a liar have its quota of branches stored again
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [reused-key-inherits-children](reused-key-inherits-children.md): a key whose only insert was cancelled inherits its children and counts when it is used again
+- [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
 - [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beats one that was made while it was cancelled
 - [revoked-reads-root](revoked-reads-root.md): a revoked volunteer reads new rows of the root through any device of another group
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
@@ -40,12 +47,13 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group can store proofs outside their allowances
+- [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that loses its receipt to a power cut, and then a sector to decay, is taken for a torn write
 
 ## Fixed: saved writes, repair and backups
 
-- [blame-overflows-on-damage](blame-overflows-on-damage.md): a bad bit in a cancelled operation overflowed the stack †
+- [blame-overflows-on-damage](blame-overflows-on-damage.md): a bad bit in a cancelled operation overflowed the stack
 - [damaged-and-full](damaged-and-full.md): a damaged log on a full disk did not start
 - [damaged-genesis-blocks-start](damaged-genesis-blocks-start.md): after damage to the log's first save, the replica did not start †
 - [damaged-tables-found-but-not-repaired](damaged-tables-found-but-not-repaired.md): some calls met damaged tables and started no repair †
@@ -53,10 +61,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-forgets-request-ids](drop-forgets-request-ids.md): after a drop, the retry of a request wrote afresh †
 - [export-blocks-close](export-blocks-close.md): an export whose reader stalled hung Close and any repair †
 - [export-of-cut-log-replaces-backup](export-of-cut-log-replaces-backup.md): after one bad bit, export replaced the good backup with the cut log
-- [fold-panics-on-damage](fold-panics-on-damage.md): a bad bit that a revocation met panicked the process †
+- [fold-panics-on-damage](fold-panics-on-damage.md): a bad bit that a revocation met panicked the process
 - [full-disk-start-hides-the-api](full-disk-start-hides-the-api.md): no command reached a serve that had started on a full disk †
 - [import-blocks-close](import-blocks-close.md): an import whose source stalled hung Close and any repair †
-- [lock-file-removed](lock-file-removed.md): deleting the lock file let in a second writer, and an answered write was lost †
+- [lock-file-removed](lock-file-removed.md): deleting the lock file let in a second writer, and an answered write was lost
 - [passing-read-fault](passing-read-fault.md): five failed reads at a start destroyed writes whose bytes were sound
 - [repair-by-import-never-ends](repair-by-import-never-ends.md): an import in a later run restored everything, and verify failed for ever †
 - [repair-discards-own-writes](repair-discards-own-writes.md): with groups, a repair deleted the only copy of the device's own sound, unsent writes
@@ -75,8 +83,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: the fold and the schema language
 
-- [abs-guard](abs-guard.md): a generated abs of the REAL -2^63 read NULL †
-- [altered-column-is-unchanged](altered-column-is-unchanged.md): ALTER COLUMN with a whole definition was saved, and did nothing †
+- [abs-guard](abs-guard.md): a generated abs of the REAL -2^63 read NULL
+- [altered-column-is-unchanged](altered-column-is-unchanged.md): ALTER COLUMN with a whole definition was saved, and did nothing
 - [check-after-set-null](check-after-set-null.md): a row showed that broke a CHECK on a SET NULL column
 - [column-named-rowid](column-named-rowid.md): a column named rowid beside a full-text index left a folder that could not be opened
 - [date-guard-halts](date-guard-halts.md): one row under a date index stopped every replica for good
@@ -91,7 +99,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-default](late-default.md): old rows showed a column's later default on some replicas, under one state hash
 - [late-unique-disables-policy](late-unique-disables-policy.md): a later UNIQUE silently disabled a policy
 - [long-text-in-unique-splits](long-text-in-unique-splits.md): a long text under a partial UNIQUE left different rows under one state hash
-- [math-differs-by-processor](math-differs-by-processor.md): a generated exp() differed between processors, under one state hash †
+- [math-differs-by-processor](math-differs-by-processor.md): a generated exp() differed between processors, under one state hash
 - [merged-schema-stops-replicas](merged-schema-stops-replicas.md): two accepted, concurrent schema changes stopped every replica for good
 - [migration-accepts-now](migration-accepts-now.md): a migration accepted a row that holds 'now' under a new date function
 - [migration-misses-groups](migration-misses-groups.md): a founder who followed some groups could hide or revive the others' rows by a migration
@@ -121,7 +129,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [backdated-proposal](backdated-proposal.md): a proposed policy with stale parents cancelled settled history, and no signer was told
 - [cosign-spoils-proposal](cosign-spoils-proposal.md): a signature by someone who is no founder spoiled a proposal †
-- [cosigned-raise](cosigned-raise.md): this build co-signed a rules number that it lacks †
+- [cosigned-raise](cosigned-raise.md): this build co-signed a rules number that it lacks
 - [grant-by-name-readmits-thief](grant-by-name-readmits-thief.md): a grant by name went to the revoked, stolen key without a question
 - [hidden-marks](hidden-marks.md): a proposal read "keep nothing", while a hidden mark let the thief write on
 - [keep-through-one-partition](keep-through-one-partition.md): naming a key's last honest operation cancelled its earlier work in other partitions
@@ -140,7 +148,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [replacement-ticket-is-cut-off](replacement-ticket-is-cut-off.md): a replacement ticket was refused if the revoked device was the only peer †
 - [revived-grant](revived-grant.md): a revocation with the default cut brought the thief's other grant back to life
 - [since-is-quadratic](since-is-quadratic.md): a revocation by time read a key's trunk once for each branch †
-- [since-keeps-the-thiefs-work](since-keeps-the-thiefs-work.md): a zero or future time for `since` silently kept everything †
+- [since-keeps-the-thiefs-work](since-keeps-the-thiefs-work.md): a zero or future time for `since` silently kept everything
 - [spending-wraps](spending-wraps.md): an overflow made an operation's validity depend on what else was held †
 - [spent-barred](spent-barred.md): the column `spent` differed between replicas †
 - [stalled-writes](stalled-writes.md): a suspension or a policy change over 500,000 rows stopped every write for 14 s
@@ -183,11 +191,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-parents](dropped-parents.md): two honest replicas on one good link took 41 to 49 s over 20,000 operations
 - [empty-pushes](empty-pushes.md): one frame of empty pushes made 278,528 orphans †
 - [fake-spreading](fake-spreading.md): a revoked key held the upload slot for over seven minutes
-- [follow-flood](follow-flood.md): 40 KB of `Follow` messages froze a replica for nine seconds †
+- [follow-flood](follow-flood.md): 40 KB of `Follow` messages froze a replica for nine seconds
 - [forged-proof](forged-proof.md): a copy of a proof with other evidence blocked the true one
 - [free-checks](free-checks.md): a liar had signatures checked without end, at no charge †
 - [hangs-up-before-verdict](hangs-up-before-verdict.md): a liar who hung up in time was never blamed
-- [head-without-its-grant](head-without-its-grant.md): a replica never took a new volunteer's grant and writes †
+- [head-without-its-grant](head-without-its-grant.md): a replica never took a new volunteer's grant and writes
 - [kept-aside](kept-aside.md): a liar's early copy of a live write blocked the honest copy
 - [leaf-clock](leaf-clock.md): a leaf whose clock was set back stopped relaying †
 - [leftover-twin](leftover-twin.md): one leftover slowed honest syncing to nine operations a second †
@@ -200,38 +208,38 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: links and strangers
 
-- [bad-peer-while-paused](bad-peer-while-paused.md): a bad address that was added during a pause kept the replica from resuming or starting †
+- [bad-peer-while-paused](bad-peer-while-paused.md): a bad address that was added during a pause kept the replica from resuming or starting
 - [cut-join-without-discovery](cut-join-without-discovery.md): after a cut join, a replica without discovery never dialled the inviter †
 - [deleted-invites-still-work](deleted-invites-still-work.md): deleting invites.json voided no ticket while serve ran †
-- [dropped-peer-returns](dropped-peer-returns.md): a dropped peer was dialled again after a pause †
-- [given-address-abandoned](given-address-abandoned.md): an address that was given was never dialled again †
-- [hole-punch-dials-inwards](hole-punch-dials-inwards.md): a member on the internet made a replica dial its own loopback or private network †
+- [dropped-peer-returns](dropped-peer-returns.md): a dropped peer was dialled again after a pause
+- [given-address-abandoned](given-address-abandoned.md): an address that was given was never dialled again
+- [hole-punch-dials-inwards](hole-punch-dials-inwards.md): a member on the internet made a replica dial its own loopback or private network
 - [idle-peer-forgotten](idle-peer-forgotten.md): a quiet replica forgot a peer as soon as it left †
 - [long-partition-is-not-found](long-partition-is-not-found.md): the halves of a long partition took hours to find each other †
 - [own-strangers-never-go](own-strangers-never-go.md): three keys with no grant kept a replica from dialling any other key that it did not know †
 - [puppets-fill-the-relay](puppets-fill-the-relay.md): one group's puppets took every place at a relay †
-- [read-debt](read-debt.md): a stranger's short calls filled a replica's memory, and held up members' writes for minutes after it had left †
-- [resume-needs-old-port](resume-needs-old-port.md): a replica that had asked for any port could not resume if its last was taken †
-- [roomful-cannot-join](roomful-cannot-join.md): with a ticket for thirty, the nineteenth join failed †
-- [strangers-renew-slots](strangers-renew-slots.md): six keys with no grant kept out every member that the replica did not know yet †
-- [unknown-member-meets-full-peer](unknown-member-meets-full-peer.md): a member who was enrolled offline never got a link to a busy replica †
+- [read-debt](read-debt.md): a stranger's short calls filled a replica's memory, and held up members' writes for minutes after it had left
+- [resume-needs-old-port](resume-needs-old-port.md): a replica that had asked for any port could not resume if its last was taken
+- [roomful-cannot-join](roomful-cannot-join.md): with a ticket for thirty, the nineteenth join failed
+- [strangers-renew-slots](strangers-renew-slots.md): six keys with no grant kept out every member that the replica did not know yet
+- [unknown-member-meets-full-peer](unknown-member-meets-full-peer.md): a member who was enrolled offline never got a link to a busy replica
 
 ## Fixed: the API, drivers and apps
 
-- [app-follows-planted-grant](app-follows-planted-grant.md): another group's thief switched a volunteer's app to its own group †
-- [app-takes-cancelled-for-founder](app-takes-cancelled-for-founder.md): the app called a volunteer whose grant was cancelled a founder †
+- [app-follows-planted-grant](app-follows-planted-grant.md): another group's thief switched a volunteer's app to its own group
+- [app-takes-cancelled-for-founder](app-takes-cancelled-for-founder.md): the app called a volunteer whose grant was cancelled a founder
 - [bad-text-is-changed](bad-text-is-changed.md): text that is not UTF-8 was saved changed, with a 200
 - [broken-pipeline-commits-half](broken-pipeline-commits-half.md): a broken connection committed half of a libSQL transaction
 - [csv-changes-rows](csv-changes-rows.md): the CSV import changed line ends, and dropped empty rows
 - [csv-saves-part](csv-saves-part.md): a CSV file passed its dry run, and was then saved in part
 - [decimal-argument-saved-as-null](decimal-argument-saved-as-null.md): a decimal argument was saved as NULL
 - [dry-run-is-ignored](dry-run-is-ignored.md): a misplaced dry run really revoked, or let the thief back in
-- [editor-adds-twice](editor-adds-twice.md): after a lost answer, the console's second Save doubled an addition †
-- [editor-sends-numbers-as-text](editor-sends-numbers-as-text.md): the console saved an untyped 7 as text †
-- [field-app-large-integer](field-app-large-integer.md): one allowed insert blanked the volunteers' app on every device †
+- [editor-adds-twice](editor-adds-twice.md): after a lost answer, the console's second Save doubled an addition
+- [editor-sends-numbers-as-text](editor-sends-numbers-as-text.md): the console saved an untyped 7 as text
+- [field-app-large-integer](field-app-large-integer.md): one allowed insert blanked the volunteers' app on every device
 - [fulltext-keeps-replaced-row](fulltext-keeps-replaced-row.md): a search in a transaction found a row that the transaction had replaced
 - [hidden-rows-cannot-be-read](hidden-rows-cannot-be-read.md): beyond 64 MB, no hidden row of a table could be read †
-- [history-of-any-typed-key](history-of-any-typed-key.md): a row with a UUID, a date or an untyped key had no history †
+- [history-of-any-typed-key](history-of-any-typed-key.md): a row with a UUID, a date or an untyped key had no history
 - [indirect-counter-recount](indirect-counter-recount.md): an addition through a view erased other devices' additions
 - [last-insert-id-of-another-row](last-insert-id-of-another-row.md): LastInsertId gave the key of another table's row
 - [live-query-memory](live-query-memory.md): forty idle live queries kept 1.9 GB
@@ -243,11 +251,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [replacement-has-no-request-id](replacement-has-no-request-id.md): after a lost answer the device was revoked, its ticket was gone, and the client said that nothing was saved
 - [replay-misses-cancellation](replay-misses-cancellation.md): a resumed change stream never told of a suspension or a late mark
 - [retry-reruns-sql](retry-reruns-sql.md): the retry of a saved write was told that nothing was saved
-- [serve-app-gives-away-key](serve-app-gives-away-key.md): the phone binding, used as documented, served the device's private key to any app on the phone †
-- [sign-in-link-names-any-api](sign-in-link-names-any-api.md): one link sent all of an app's writes to a stranger †
+- [serve-app-gives-away-key](serve-app-gives-away-key.md): the phone binding, used as documented, served the device's private key to any app on the phone
+- [sign-in-link-names-any-api](sign-in-link-names-any-api.md): one link sent all of an app's writes to a stranger
 - [sqlite-export-renumbers-rows](sqlite-export-renumbers-rows.md): the export to SQLite changed rowids
 - [sqlite-master-join-reads-nothing](sqlite-master-join-reads-nothing.md): a join with sqlite_master read the app's table as empty
-- [stale-address-gets-token](stale-address-gets-token.md): after a crash, the API's token was sent to whoever had taken the old port †
+- [stale-address-gets-token](stale-address-gets-token.md): after a crash, the API's token was sent to whoever had taken the old port
 - [transaction-child-gets-new-parent](transaction-child-gets-new-parent.md): an open transaction's child row showed under a parent that it never saw
 - [trigger-write-left-out](trigger-write-left-out.md): a trigger's write was dropped, so an earlier one won
 - [unseen-overwrite](unseen-overwrite.md): an open transaction replaced a write that it never read, and that writer was not told
@@ -260,54 +268,63 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: found after the review
 
-- [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack †
-- [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes †
+- [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
+- [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
+- [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory †
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there †
-- [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way †
+- [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down †
 - [decayed-last-sync-dropped](decayed-last-sync-dropped.md): a bad bit in the log's last Sync was taken for a torn write, if that Sync had no receipt
 - [declined-list-never-widens](declined-list-never-widens.md): a device that had lost its group never heard of a later grant on the same link †
 - [deep-expression-stops-fold](deep-expression-stops-fold.md): a long chain of generated columns could overflow SQLite's stack in the fold
-- [deep-json-path-crashes](deep-json-path-crashes.md): one row under a JSON path of many steps crashed every replica †
-- [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write †
-- [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link †
-- [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s †
+- [deep-json-path-crashes](deep-json-path-crashes.md): one row under a JSON path of many steps crashed every replica
+- [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
+- [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
+- [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes †
-- [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count †
-- [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog †
-- [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20 †
+- [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance †
+- [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
+- [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
+- [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget †
-- [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work †
-- [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed †
-- [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again †
-- [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link †
-- [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy †
+- [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
+- [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
+- [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
+- [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
+- [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link †
-- [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas †
-- [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up †
-- [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding †
+- [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
+- [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
+- [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one †
-- [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound †
-- [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted †
+- [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
+- [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results` †
-- [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost †
+- [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time †
+- [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning †
-- [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out †
+- [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
 - [retypers-end-one-another](retypers-end-one-another.md): two deliveries after a shelter had closed and opened again showed as the later one alone
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
-- [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save †
+- [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it †
-- [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups †
-- [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved †
+- [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing †
+- [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
+- [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation †
+- [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down †
+- [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written †
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced †
-- [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording †
-- [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing †
-- [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup †
-- [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector †
-- [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing †
-- [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them †
-- [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other †
+- [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
+- [torn-write-taken-for-bad-bit](torn-write-taken-for-bad-bit.md): an ordinary power cut could be taken for decay of the log †
+- [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed †
+- [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
+- [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen †
+- [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
+- [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
+- [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
+- [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
+- [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
