@@ -82,10 +82,18 @@ type heldFile struct {
 	data []byte
 }
 
+// filesMatching leaves out folders. A replica has one only for scratch files, whose loss harms nothing.
+func filesMatching(pattern string) []string {
+	paths, _ := filepath.Glob(pattern)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.IsDir()
+	})
+}
+
 func takeSnapshot(pattern string) (snapshot, error) {
 	var s snapshot
-	paths, _ := filepath.Glob(pattern)
-	for _, path := range paths {
+	for _, path := range filesMatching(pattern) {
 		file, err := os.Open(path)
 		if err != nil {
 			s.close()
@@ -110,8 +118,7 @@ func (s snapshot) close() {
 
 // tear puts back half of the sectors that have changed since the snapshot. One that is new becomes zeros.
 func (s snapshot) tear(pattern string, rng *rand.Rand) (changed, lost int, err error) {
-	paths, _ := filepath.Glob(pattern)
-	for _, path := range paths {
+	for _, path := range filesMatching(pattern) {
 		info, statErr := os.Stat(path)
 		data, readErr := os.ReadFile(path)
 		if err := errors.Join(statErr, readErr); err != nil {
