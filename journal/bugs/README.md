@@ -12,6 +12,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
+- [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that has been dropped has no `results`
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever takes that port while `serve` is stopped can get a page's token
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address can keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that has given up on its own peers ends the wait of a copy
@@ -29,12 +30,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million grants a write waits 7 s, and a start takes 6
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes take minutes to arrive if the list leaves their grant out
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders can add more generated NOT NULL columns than fit their budget, and one then reads NULL
+- [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app works for a thief's group if the thief's grant reaches the device first
 - [planted-grant-chosen](planted-grant-chosen.md): a device can still take a thief's grant for the honest one
+- [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger can cease to fire, and a view can read the other's table
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica lets a liar have its quota of branches stored again
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
@@ -48,6 +51,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group can store proofs outside their allowances
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
+- [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that loses its receipt to a power cut, and then a sector to decay, is taken for a torn write
 
@@ -58,12 +62,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [damaged-genesis-blocks-start](damaged-genesis-blocks-start.md): after damage to the log's first save, the replica did not start †
 - [damaged-tables-found-but-not-repaired](damaged-tables-found-but-not-repaired.md): some calls met damaged tables and started no repair †
 - [doubtful-batch](doubtful-batch.md): a batch whose fsync had failed was later shown, answered and acknowledged, and a power cut lost it
-- [drop-forgets-request-ids](drop-forgets-request-ids.md): after a drop, the retry of a request wrote afresh †
+- [drop-forgets-request-ids](drop-forgets-request-ids.md): after a drop, the retry of a request wrote afresh
 - [export-blocks-close](export-blocks-close.md): an export whose reader stalled hung Close and any repair †
 - [export-of-cut-log-replaces-backup](export-of-cut-log-replaces-backup.md): after one bad bit, export replaced the good backup with the cut log
 - [fold-panics-on-damage](fold-panics-on-damage.md): a bad bit that a revocation met panicked the process
 - [full-disk-start-hides-the-api](full-disk-start-hides-the-api.md): no command reached a serve that had started on a full disk †
-- [import-blocks-close](import-blocks-close.md): an import whose source stalled hung Close and any repair †
+- [import-blocks-close](import-blocks-close.md): an import whose source stalled hung Close and any repair
 - [lock-file-removed](lock-file-removed.md): deleting the lock file let in a second writer, and an answered write was lost
 - [passing-read-fault](passing-read-fault.md): five failed reads at a start destroyed writes whose bytes were sound
 - [repair-by-import-never-ends](repair-by-import-never-ends.md): an import in a later run restored everything, and verify failed for ever †
@@ -159,7 +163,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: groups, catching up and the status
 
 - [ack-lost-after-revival](ack-lost-after-revival.md): an acknowledgement was dropped, and never repeated †
-- [ack-wider-scope](ack-wider-scope.md): an acknowledgement was ignored if only its scope had grown †
+- [ack-wider-scope](ack-wider-scope.md): an acknowledgement was ignored if only its scope had grown
 - [behind-for-ever](behind-for-ever.md): a replica that had everything reported that it was 20,000 behind †
 - [cancelled-grant-shows-rows](cancelled-grant-shows-rows.md): an answer that covered no group had a group's frozen rows †
 - [cancelled-grant-unheard](cancelled-grant-unheard.md): a device whose grant fell with its granter's never heard of it
@@ -178,7 +182,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [sync-does-not-wait-for-its-peers](sync-does-not-wait-for-its-peers.md): the command sync said "In sync" while the device lacked what its peers had
 - [sync-gives-up-while-sending](sync-gives-up-while-sending.md): the command sync failed while its writes were steadily going out †
 - [synced-without-reinstated-write](synced-without-reinstated-write.md): the first read said synced, and lacked a live write that followed a withdrawal †
-- [unfollowed-grants-show](unfollowed-grants-show.md): a narrowed hub called a revoked grant live †
+- [unfollowed-grants-show](unfollowed-grants-show.md): a narrowed hub called a revoked grant live
 - [unhashed-group](unhashed-group.md): a hub's state hash left out rows that it showed
 - [vanished-group](vanished-group.md): once a group's opening grant was cancelled, its live writes stopped spreading
 
