@@ -333,3 +333,19 @@ A reviewer who did not write these changes read each against the test that it re
 | `writeRow` excuses each counter by itself | Sound, since counters are opened and ended one by one. It newly accepts only a mix of the two exact values, in a row that lacked a live insert. Other columns are exact, and the row must still equal the model's. Seed 70259 passes |
 | The generator merges, and `writeRow` writes nothing, when no table is left | As strict. They could only panic there, and no draw changes while there is a table. Seeds 70061 and 71234 pass |
 | The comparison with SQLite accepts "too large" if SQLite changes over 10,000 rows too | Sound: the old test took a documented limit for a fault. It is a little wider than it need be, as it sums three racing transactions and counts changes that are rolled back. The rows must still be those of a serial order. This was only read, and seed 5073 was not run again |
+
+## The last changes of the reviewers, and two to the outside check
+
+A reviewer who made none of these changes read their diffs. The changed tests were not run again for this.
+
+| change | verdict |
+| --- | --- |
+| `catches-up` excuses an early unsynced read after another replica was stopped | Sound in its reason, and **less strict** than before. A replica that has caught up and lost its only peer must answer unsynced. But any other replica's stop will do, whether or not that was its only peer. Where the judge cannot tell what the peers had, it still complains. The read must hold all that a synced one must, so no stale answer passes, and the story "a start waits for a peer that is away" does demand the whole wait |
+| The fault "torn writes" passes over folders | As strict. Every file is torn as before, and a folder could only stop the run |
+| access.test.ts demands that an unlisted port on loopback be refused, and the page `fifty` lists its API | Stricter. The case that was dropped demanded the bug. A listed API must still work, and the stranger must have heard nothing |
+| The console's tests share `loseAnAnswer` | The same script, moved |
+| "Fake marks" adds a roving lead's valid revocation, and the liar has the lead's key | Stricter in what is tried, with the same limits. The added grants deal each seed another run |
+| `TestRandomRunsWithGroups` excuses a device only if two or more barriers were on their way | Stricter for grants and for one barrier. It newly asks that the device's scopes covered the group before the restart too, which is right, since a grant that has just come promises no backlog yet |
+| The tests of repairs have limits of 15 to 40 s again, a case that begins with `explain`, and backup_after_decay.txtar | Stricter. No assertion was removed |
+| More cases in `TestAColumnsNewDefinitionHoldsOrIsRefused`, `TestAnUnreadAnswerIsChargedForItsJSON` and `TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead` | Only additions |
+| `TestHiddenRowsMayExceedOneResult` is not parallel | The same data and assertions. It has less competition for the processor, but it tests sizes, and is no test of faults or of time |
