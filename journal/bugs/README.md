@@ -9,6 +9,7 @@ A † marks a fix that nobody but its author has tried to break yet.
 The [README](../../README.md#known-issues) says what each means for a user.
 
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
+- [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` is deleted, a command trusts a name that a device chose for itself
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
@@ -22,6 +23,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [grant-ladder](grant-ladder.md): one live write can carry in any number of branches of a revoked key that can grant
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
+- [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` goes by arrival, which may not be the order of writing
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
@@ -135,7 +137,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: grants, revocations and proposals
 
 - [backdated-proposal](backdated-proposal.md): a proposed policy with stale parents cancelled settled history, and no signer was told
-- [cosign-spoils-proposal](cosign-spoils-proposal.md): a signature by someone who is no founder spoiled a proposal †
+- [cosign-spoils-proposal](cosign-spoils-proposal.md): a signature by someone who is no founder spoiled a proposal
 - [cosigned-raise](cosigned-raise.md): this build co-signed a rules number that it lacks
 - [grant-by-name-readmits-thief](grant-by-name-readmits-thief.md): a grant by name went to the revoked, stolen key without a question
 - [hidden-marks](hidden-marks.md): a proposal read "keep nothing", while a hidden mark let the thief write on
@@ -150,14 +152,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [proposal-heads](proposal-heads.md): with many heads, a proposed policy cancelled old writes that its dry run had spared
 - [proposal-revokes-too-little](proposal-revokes-too-little.md): a proposed revocation ended only the grants that its drafter outranked
 - [raise-marks](raise-marks.md): after a raise of the rules, an old build could not write in a group †
-- [replace-two-groups](replace-two-groups.md): a device with rows in two groups could not be replaced †
+- [replace-two-groups](replace-two-groups.md): a device with rows in two groups could not be replaced
 - [replacement-lets-old-key-back](replacement-lets-old-key-back.md): a replacement ticket let the revoked key back in
 - [replacement-ticket-is-cut-off](replacement-ticket-is-cut-off.md): a replacement ticket was refused if the revoked device was the only peer †
 - [revived-grant](revived-grant.md): a revocation with the default cut brought the thief's other grant back to life
 - [since-is-quadratic](since-is-quadratic.md): a revocation by time read a key's trunk once for each branch †
 - [since-keeps-the-thiefs-work](since-keeps-the-thiefs-work.md): a zero or future time for `since` silently kept everything
 - [spending-wraps](spending-wraps.md): an overflow made an operation's validity depend on what else was held †
-- [spent-barred](spent-barred.md): the column `spent` differed between replicas †
+- [spent-barred](spent-barred.md): the column `spent` differed between replicas
 - [stalled-writes](stalled-writes.md): a suspension or a policy change over 500,000 rows stopped every write for 14 s
 - [too-many-marks](too-many-marks.md): a thief could make its revocation too large to write
 - [top-up-launders-grant](top-up-launders-grant.md): a top-up or a replacement made a thief's grant outlast its revocation
@@ -204,7 +206,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hangs-up-before-verdict](hangs-up-before-verdict.md): a liar who hung up in time was never blamed
 - [head-without-its-grant](head-without-its-grant.md): a replica never took a new volunteer's grant and writes
 - [kept-aside](kept-aside.md): a liar's early copy of a live write blocked the honest copy
-- [leaf-clock](leaf-clock.md): a leaf whose clock was set back stopped relaying †
+- [leaf-clock](leaf-clock.md): a leaf whose clock was set back stopped relaying
 - [leftover-twin](leftover-twin.md): one leftover slowed honest syncing to nine operations a second †
 - [outage-leaf](outage-leaf.md): an outage of three seconds made a device with a broad line a leaf †
 - [rebound-parent](rebound-parent.md): two honest replicas took 21 minutes over 2,000 operations †
@@ -217,7 +219,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [bad-peer-while-paused](bad-peer-while-paused.md): a bad address that was added during a pause kept the replica from resuming or starting
 - [cut-join-without-discovery](cut-join-without-discovery.md): after a cut join, a replica without discovery never dialled the inviter †
-- [deleted-invites-still-work](deleted-invites-still-work.md): deleting invites.json voided no ticket while serve ran †
+- [deleted-invites-still-work](deleted-invites-still-work.md): deleting invites.json voided no ticket while serve ran
 - [dropped-peer-returns](dropped-peer-returns.md): a dropped peer was dialled again after a pause
 - [given-address-abandoned](given-address-abandoned.md): an address that was given was never dialled again
 - [hole-punch-dials-inwards](hole-punch-dials-inwards.md): a member on the internet made a replica dial its own loopback or private network
@@ -245,7 +247,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [editor-sends-numbers-as-text](editor-sends-numbers-as-text.md): the console saved an untyped 7 as text
 - [field-app-large-integer](field-app-large-integer.md): one allowed insert blanked the volunteers' app on every device
 - [fulltext-keeps-replaced-row](fulltext-keeps-replaced-row.md): a search in a transaction found a row that the transaction had replaced
-- [hidden-rows-cannot-be-read](hidden-rows-cannot-be-read.md): beyond 64 MB, no hidden row of a table could be read †
+- [hidden-rows-cannot-be-read](hidden-rows-cannot-be-read.md): beyond 64 MB, no hidden row of a table could be read
 - [history-of-any-typed-key](history-of-any-typed-key.md): a row with a UUID, a date or an untyped key had no history
 - [indirect-counter-recount](indirect-counter-recount.md): an addition through a view erased other devices' additions
 - [last-insert-id-of-another-row](last-insert-id-of-another-row.md): LastInsertId gave the key of another table's row
