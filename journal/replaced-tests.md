@@ -147,13 +147,14 @@ These were made by those who fixed the engine. The author of this section has no
 | The liar knows the new messages, and the new fields of `WantAncestors` and `Ancestors` | The wire changed | The layouts agree with the protocol, and no assertion changed. But `WantLost` is a new way to ask for an operation by its id, and no stranger, former member or eavesdropper tried it. They now do. None tries `Confirm` |
 | `own-writes` lets a write lose to an ancestor that was cancelled on its replica when it was made | [cancelled-clock-lasts](bugs/cancelled-clock-lasts.md) | **Less strict, in one case.** For an ancestor that its author never saw live, the old rule asked more than is promised. But if the author had seen it before it was cancelled, and it has a fast clock and is revived, it now beats the honest write, and P65 says "always". The fix records that as its cost, and [the results](../docs/promises.md#results) list P65 as broken for it |
 
-Two changes are this section's author's own, and so want another's check.
+Four changes are this section's author's own, and so want another's check.
 
 | change | why it was made | why it is as strict |
 | --- | --- | --- |
 | `catches-up` lets a read be unsynced within 5 s of a start, if another replica was stopped between the start and the answer, and the read has all that the peers had | `TestLargeTables` failed once, with three such reads. Its first two faults end the only peer just after that has started. A replica that has caught up by then must answer, and must say that it is not synced (P36), but the judge knew of a catch-up only from an earlier synced read. That run's record was not kept, and 78 short runs did not repeat it. With the first read put off until after the kill, the old judge gave that complaint 24 times of a record that the new one passes | With no peer stopped, the rule is as it was. With one stopped, the read is held to all that a synced one is. What now passes is a replica that gives up early, in those seconds, and lacks nothing. The story "a start waits for a peer that is away" demands the whole 5 s of just such a replica, and both of the planted bugs for `catches-up` are still caught |
 | In the comparison with SQLite, SQLite's copy of `shifts` is `WITHOUT ROWID` | With the seed 7201, `UPDATE OR IGNORE` moved two rows onto one key. SQLite went by rowid, and the replica by key, so they kept different rows. [schema.md](../docs/schema.md#where-one-device-differs-from-sqlite) says that such a table has no rowid, and that the order is open | The replica's schema, the statements and the seeds are the same, and every row must still be equal. That seed now passes |
-| `catches-up` lets a read be unsynced within 5 s of a start, if another replica was stopped between the start and the answer, and the read has all that the peers had | `TestLargeTables` failed once, with three such reads. Its first fault kills the only peer about 0.1 s after the start. A replica that has caught up by then must answer, and must say that it is not synced (P36), but the judge knew of a catch-up only from an earlier synced read. That run's record was not kept, so this cause is inferred | With no peer stopped, the rule is as it was. With one stopped, the read is held to all that a synced one is. What now passes is a replica that gives up early, in those seconds, and lacks nothing. The story "a start waits for a peer that is away" demands the whole 5 s of just such a replica |
+| The fault "torn writes" passes over folders | It ended a run with "is a directory" once a replica had made `.tidewatch-scratch` | Every file is torn as before |
+| The attack "an operation of another group" is no longer delivered in a file | With the seed 7702 it was, and the judge objected that the replica held it. Since [restore-refuses-second-group](bugs/restore-refuses-second-group.md) an import takes every valid operation, as P104 and P30 ask | It is sent by a peer instead, and must still be on no disk. The story "another group that comes in a file does not show" demands that an imported one changes no row and no hash, though not under load |
 
 ## Revocations, grants and proposals
 

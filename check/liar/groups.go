@@ -53,8 +53,9 @@ var groups = concerning(record.Groups, []Attack{
 		return s.revokeWithMarks(s.volunteer, s.entry(s.inGroup(s.accomplice)))
 	}),
 	{"valid, and not for this replica: an operation of another group", func(s *attempt) {
-		if s.by == Ancestors {
-			s.by = Named // No operation can have parents in two groups.
+		// No operation can have parents in two groups, and an import takes every group, so that a backup gives back all that it holds.
+		if s.by == Ancestors || s.by == File {
+			s.by = Named
 		}
 		op := &wire.Op{Kind: wire.Rows, Changes: []wire.Change{app.Entry(app.Org(s.Index+1), "liar", "not yours")}}
 		op.Partition = app.Org(s.Index + 1)

@@ -22,6 +22,7 @@ var groupStories = []Story{
 	{"a revoked member reads no more of the root", []int{130}, revokedMemberAndTheRoot},
 	{"a group that has not come is called unsynced", []int{124}, unsyncedGroup},
 	{"a kill in the middle of a drop leaves the group whole or gone", []int{29, 126}, killedDrop},
+	{"another group that comes in a file does not show", []int{104, 124}, anotherGroupInAFile},
 }
 
 const groups = `
@@ -286,4 +287,17 @@ func killedDrop(s *stage) {
 	}
 	hub.restart("--peer", founder.Listen)
 	s.agree(founder, hub)
+}
+
+func anotherGroupInAFile(s *stage) {
+	founder := s.foundGroups()
+	founder.write(task("north", "ours"))
+	member := founder.enrol("member", "member", "north")
+	before := member.status().text("state_hash")
+	founder.write(task("south", "theirs"))
+	member.take(founder)
+	member.expectGroups("[north]")
+	member.expect(allTasks, "[[north ours]]")
+	require(member.status().text("state_hash") == before, "a group that is not followed has changed the state hash")
+	member.verify()
 }
