@@ -159,15 +159,16 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 }
 
 // hasUnfinishedPeer reports whether a peer has come, and has gone again or stalled before it was caught up with.
-// Only one counts that was a peer in an earlier run, or that may list an unfed group.
+// Only one counts that was a peer in an earlier run, that may list an unfed group, or that has proved
+// that it holds an operation of this device.
 func (g *gate) hasUnfinishedPeer(peers []engine.PeerStatus, unfed []string) bool {
 	for k, w := range g.waits {
 		if w.done || w.refused {
 			continue
 		}
 		isLinked := slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == k })
-		mayCarry := !w.started || slices.ContainsFunc(unfed, w.lists.Has)
-		if w.expected && (w.member || !isLinked) || isLinked && w.member && mayCarry {
+		mayCarry := isLinked && !w.started || w.provedOwn || slices.ContainsFunc(unfed, w.lists.Has)
+		if w.expected && (w.member || !isLinked) || w.member && mayCarry {
 			return true
 		}
 	}
@@ -313,7 +314,11 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 	}
 	_, isExpected := g.expected[p.Key]
 	w.known, w.expected = w.known || p.Member || isExpected, w.expected || isExpected
-	w.member, w.provedOwn, w.lists = p.Member, p.ProvedOwn, p.Lists
+	w.member = p.Member
+	// What it said on an earlier link stands until it has spoken on this one.
+	if p.Started || !w.started {
+		w.provedOwn, w.lists = p.ProvedOwn, p.Lists
+	}
 	// Until the genesis comes there is nothing to serve, so no time is running.
 	if g.held.ops == 0 || g.progressed(w, p, held) && (p.ProvedOwn || !g.outwaited(now)) {
 		w.until, w.behind, w.fetched, w.held = now.Add(g.patience), p.Behind, p.Fetched, held

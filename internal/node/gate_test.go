@@ -412,6 +412,45 @@ func TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls(t *testing.T) {
 	}
 }
 
+// A hub's copy has caught up with an outsider. A peer that it did not know dials in, and then its link breaks.
+// It may link again, and say nothing.
+func TestACopyThatFollowsEveryGroupWaitsForANewPeerWhoseLinkBreaks(t *testing.T) {
+	north, departed := wire.Scope{Groups: []string{"north"}}, op.Key{2}
+	for name, test := range map[string]struct {
+		peer  engine.PeerStatus
+		waits bool
+	}{
+		"it lists the north, and proves a write": {engine.PeerStatus{Member: true, Lists: north, Behind: 1, HasOwn: true, ProvedOwn: true}, true},
+		"it lists the north":                     {engine.PeerStatus{Member: true, Lists: north, Behind: 1}, true},
+		"it proves a write":                      {engine.PeerStatus{Member: true, Behind: 1, HasOwn: true, ProvedOwn: true}, true},
+		"it does neither":                        {engine.PeerStatus{Member: true}, false},
+		"it is no member":                        {engine.PeerStatus{Lists: north, Behind: 1}, false},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.isOld, g.followsAll, g.unsynced = true, true, north.Groups
+		test.peer.Key, test.peer.Started = departed, true
+		peers := []engine.PeerStatus{{Key: op.Key{1}, Member: true, CaughtUp: true}, test.peer}
+		waits := true
+		for second := 0; second < 200 && waits; second++ {
+			switch second {
+			case 2:
+				peers = peers[:1]
+			case 100:
+				peers = append(peers, engine.PeerStatus{Key: departed, Member: true})
+			}
+			waits = !g.review(start.Add(time.Duration(second)*time.Second), peers, 0, holding{ops: 1}).IsZero()
+		}
+		if waits != test.waits {
+			t.Errorf("%s: the copy waits: %v", name, waits)
+		}
+		peers = append(peers[:1], engine.PeerStatus{Key: departed, Member: true, Started: true, CaughtUp: true, Lists: north, CaughtUpIn: north})
+		if !g.review(start.Add(200*time.Second), peers, 0, holding{ops: 1}).IsZero() {
+			t.Errorf("%s: the copy still waits when that peer has delivered", name)
+		}
+	}
+}
+
 // A replica has given up on its hub, and answers. The hub comes a minute later, with half a minute's backlog.
 func TestAReplicaThatGaveUpVouchesForNothingWhileItFetchesABacklog(t *testing.T) {
 	const comes, total = 60, 30_000

@@ -59,7 +59,7 @@ func (r *recovery) hasOneBadBit(f frame, offset int64) bool {
 		return false
 	}
 	bit, found := f.badBit(offset)
-	if !found || f.count() == 0 || f[bit/8] == 0 { // What a torn write loses reads as zeros.
+	if !found || f.count() == 0 || r.mayBeUnwritten(f, offset, bit/8) {
 		return false
 	}
 	firstSector := f[:min(f.size(), atomicBytes-offset%r.opts.partBytes%atomicBytes)]
@@ -81,6 +81,21 @@ func (r *recovery) hasOneBadBit(f frame, offset int64) bool {
 	}
 	_, err := op.Verify(o)
 	return err == nil
+}
+
+// mayBeUnwritten reports whether byte i of the frame at offset is a zero that a torn write could have left.
+// Such a write lacks the byte's whole sector, or all from the byte to the end of the frame or of its part.
+func (r *recovery) mayBeUnwritten(f frame, offset, i int64) bool {
+	if f[i] != 0 {
+		return false
+	}
+	isAsBefore := func(from, to int64) bool {
+		from, to = max(from, 0), min(to, f.size())
+		return r.isAsBefore(f[from:to], offset+from)
+	}
+	inPart := (offset + i) % r.opts.partBytes
+	sector, partEnd := i-inPart%atomicBytes, i-inPart+r.opts.partBytes
+	return isAsBefore(sector, min(sector+atomicBytes, partEnd)) || isAsBefore(i, partEnd)
 }
 
 // isAsBefore reports whether bytes at an offset could have been there before the last Sync, which

@@ -202,3 +202,44 @@ func TestABadBitBesideASectorOfZerosIsNotTakenForATornWrite(t *testing.T) {
 		}
 	}
 }
+
+// A saved write loses its receipt to a power cut. Its value has a sector of zeros, and elsewhere a space loses its only bit.
+func TestABadBitThatClearsItsByteIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
+	h, folder := newHistory(1, 1), disktest.New()
+	l := mustOpen(t, folder, tiny)
+	h.stage(t, l, 1)
+	check(t, h.sync(l))
+	value := append(make([]byte, 2*atomicBytes), "this decays"...)
+	it := h.add(signer(1), 0, nil, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Blob(value)}}})
+	l.Append(it.v, it.parents, Mark{}, nil)
+	check(t, h.sync(l))
+	folder = folder.Crash(nil)
+	log, err := disk.ReadFile(folder, logFile)
+	check(t, err)
+	folder.Flip(logFile, int64(bytes.LastIndex(log, []byte(" decays"))), 5)
+	if mustOpen(t, folder, tiny).Damage() == nil {
+		t.Fatal("a saved write was dropped in silence")
+	}
+}
+
+// The lost sector would have been zeros but for one bit, so that to invert it mends the frame.
+func TestALostSectorWithOneBitSetIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	h, folder := newHistory(1, 1), disktest.New()
+	l := mustOpen(t, folder, tiny)
+	h.stage(t, l, 1)
+	check(t, h.sync(l))
+	zeros := make([]byte, 2*atomicBytes)
+	it := h.add(signer(1), 0, nil, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Blob(slices.Concat(zeros, []byte(" "), zeros))}}})
+	l.Append(it.v, it.parents, Mark{}, nil)
+	check(t, h.sync(l))
+	folder = folder.Crash(nil)
+	log, err := disk.ReadFile(folder, logFile)
+	check(t, err)
+	space := bytes.Index(log, append([]byte(" "), zeros...))
+	overwrite(t, folder, int64(space-space%atomicBytes), zeros[:atomicBytes])
+	after := mustOpen(t, folder, tiny)
+	equal(t, "the damage with a sector lost at", space, after.Damage(), nil)
+	equal(t, "the length with a sector lost at", space, after.Len(), l.Len()-1)
+}
