@@ -455,3 +455,17 @@ func TestOpenTransactionsKeepNoWriteOut(t *testing.T) {
 	clients.Wait()
 	play(t, db, `SELECT size FROM p WHERE id = 1 => [[41]]`)
 }
+
+// SQLite runs one scan for each arm of the OR, and must not take rows of different scans for one.
+func TestAQueryThatCombinesScansFindsEveryHiddenRow(t *testing.T) {
+	play(t, found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY);
+		CREATE TABLE c (id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE CASCADE);
+		CREATE TABLE d (id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE CASCADE)`), `
+		INSERT INTO p VALUES (1)
+		INSERT INTO c VALUES (1, 1), (2, 1), (3, 1)
+		INSERT INTO d VALUES (1, 1), (2, 1)
+		DELETE FROM p
+		SELECT count(*) FROM tidewatch_hidden => [[5]]
+		SELECT count(*) FROM tidewatch_hidden WHERE (table_name = 'c' AND hidden = 1) OR (table_name = 'd' AND key <> '') => [[5]]
+		SELECT count(*) FROM (SELECT 'd' n) RIGHT JOIN tidewatch_hidden ON table_name = n WHERE n IS NULL AND table_name = 'c' => [[3]]`)
+}

@@ -23,7 +23,9 @@ type hiddenTable struct{ conn *conn }
 
 func (c *conn) defineHiddenTable() error {
 	connect := func(db *sqlite3.Conn, _, _, _ string, _ ...string) (hiddenTable, error) {
-		err := db.DeclareVTab("CREATE TABLE x (table_name TEXT, key TEXT, hidden INTEGER, reason TEXT, row TEXT)")
+		// Where SQLite combines scans, it tells rows apart by the primary key.
+		err := db.DeclareVTab(`CREATE TABLE x (table_name TEXT, key TEXT, hidden INTEGER, reason TEXT, row TEXT,
+			PRIMARY KEY (table_name, key)) WITHOUT ROWID`)
 		return hiddenTable{c}, errors.Join(err, db.VTabConfig(sqlite3.VTAB_INNOCUOUS))
 	}
 	//lint:ignore SA1019 The method that replaces this function needs Go 1.27.
@@ -51,7 +53,6 @@ type hiddenCursor struct {
 	next func() (*hiddenRow, error, bool)
 	stop func()     // nil unless it is among the connection's open cursors
 	row  *hiddenRow // nil at the end
-	at   int64
 }
 
 // A hiddenRow is one row of tidewatch_hidden. Its last column can take megabytes of JSON,
@@ -81,7 +82,7 @@ func (h *hiddenCursor) Filter(_ int, _ string, names ...sqlite3.Value) error {
 	})
 	_ = h.Close()
 	h.next, h.stop = iter.Pull2(hiddenRows(c.stop.Context, c.device, c.catalog, tables))
-	h.at, c.cursors = 0, append(c.cursors, h)
+	c.cursors = append(c.cursors, h)
 	return h.Next()
 }
 
@@ -134,7 +135,6 @@ func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict
 }
 
 func (h *hiddenCursor) Next() (err error) {
-	h.at++
 	if h.row, err, _ = h.next(); err != nil {
 		h.conn.raised = err
 		return errors.New(err.Error())
@@ -159,8 +159,10 @@ func (c *conn) closeCursors() {
 	}
 }
 
-func (h *hiddenCursor) EOF() bool             { return h.row == nil }
-func (h *hiddenCursor) RowID() (int64, error) { return h.at, nil }
+func (h *hiddenCursor) EOF() bool { return h.row == nil }
+
+// RowID is never called, since the table is declared WITHOUT ROWID.
+func (h *hiddenCursor) RowID() (int64, error) { return 0, errors.New("tidewatch_hidden has no rowid") }
 
 func (h *hiddenCursor) Column(ctx sqlite3.Context, n int) error {
 	sqlvalue.SetResult(ctx, h.row.column(n))
