@@ -240,3 +240,17 @@ func TestAPastViewSaysWhichGroupsItCovers(t *testing.T) {
 		t.Errorf("the answer is said to cover %+v", rows)
 	}
 }
+
+func TestARowOfAGroupThatIsNotFollowedHasNoAuthor(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	await(t, laptop, must(addTask(t, c.hub, "south", "second")))
+	await(t, laptop, must(addTask(t, c.hub, "north", "third")))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	must(0, laptop.Ready(t.Context()))
+	wantRows(t, `[[1]]`, must(laptop.Query(t.Context(), `SELECT tidewatch_author('tasks', 'north', 'third') IS NOT NULL`)))
+	rows := must(laptop.Query(t.Context(), `SELECT 1 WHERE tidewatch_author('tasks', 'south', 'second') IS NOT NULL`))
+	if len(rows.Rows) > 0 {
+		t.Fatalf("an answer that covers %v names the author of a row of the south", rows.Groups)
+	}
+}

@@ -40,12 +40,13 @@ func NewWriteFinder(s *State, log *oplog.Reader) (*WriteFinder, error) {
 // Close frees the finder.
 func (w *WriteFinder) Close() { _ = w.conn.Close() }
 
-// Last is the last live write to a row in the order of merging. It is zero if the row does not show.
+// Last is the last live write to a row in the order of merging. It is zero if the row does not show,
+// or is in a group that is not followed. The table must be in the state's catalog.
 func (w *WriteFinder) Last(table schema.TableID, key []op.Value) (last merge.Stamp, err error) {
 	f := w.fold
 	f.db.guard(func() {
 		row := f.own.decode(f.rows.peek(string(f.layoutOf(table).appendKey(nil, key))))
-		if !row.Shown {
+		if !row.Shown || f.hides(f.tableOf(f.catalog.TableByID(table)), key) {
 			return
 		}
 		last, err = row.LastLive(&f.own.archive, f.own)
