@@ -3,6 +3,7 @@ package tidewatch
 import (
 	"context"
 	"io"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -32,11 +33,30 @@ type Progress struct {
 	SecondsLeft float64 `json:"seconds_left"`
 }
 
-func relay(progress func(Progress)) func(replica.Progress) {
+// withProgress runs a job on a goroutine, and passes its reports to progress, which may be nil.
+// The job holds the node's files, so it never waits for progress: a report that finds no room is dropped.
+func withProgress[Report any](ctx context.Context, progress func(Progress), job func(context.Context, func(replica.Progress)) (Report, error)) (report Report, err error) {
 	if progress == nil {
-		return nil
+		return job(ctx, func(replica.Progress) {})
 	}
-	return func(p replica.Progress) { progress(Progress(p)) }
+	reports := make(chan replica.Progress, 1)
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // This ends the job if progress panics.
+	worker.Go(func() {
+		defer close(reports)
+		report, err = job(ctx, func(p replica.Progress) {
+			select {
+			case reports <- p:
+			default:
+			}
+		})
+	})
+	for p := range reports {
+		progress(Progress(p))
+	}
+	return report, err
 }
 
 // An ImportReport accounts for every operation in a file.
@@ -81,7 +101,9 @@ func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
 // from a peer. Size is the file's length, or 0 if unknown. Progress may be nil.
 // The report holds even with an error: what was saved stays saved.
 func (db *DB) Import(ctx context.Context, r io.Reader, size int64, progress func(Progress)) (ImportReport, error) {
-	report, err := db.node.Load().Import(ctx, r, size, relay(progress))
+	report, err := withProgress(ctx, progress, func(ctx context.Context, tell func(replica.Progress)) (replica.ImportReport, error) {
+		return db.node.Load().Import(ctx, r, size, tell)
+	})
 	refusals := mapped(report.Refusals, func(r replica.Refusal) Refusal { return Refusal(r) })
 	return ImportReport{report.Imported, report.Known, report.Refused, refusals}, db.wrap(err)
 }
@@ -89,6 +111,6 @@ func (db *DB) Import(ctx context.Context, r io.Reader, size int64, progress func
 // Verify checks every signature, hash and rule in the history again, and
 // recomputes the state hash from nothing. Progress may be nil.
 func (db *DB) Verify(ctx context.Context, progress func(Progress)) (VerifyReport, error) {
-	report, err := db.node.Load().Verify(ctx, relay(progress))
+	report, err := withProgress(ctx, progress, db.node.Load().Verify)
 	return VerifyReport{report.OK, report.Ops, report.StateHash, report.Recomputed, report.Problems}, db.wrap(err)
 }

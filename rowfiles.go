@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // CSVOptions says where a file's rows go.
@@ -50,11 +51,13 @@ func (db *DB) ImportCSV(ctx context.Context, r io.Reader, o CSVOptions) (CSVRepo
 	}
 	began := time.Now()
 	told := began
-	report, err := db.node.Load().ImportCSV(ctx, file, o.Table, o.DryRun, func(rows int, fraction float64) {
-		if o.Progress != nil && time.Since(told) > progressGap {
-			told = time.Now()
-			o.Progress(Progress{Ops: int64(rows), Fraction: fraction, SecondsLeft: time.Since(began).Seconds() * (1 - fraction) / fraction})
-		}
+	report, err := withProgress(ctx, o.Progress, func(ctx context.Context, tell func(replica.Progress)) (node.CSVReport, error) {
+		return db.node.Load().ImportCSV(ctx, file, o.Table, o.DryRun, func(rows int, fraction float64) {
+			if time.Since(told) > progressGap {
+				told = time.Now()
+				tell(replica.Progress{Ops: int64(rows), Fraction: fraction, SecondsLeft: time.Since(began).Seconds() * (1 - fraction) / fraction})
+			}
+		})
 	})
 	problems := mapped(report.Problems, func(p node.LineProblem) LineProblem { return LineProblem(p) })
 	return CSVReport{report.Rows, report.Saved, report.Operations, report.Failed, problems}, db.wrap(err)

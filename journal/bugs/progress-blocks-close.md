@@ -1,15 +1,15 @@
 # progress-blocks-close: an import whose progress function stalls hangs Close
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** The function that was given to `Import` for its progress did not return, and `Close` waited for it. By the code, the same goes for `Verify`, and for a repair.
 
-**Cause.** The function is called while the import counts as a user of the node's files. The fix of [import-blocks-close](import-blocks-close.md) moved only the caller's `Read` out of that.
+**Cause.** The function was called while the import counted as a user of the node's files. The fix of [import-blocks-close](import-blocks-close.md) moved only the caller's `Read` out of that.
 
-**What was tried.** Nothing was built, since it was found too late to test a fix. The job could run on a goroutine and offer its reports on a channel, so that only the caller's own goroutine calls the function, as an export does with its writer.
+**Fix.** `Import`, `Verify` and `ImportCSV` run their job on a goroutine, which offers its reports on a channel and never waits. Only the caller's own goroutine calls the function.
 
-**Test.** `TestBugAStalledProgressFunctionHoldsUpClose` in bug_progress_blocks_close_test.go, which is expected to fail.
+**Test.** `TestAStalledProgressFunctionDoesNotHoldUpClose` in opfiles_test.go, which is the first reproduction. It fails without the fix with "Close waits for the caller's progress function". It stalls only `Import`; the other two share the code.
 
-**Cost.** None.
+**Cost.** A slow progress function misses reports, and no longer slows the job. A panic in such a job is no longer on the caller's goroutine, so the caller cannot recover from it, as was already so for an export.
 
 **Attempts to break it.** None yet.
