@@ -13,8 +13,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
-- [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
-- [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that has been dropped has no `results`
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever takes that port while `serve` is stopped can get a page's token
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
@@ -23,7 +21,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [grant-ladder](grant-ladder.md): one live write can carry in any number of branches of a revoked key that can grant
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
-- [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` goes by arrival, which may not be the order of writing
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
@@ -42,7 +39,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app works for a thief's group if the thief's grant reaches the device first
 - [planted-grant-chosen](planted-grant-chosen.md): a device can still take a thief's grant for the honest one
-- [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger can cease to fire, and a view can read the other's table
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica lets a liar have its quota of branches stored again
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
@@ -56,7 +52,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group can store proofs outside their allowances
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
-- [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that loses its receipt to a power cut, and then a sector to decay, is taken for a torn write
 
@@ -282,6 +277,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
 - [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory †
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there †
+- [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write †
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down †
@@ -289,10 +285,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [declined-list-never-widens](declined-list-never-widens.md): a device that had lost its group never heard of a later grant on the same link †
 - [deep-expression-stops-fold](deep-expression-stops-fold.md): a long chain of generated columns could overflow SQLite's stack in the fold
 - [deep-json-path-crashes](deep-json-path-crashes.md): one row under a JSON path of many steps crashed every replica
+- [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's †
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes †
+- [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows †
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
@@ -306,6 +304,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link †
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
+- [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close †
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one †
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
@@ -330,6 +329,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
 - [torn-write-taken-for-bad-bit](torn-write-taken-for-bad-bit.md): an ordinary power cut could be taken for decay of the log
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
+- [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed †
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
