@@ -350,3 +350,14 @@ A reviewer who made none of these changes read their diffs. The changed tests we
 | The tests of repairs have limits of 15 to 40 s again, a case that begins with `explain`, and backup_after_decay.txtar | Stricter. No assertion was removed |
 | More cases in `TestAColumnsNewDefinitionHoldsOrIsRefused`, `TestAnUnreadAnswerIsChargedForItsJSON` and `TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead` | Only additions |
 | `TestHiddenRowsMayExceedOneResult` is not parallel | The same data and assertions. It has less competition for the processor, but it tests sizes, and is no test of faults or of time |
+
+## The outside check's own four changes
+
+A reviewer who made none of them read the diffs of the last three. The failing seeds were not run again.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `catches-up` excuses an early unsynced read | Yes, by the verdict in the section above, which was not checked again | **Not quite,** as that section says: any other replica's stop will do |
+| SQLite's copy of `shifts` is `WITHOUT ROWID` | Yes. It demanded an order of visiting rows that schema.md leaves open | Yes. Only the oracle's table changed, and every row is still compared |
+| "Torn writes" passes over folders | Yes. Reading a folder as a file stopped the run before anything was judged | Yes. The same files are torn. Those inside the scratch folder are not, and never were |
+| "An operation of another group" goes by a peer, where it went in a file | Yes. Since [restore-refuses-second-group](bugs/restore-refuses-second-group.md) an import must keep it | Yes for peers. **Narrower for files:** the new story demands the same groups, rows and hash, and a clean `verify`, but once and without load or faults. It does not assert that the operation was kept |
