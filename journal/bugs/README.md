@@ -15,7 +15,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that has been dropped has no `results`
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever takes that port while `serve` is stopped can get a page's token
-- [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address can keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that has given up on its own peers ends the wait of a copy
 - [grant-ladder](grant-ladder.md): one live write can carry in any number of branches of a revoked key that can grant
@@ -34,7 +33,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders can add more generated NOT NULL columns than fit their budget, and one then reads NULL
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
-- [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app works for a thief's group if the thief's grant reaches the device first
@@ -291,6 +289,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes †
+- [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
@@ -300,6 +299,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
+- [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link †
@@ -310,6 +310,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one †
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
+- [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first †
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results` †
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost

@@ -13,7 +13,7 @@ cancelled the revocation.
 **Test.** `TestADeviceHearsThatItsRevocationIsInForceAgain` in groups_rights_test.go. It fails without the fix with "it did not come about within 30s that the phone
 follows no group".
 
-**Cost.** Only the latest 256 withdrawals, and the latest 256 revocations that do not stand, are looked at, so that a thief cannot make this dear.
+**Cost.** At first only the latest 256 withdrawals, and the latest 256 revocations that do not stand, were looked at. That limit is gone.
 
 **Attempts to break it.** A reviewer who did not write the fix ran histories with two revocations, and with two causes of one cancellation, and found a leak:
 [reads-past-standing-revocation](reads-past-standing-revocation.md). The limit of 256 can be reached by one thief: [old-lifting-unheard](old-lifting-unheard.md).

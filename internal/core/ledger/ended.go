@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -12,30 +11,11 @@ import (
 // have been lifted for a time, by a withdrawal or by the fall of its author, and be in force again
 // because that was undone in turn. A device that has seen it lifted must be able to read that far too.
 
-// mostUndone is how many of the latest undone barriers are looked at. Each may have to be read.
-const mostUndone = 256
-
 // mostEnds is how many of the causes of one cancellation are looked at, beside the earliest.
 const mostEnds = 16
 
-// barrierIndex has the positions of the saved revocations and withdrawals. It is filled on demand.
-type barrierIndex struct {
-	scanned     int // of the log's control operations
-	revocations []Pos
-	withdrawals []Pos
-
-	// undone has the latest that had no effect in that generation.
-	generation uint64
-	undone     []undoneBarrier
-}
-
-// An undoneBarrier is a revocation or a withdrawal that has no effect, and all that takes that away.
-type undoneBarrier struct {
-	withdraws Pos
-	revokes   []authority.Target
-	marks     []op.Mark
-	by        []Pos // any one of which is enough
-}
+// ancestryBudget is how many operations are read, for one question about a grant, to order its barriers.
+const ancestryBudget = 1 << 16
 
 // An end is why a grant no longer counts. The zero end is that of a grant that does.
 type end struct {
@@ -58,43 +38,73 @@ func (l *Ledger) endOf(id authority.GrantID) end {
 	if earliest.By == 0 {
 		return end{}
 	}
-	known := map[Pos]Pos{}
-	e := end{earliest, l.inForceAt(earliest.By, known)}
-	if e.since == earliest.By {
-		return e
-	}
-	for _, cause := range l.authority.GrantCauses(id, mostEnds) {
-		if cause.By < e.since {
-			e = e.sooner(end{cause, l.inForceAt(cause.By, known)})
+	e := end{earliest, l.inForceAt(earliest.By)}
+	if e.since != earliest.By {
+		for _, cause := range l.authority.GrantCauses(id, mostEnds) {
+			if cause.By < e.since {
+				e = e.sooner(end{cause, l.inForceAt(cause.By)})
+			}
 		}
 	}
+	e.since = l.endedThroughout(id, e.since)
 	return e
 }
 
-// inForceAt is the position by which the log shows that a standing barrier is in force. Known has
-// the answers for the barriers that have been met so far.
-func (l *Ledger) inForceAt(barrier Pos, known map[Pos]Pos) Pos {
-	undone := l.undoneBarriers()
-	if known[barrier] != 0 || len(undone) == 0 || len(known) >= mostUndone {
+// inForceAt is the position by which the log shows that a standing barrier is in force, whichever
+// of the later operations a reader holds too.
+func (l *Ledger) inForceAt(barrier Pos) Pos {
+	known := l.savedBarriers().inForceAt
+	if barrier > l.view.Len || known[barrier] != 0 {
 		return max(barrier, known[barrier])
 	}
 	known[barrier] = barrier
-	relied, last := l.reliedOn(barrier), barrier
-	for _, u := range undone {
-		lifted := u.withdraws == barrier || slices.ContainsFunc(relied, func(o authority.Op) bool { return l.wouldCancel(u, o) })
-		if !lifted {
-			continue
-		}
-		undoneAt := Pos(math.MaxUint32)
-		for _, by := range u.by {
+	last := barrier
+	for _, threat := range l.threatsTo(barrier) {
+		undoneAt := forever
+		for _, by := range l.undoersOf(threat) {
 			if by < undoneAt {
-				undoneAt = min(undoneAt, l.inForceAt(by, known))
+				undoneAt = min(undoneAt, l.inForceAt(by))
 			}
 		}
-		last = max(last, undoneAt)
+		if undoneAt != forever {
+			last = max(last, undoneAt)
+		}
 	}
 	known[barrier] = last
 	return last
+}
+
+// endedThroughout moves the end of a grant back, if one revocation took over from another with no
+// break between them. A reader needs the later one only if it can have seen the earlier one lifted
+// without it. It cannot where each of the barriers concerned descends from the one before.
+func (l *Ledger) endedThroughout(id authority.GrantID, since Pos) Pos {
+	if id.Pos() > l.view.Len {
+		return since
+	}
+	enders := l.threatsTo(id.Pos())
+	for _, r := range l.revocationsOf(id) {
+		enders = append(enders, r.pos)
+	}
+	if len(enders) == 0 || slices.Min(enders) >= since {
+		return since
+	}
+	t := timeline{l: l, periods: map[Pos][]period{}}
+	ended := t.whenAny(enders)
+	if t.inexact || len(ended) == 0 || ended[len(ended)-1].to != forever {
+		return since
+	}
+	until := ended[len(ended)-1].from
+	barriers, budget := t.barriers(), Pos(ancestryBudget)
+	for i := len(barriers) - 2; i >= 0 && barriers[i] > until && until < since; i-- {
+		if l.isKnownConcurrent(barriers[i], barriers[i+1], &budget) {
+			until = barriers[i]
+		}
+	}
+	// No reader is sent a leftover, so it would not learn from that.
+	if slices.ContainsFunc(through(barriers, until), l.view.Leftover.Has) {
+		return since
+	}
+	return min(until, since)
 }
 
 // reliedOn is an operation, and those that made the grants on which it depends.
@@ -121,57 +131,4 @@ func (l *Ledger) wouldCancel(u undoneBarrier, o authority.Op) bool {
 		return !slices.ContainsFunc(target.Cut, isCut) && !slices.ContainsFunc(u.marks, isMarked)
 	}
 	return false
-}
-
-// undoneBarriers lists the latest cancelled withdrawals, and the latest revocations that do not stand, as of the last Commit.
-func (l *Ledger) undoneBarriers() []undoneBarrier {
-	x, v := &l.barriers, &l.view
-	if x.generation == v.Generation && x.scanned > 0 {
-		return x.undone
-	}
-	saved := through(v.controlOps, v.Len)
-	for p, e := range l.source.entries(slices.Values(saved[x.scanned:])) {
-		switch e.Kind {
-		case op.KindRevocation:
-			x.revocations = append(x.revocations, p)
-		case op.KindWithdrawal:
-			x.withdrawals = append(x.withdrawals, p)
-		}
-	}
-	x.scanned, x.generation, x.undone = len(saved), v.Generation, nil
-
-	note := func(p Pos, u undoneBarrier) {
-		if v.Cancelled.Has(p) {
-			o := l.source.Op(p)
-			for _, cause := range append(l.authority.Causes(o, mostEnds), l.authority.Blame(o)) {
-				u.by = append(u.by, cause.By)
-			}
-		}
-		u.by = slices.DeleteFunc(u.by, func(by Pos) bool { return by == 0 })
-		if len(u.by) > 0 {
-			slices.Sort(u.by)
-			x.undone = append(x.undone, u)
-		}
-	}
-	withdrawnBy := map[Pos][]Pos{} // the live withdrawals of each
-	for _, p := range x.withdrawals[max(len(x.withdrawals)-mostUndone, 0):] {
-		if revocation := l.acts.act(&l.source, p).Withdraws; v.Cancelled.Has(p) {
-			note(p, undoneBarrier{withdraws: revocation})
-		} else {
-			withdrawnBy[revocation] = append(withdrawnBy[revocation], p)
-		}
-	}
-	looked := 0
-	for _, p := range slices.Backward(x.revocations) {
-		if v.stands(p) {
-			continue
-		}
-		a := l.acts.act(&l.source, p)
-		note(p, undoneBarrier{revokes: a.Revokes, marks: a.Marks, by: withdrawnBy[p]})
-		looked++
-		if looked == mostUndone {
-			break
-		}
-	}
-	return x.undone
 }

@@ -26,9 +26,9 @@ func (l *Ledger) withLifters(grant authority.GrantID) []Pos {
 		grants = append(grants, l.source.Op(maker).Uses...)
 	}
 	var lifters []Pos
-	for _, u := range l.undoneBarriers() {
-		if slices.ContainsFunc(grants, u.ends) {
-			lifters = append(lifters, u.by...)
+	for _, g := range grants {
+		for _, r := range l.revocationsOf(g) {
+			lifters = append(lifters, l.undoersOf(r.pos)...)
 		}
 	}
 	slices.Sort(lifters)
@@ -111,22 +111,20 @@ func (l *Ledger) wouldRevive(by lifts, g authority.GrantID) bool {
 // mayBringBack reports whether an undone revocation of some grants might stand again, because
 // what undid it would be undone. Each barrier that comes back may bring back others in its turn.
 func (l *Ledger) mayBringBack(by lifts, grants []authority.GrantID) bool {
-	endsOne := func(u undoneBarrier) bool { return slices.ContainsFunc(grants, u.ends) }
-	for undone := l.undoneBarriers(); len(by) > 0 && slices.ContainsFunc(undone, endsOne); {
-		var back, rest []undoneBarrier
-		for _, u := range undone {
-			if slices.ContainsFunc(u.by, func(barrier Pos) bool { return l.wouldUndo(by, barrier) }) {
-				back = append(back, u)
-			} else {
-				rest = append(rest, u)
-			}
+	known := map[Pos]bool{}
+	var mayReturn func(Pos) bool
+	mayFall := func(undoer Pos) bool {
+		falls, met := known[undoer]
+		if !met {
+			falls = l.wouldUndo(by, undoer) || slices.ContainsFunc(l.threatsTo(undoer), mayReturn)
+			known[undoer] = falls
 		}
-		if slices.ContainsFunc(back, endsOne) {
-			return true
-		}
-		by, undone = back, rest
+		return falls
 	}
-	return false
+	mayReturn = func(barrier Pos) bool { return slices.ContainsFunc(l.undoersOf(barrier), mayFall) }
+	return slices.ContainsFunc(grants, func(g authority.GrantID) bool {
+		return slices.ContainsFunc(l.revocationsOf(g), func(r grantRevocation) bool { return mayReturn(r.pos) })
+	})
 }
 
 // mayUse reports whether a new operation in a partition could use a grant.

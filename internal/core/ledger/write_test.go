@@ -231,7 +231,7 @@ func TestPreviewAndExplain(t *testing.T) {
 	if why.Live || why.By != deep.Op().ID || strings.Join(roles, ", ") != "volunteer cancelled, coordinator cancelled, lead revoked, founder live" {
 		t.Fatalf("%v: %+v", roles, why)
 	}
-	if a := r.Access(g.volunteer.Key()); a.Member || a.Until != r.Pos(deep) || a.Reason != why.Reason {
+	if a := r.Access(g.volunteer.Key()); a.Member || a.Until != r.Pos(spite) || a.Reason != why.Reason {
 		t.Fatalf("%+v", a)
 	}
 	undo := r.Do(g.founder.Signer, withdraw(deep))

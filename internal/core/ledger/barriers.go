@@ -1,0 +1,250 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Package authority knows only the barriers that are in force. Who may read also depends on those that
+// were, or could be again. This file finds them by what they concern, so that a question about one key
+// costs nothing for the barriers that concern others.
+
+// A barrierIndex finds the saved revocations and withdrawals, whatever their verdicts. It is filled on demand.
+type barrierIndex struct {
+	scanned     int           // of the log's control operations
+	byMaker     map[Pos][]Pos // the revocations that name a grant of the operation at each position
+	withdrawals map[Pos][]Pos // those of each revocation
+
+	// byGrant has the revocations of the grants that have been asked about, so that each is read once.
+	byGrant map[authority.GrantID]*grantRevocations
+
+	// inForceAt remembers the answers of Ledger.inForceAt, which hold for one generation.
+	inForceAt  map[Pos]Pos
+	generation uint64
+
+	ancestry ancestry
+}
+
+// grantRevocations is the revocations of one grant, among the first so many of its maker's.
+type grantRevocations struct {
+	scanned int
+	found   []grantRevocation
+}
+
+// A grantRevocation is a saved revocation, reduced to what it says of one grant.
+type grantRevocation struct {
+	pos Pos
+	undoneBarrier
+}
+
+// An undoneBarrier is what a revocation or a withdrawal would do, which may have no effect here.
+type undoneBarrier struct {
+	withdraws Pos
+	revokes   []authority.Target
+	marks     []op.Mark
+}
+
+// savedBarriers brings the index up to the last Commit.
+func (l *Ledger) savedBarriers() *barrierIndex {
+	x, v := &l.barriers, &l.view
+	if x.byMaker == nil {
+		x.byMaker, x.withdrawals, x.byGrant = map[Pos][]Pos{}, map[Pos][]Pos{}, map[authority.GrantID]*grantRevocations{}
+	}
+	if x.inForceAt == nil || x.generation != v.Generation {
+		x.inForceAt, x.generation = map[Pos]Pos{}, v.Generation
+	}
+	if x.scanned == len(v.controlOps) {
+		return x
+	}
+	saved := through(v.controlOps, v.Len)
+	for p, e := range l.source.entries(slices.Values(saved[x.scanned:])) {
+		switch e.Kind {
+		case op.KindWithdrawal:
+			revocation := l.source.act(p).Withdraws
+			x.withdrawals[revocation] = append(x.withdrawals[revocation], p)
+		case op.KindRevocation:
+			var last Pos
+			for _, g := range revokedBy(l.source.act(p)) {
+				if g.Pos() != last {
+					last = g.Pos()
+					x.byMaker[last] = append(x.byMaker[last], p)
+				}
+			}
+		}
+	}
+	x.scanned = len(saved)
+	return x
+}
+
+// revocationsOf lists the saved revocations that name a grant, in the log's order.
+func (l *Ledger) revocationsOf(g authority.GrantID) []grantRevocation {
+	x := l.savedBarriers()
+	candidates := x.byMaker[g.Pos()]
+	if len(candidates) == 0 {
+		return nil
+	}
+	if x.byGrant[g] == nil {
+		x.byGrant[g] = new(grantRevocations)
+	}
+	known := x.byGrant[g]
+	for _, p := range candidates[known.scanned:] {
+		a := l.acts.act(&l.source, p)
+		for _, target := range a.Revokes {
+			if !slices.Contains(target.Grants, g) {
+				continue
+			}
+			target.Grants = []authority.GrantID{g}
+			marks := slices.DeleteFunc(slices.Clone(a.Marks), func(m op.Mark) bool { return m.Author != target.Key })
+			reduced := undoneBarrier{revokes: []authority.Target{target}, marks: slices.Clone(marks)}
+			known.found = append(known.found, grantRevocation{p, reduced})
+		}
+	}
+	known.scanned = len(candidates)
+	return known.found
+}
+
+// threatsTo lists the saved barriers that take away an operation's effect whenever they are in
+// force. They are its withdrawals, and the revocations that cancel it or a grant that it relies on.
+// Each outranks the operation, or is a withdrawal of it, so a recursion over threats ends.
+func (l *Ledger) threatsTo(p Pos) []Pos {
+	threats := slices.Clone(l.savedBarriers().withdrawals[p])
+	for _, o := range l.reliedOn(p) {
+		for _, g := range o.Uses {
+			for _, r := range l.revocationsOf(g) {
+				if l.wouldCancel(r.undoneBarrier, o) {
+					threats = append(threats, r.pos)
+				}
+			}
+		}
+	}
+	return threats
+}
+
+// undoersOf lists what takes away a saved barrier's effect, as of the last Commit. Any one of them
+// is enough. There are none if the barrier is in force.
+func (l *Ledger) undoersOf(p Pos) (undoers []Pos) {
+	v := &l.view
+	for _, withdrawal := range l.savedBarriers().withdrawals[p] {
+		if !v.Cancelled.Has(withdrawal) {
+			undoers = append(undoers, withdrawal)
+		}
+	}
+	if !v.Cancelled.Has(p) {
+		return undoers
+	}
+	o := l.source.Op(p)
+	for _, cause := range append(l.authority.Causes(o, mostEnds), l.authority.Blame(o)) {
+		if cause.By != 0 {
+			undoers = append(undoers, cause.By)
+		}
+	}
+	return undoers
+}
+
+// A period is the lengths of the log from one up to another, which it does not include.
+type period struct{ from, to Pos }
+
+// forever ends a period that still lasts.
+const forever = Pos(math.MaxUint32)
+
+// A timeline works out when barriers were in force at this replica, in the order of their arrival.
+type timeline struct {
+	l       *Ledger
+	periods map[Pos][]period // of each barrier that has been met, ascending
+	// inexact is set if a fork bears on one of them. The timeline does not follow proofs or marks.
+	inexact bool
+}
+
+// whenAny is the periods in which at least one of some barriers was in force.
+func (t *timeline) whenAny(barriers []Pos) (merged []period) {
+	var all []period
+	for _, p := range barriers {
+		all = append(all, t.when(p)...)
+	}
+	slices.SortFunc(all, func(a, b period) int { return cmp.Compare(a.from, b.from) })
+	for _, next := range all {
+		if last := len(merged) - 1; last >= 0 && next.from <= merged[last].to {
+			merged[last].to = max(merged[last].to, next.to)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// when is the periods in which a barrier was in force.
+func (t *timeline) when(p Pos) []period {
+	periods, known := t.periods[p]
+	if known {
+		return periods
+	}
+	for _, o := range t.l.reliedOn(p) {
+		partition := t.l.source.Partition(o.Chain)
+		isSuspended := func(g authority.GrantID) bool { return t.l.authority.Proof(g, partition) != 0 }
+		t.inexact = t.inexact || slices.ContainsFunc(o.Uses, isSuspended)
+	}
+	from := p
+	for _, lifted := range t.whenAny(t.l.threatsTo(p)) {
+		if lifted.from > from {
+			periods = append(periods, period{from, lifted.from})
+		}
+		from = max(from, lifted.to)
+	}
+	if from != forever {
+		periods = append(periods, period{from, forever})
+	}
+	t.inexact = t.inexact || t.l.view.stands(p) != (from != forever)
+	t.periods[p] = periods
+	return periods
+}
+
+// barriers lists those that have been met, ascending.
+func (t *timeline) barriers() []Pos { return slices.Sorted(maps.Keys(t.periods)) }
+
+// An ancestry finds out whether one saved operation descends from another. The two may be far
+// apart, so it reads a part of the log between them each time that it is asked.
+type ancestry map[period]*descent
+
+// A descent is the search for the descendants of one operation, up to another.
+type descent struct {
+	last        Pos      // the last operation that has been read
+	descendants denseSet // by their distance from the first; nil once the search has ended
+	found       bool
+}
+
+// isKnownConcurrent reports whether an operation has been shown not to descend from an earlier
+// one. It takes the operations that it reads off a budget.
+func (l *Ledger) isKnownConcurrent(earlier, later Pos, budget *Pos) bool {
+	if l.log.Entry(later).Depth <= l.log.Entry(earlier).Depth {
+		return true
+	}
+	x := &l.barriers
+	if x.ancestry == nil {
+		x.ancestry = ancestry{}
+	}
+	d := x.ancestry[period{earlier, later}]
+	if d == nil {
+		d = &descent{last: earlier, descendants: newDenseSet(later - earlier)}
+		d.descendants.set(0)
+		x.ancestry[period{earlier, later}] = d
+	}
+	if count := min(later-d.last, *budget); count > 0 {
+		isDescendant := func(p Pos) bool { return p >= earlier && d.descendants.has(p-earlier) }
+		for p, record := range l.log.Scan(d.last+1, d.last+count) {
+			if slices.ContainsFunc(record.Parents, isDescendant) {
+				d.descendants.set(p - earlier)
+			}
+		}
+		d.last += count
+		*budget -= count
+		if d.last == later {
+			d.found, d.descendants = isDescendant(later), nil
+		}
+	}
+	return d.last == later && !d.found
+}
