@@ -1,15 +1,15 @@
 # buried-grant: a revocation misses a cancelled grant that lies behind thousands of others
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A key had a grant that was cancelled with its granter. A lead buried it under 4,096 more cancelled grants to that key. The key was revoked, the granter's revocation was withdrawn, and the key was a member again.
 
-**Cause.** Cancelled grants are not in memory, and a plan stops searching the log for them at 4,096, or 64 MB. With the flood schema it takes a key with no allowance, or several stolen coordinators, to make so many.
+**Cause.** Cancelled grants are not in memory, and a plan stopped searching the log for them at 4,096, or 64 MB.
 
-**Fix.** None was built. Without the bound, a thief with millions of grants makes its own revocation as slow and as large as it likes. A revocation of a key as such, and not of named grants, would cure it, but changes the rules of liveness. The withdrawal's dry run lists the grant, and a second revocation ends it.
+**Fix.** The search has no bound, and the second search that made up for the bound is gone. The bound protected nothing: a thief's live grants could already make a plan as large, and naming a grant takes a few bytes where making it took forty. Grants that a key made for itself beyond the cut are still left out. The founders' proposals, which are one operation each, take the grants that are not revoked yet first, and say how many are left. A revocation of a key as such was weighed and not built. It would have to tell the grants that its author knew from later ones by ancestry, and a cancelled grant is often no ancestor.
 
-**Test.** `TestBugARevocationEndsACancelledGrantHoweverManyFollowIt` in internal/core/ledger/bug_buried_grant_test.go, which is expected to fail.
+**Test.** `TestARevocationEndsACancelledGrantHoweverManyFollowIt` in internal/core/ledger/revoke_test.go is the first reproduction. It fails without the fix with "the revoked key is a member again". `TestRevocationsThatAreWrittenOneAtATimeReachEveryCancelledGrant` holds the proposals.
 
-**Cost.** None known.
+**Cost.** Planning a revocation reads every cancelled operation that makes grants, while writes wait. A key with very many cancelled grants takes one revocation for each 4,096, or for each thousand operations that made them, and those operations become its parents.
 
 **Attempts to break it.** None yet.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
+	"iter"
 	"slices"
 	"strings"
 
@@ -24,6 +24,8 @@ const revocationRoom = limit.Parents - limit.Uses - 2
 type Plan struct {
 	Revocations []op.Revocation
 	Warning     string // if they may not keep just what was asked
+	// Remaining is how many grants that are not revoked yet would be left if only the first were written.
+	Remaining int
 }
 
 // PlanRevocation returns the revocations that end every grant of target's which
@@ -61,7 +63,7 @@ func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep
 	if err := cmp.Or(l.failure(), err); err != nil {
 		return Plan{}, err
 	}
-	return Plan{p.revocations, strings.Join(p.warnings, "; ")}, nil
+	return Plan{p.revocations, strings.Join(p.warnings, "; "), p.remaining}, nil
 }
 
 type planner struct {
@@ -77,6 +79,7 @@ type planner struct {
 
 	revocations []op.Revocation
 	warnings    []string
+	remaining   int
 }
 
 func (p *planner) warn(format string, args ...any) {
@@ -88,7 +91,7 @@ func (p *planner) warn(format string, args ...any) {
 
 func (p *planner) plan() error {
 	l := p.l
-	theirs, complete := l.grantsEverMade(p.target)
+	theirs := l.grantsEverMade(p.target)
 	if len(theirs) == 0 && !l.isFounder(p.target) {
 		return fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, p.target.Short())
 	}
@@ -100,107 +103,58 @@ func (p *planner) plan() error {
 	if err := p.readKeep(); err != nil {
 		return err
 	}
-	for {
-		p.draft(theirs)
-		if complete {
-			return nil
+	for _, b := range withoutDoomed(l, p.batches(theirs)) {
+		for _, grants := range l.groupByRevoker(p.mine, b.grants) {
+			p.pack(grants, b)
 		}
-		// The search has left out some cancelled grants, and none of those may come back to life.
-		revived, err := p.revivedBesides(theirs)
-		if err != nil || len(revived) == 0 {
-			return err
-		}
-		theirs = append(theirs, revived...)
 	}
+	return nil
 }
 
 func (p *planner) isOutOfReach(g authority.Grant) bool { return p.l.firstAble(p.mine, g) < 0 }
 
-// draft sets the revocations to those that end some grants.
-func (p *planner) draft(theirs []authority.Grant) {
-	p.revocations = nil
-	for _, b := range withoutDoomed(p.l, p.batches(theirs)) {
-		for _, grants := range p.l.groupByRevoker(p.mine, b.grants) {
-			p.pack(grants, b)
-		}
-	}
-}
-
-// revivedBesides is the key's grants that the revocations would bring back to life, and that
-// are not among those known.
-func (p *planner) revivedBesides(known []authority.Grant) (revived []authority.Grant, _ error) {
-	l := p.l
-	var acts []*act
-	for _, r := range p.revocations {
-		_, n, err := l.draft(0, r)
-		if err != nil {
-			return nil, err
-		}
-		acts = append(acts, n.act)
-	}
-	isKnown := map[authority.GrantID]bool{}
-	for _, g := range known {
-		isKnown[g.ID] = true
-	}
-	for at, e := range l.source.entries(l.now.Cancelled.Minus(l.foresee(acts).Cancelled).All()) {
-		if e.Kind != op.KindGrants {
-			continue
-		}
-		for _, g := range l.source.act(at).Makes {
-			if g.Key == p.target && !isKnown[g.ID] && !p.isOutOfReach(g) {
-				revived = append(revived, g)
-			}
-		}
-	}
-	return revived, nil
-}
-
-// grantsEverMade is a key's grants: first the live ones, so that the first revocation of a
-// plan ends some that are in force, then the revoked, and then the cancelled. It
-// reports whether it is sure to have all of those.
-func (l *Ledger) grantsEverMade(k op.Key) (grants []authority.Grant, complete bool) {
-	grants = l.liveGrants(k)
+// grantsEverMade is all of a key's grants. The live ones come first, so that the first revocation
+// of a plan ends some that are in force, and those that are revoked already come last. So whoever
+// writes only the first, and plans again, comes to the end.
+func (l *Ledger) grantsEverMade(k op.Key) []authority.Grant {
+	grants := l.liveGrants(k)
+	var revoked []authority.Grant
 	for _, id := range slices.Sorted(l.authority.RevokedGrants(k)) {
 		g, _ := l.authority.Grant(id)
-		grants = append(grants, g)
+		revoked = append(revoked, g)
 	}
-	cancelled, complete := l.cancelledGrants(k)
-	for _, id := range slices.Sorted(maps.Keys(cancelled)) {
-		grants = append(grants, cancelled[id])
+	for g := range l.cancelledGrants(k) {
+		if l.now.verdicts.IsRevoked(g.ID) {
+			revoked = append(revoked, g)
+		} else {
+			grants = append(grants, g)
+		}
 	}
-	return grants, complete
+	return append(grants, revoked...)
 }
 
-// cancelledGrants finds a key's grants that are not in memory. It has those that the key last
-// used, and those of as many of the latest cancelled operations as can be read quickly.
-func (l *Ledger) cancelledGrants(k op.Key) (found map[authority.GrantID]authority.Grant, complete bool) {
-	found = map[authority.GrantID]authority.Grant{}
-	for _, id := range l.lastUsed(k) {
-		if l.now.Cancelled.Has(id.Pos()) {
-			found[id], _ = l.grant(id)
-		}
-	}
-	budget := limit.CancelledSearchBytes
-	for _, p := range slices.Backward(l.log.ControlOps()) {
-		if budget <= 0 || len(found) >= limit.Grants {
-			return found, false
-		}
-		if !l.now.Cancelled.Has(p) || l.log.Entry(p).Kind != op.KindGrants {
-			continue
-		}
-		const leastRead = 4096
-		record := l.source.read(p)
-		budget -= max(len(record.Rest), leastRead)
-		if !bytes.Contains(record.Rest, k[:]) {
-			continue
-		}
-		for _, g := range l.source.decodeAct(p, &record).Makes {
-			if g.Key == k {
-				found[g.ID] = g
+// cancelledGrants yields a key's grants that are not in memory, ascending. It reads every cancelled
+// operation that makes grants, since a thief would hide one beyond any bound.
+func (l *Ledger) cancelledGrants(k op.Key) iter.Seq[authority.Grant] {
+	makers := func(yield func(Pos) bool) {
+		for _, p := range l.log.ControlOps() {
+			if l.now.Cancelled.Has(p) && l.log.Entry(p).Kind == op.KindGrants && !yield(p) {
+				return
 			}
 		}
 	}
-	return found, true
+	return func(yield func(authority.Grant) bool) {
+		for p, record := range l.source.records(makers) {
+			if !bytes.Contains(record.Rest, k[:]) {
+				continue
+			}
+			for _, g := range l.source.decodeAct(p, &record).Makes {
+				if g.Key == k && !yield(g) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // firstAble is the index of the first of mine that could revoke g, or -1.
@@ -288,6 +242,9 @@ func (p *planner) pack(grants []authority.Grant, b *batch) {
 			}
 			r.Grants = append(r.Grants, p.l.ref(grants[count].ID))
 			scopes.add(grants[count])
+			if len(p.revocations) > 0 && !p.l.now.verdicts.IsRevoked(grants[count].ID) {
+				p.remaining++
+			}
 		}
 		r.Marks = slices.DeleteFunc(slices.Clone(r.Marks), func(m op.Mark) bool { return !scopes.cover(m) })
 		p.revocations = append(p.revocations, r)

@@ -66,7 +66,7 @@ func TestASuspendedGrantSparesNoOtherAndCancelsNoOthersWork(t *testing.T) {
 	wantCancelled(t, r, forks[0], bogus)
 }
 
-// The thief hides a cancelled grant behind more than are searched for. The cut would revive it.
+// The thief hides a cancelled grant behind thousands of others. The cut would revive it.
 func TestARevocationEndsAGrantThatItRevives(t *testing.T) {
 	g := newGroup()
 	g.add(g.coordinator.Next(grant("lead", "volunteer", "a")))
@@ -78,6 +78,62 @@ func TestARevocationEndsAGrantThatItRevives(t *testing.T) {
 	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, g.ops[2])})
 	if !r.Cancelled().Has(r.Pos(spite)) || r.Access(g.lead.Key()).Member {
 		t.Fatalf("the revocation has left %+v", r.Access(g.lead.Key()))
+	}
+}
+
+// One of a key's grants is cancelled, and lies behind thousands of others. It comes
+// back to life after the key's revocation, when the revocation that had cancelled it is withdrawn.
+func TestARevocationEndsACancelledGrantHoweverManyFollowIt(t *testing.T) {
+	g := newGroup()
+	thief := g.enrol(g.founder, "thief", "lead", "a")
+	g.add(g.coordinator.Next(grant("thief", "volunteer", "a")))
+	mistake := g.add(g.founder.Revoke(g.coordinator))
+	decoy := g.enrol(g.founder, "decoy", "lead", "a")
+	g.add(decoy.Next(slices.Repeat(grant("thief", "observer", "a"), limit.Grants)))
+	g.add(g.founder.Revoke(decoy))
+	r := g.replica(t)
+	revoke(t, r, g.founder.Signer, thief.Key(), ledger.Keep{None: true})
+	r.Do(g.founder.Signer, withdraw(mistake))
+	if r.Access(thief.Key()).Member {
+		t.Error("the revoked key is a member again")
+	}
+}
+
+// A proposal is only the first revocation of a plan.
+func TestRevocationsThatAreWrittenOneAtATimeReachEveryCancelledGrant(t *testing.T) {
+	g := newGroup()
+	decoy := g.enrol(g.founder, "decoy", "lead", "a")
+	for range 2 {
+		g.add(decoy.Next(slices.Repeat(grant("volunteer", "observer", "a"), limit.Grants)))
+	}
+	mistake := g.add(g.founder.Revoke(decoy))
+	r := g.replica(t)
+	for _, want := range []int{limit.Grants + 1, 1, 0} {
+		plan := must(r.PlanFoundersRevocation(g.volunteer.Key(), ledger.Keep{}))
+		if plan.Remaining != want {
+			t.Fatalf("the first revocation leaves %d grants, want %d", plan.Remaining, want)
+		}
+		r.Do(g.founder.Signer, plan.Revocations[0])
+	}
+	r.Do(g.founder.Signer, withdraw(mistake))
+	if r.Access(g.volunteer.Key()).Member {
+		t.Error("the revoked key is a member again")
+	}
+}
+
+// No operation may descend from more than four branches of a key.
+func TestAKeyCanBeRevokedWhoseGrantsLieOnManyBranches(t *testing.T) {
+	g := newGroup()
+	for i := range 2 * limit.KeyBranches {
+		branch := *g.coordinator
+		branch.Time += int64(i)
+		g.add(branch.Next(grant("accomplice", "volunteer", "a")))
+	}
+	accomplice := g.enrol(g.lead, "accomplice", "volunteer", "a")
+	r := g.replica(t)
+	revoke(t, r, g.lead.Signer, accomplice.Key(), ledger.Keep{})
+	if r.Access(accomplice.Key()).Member {
+		t.Error("the revoked key is still a member")
 	}
 }
 

@@ -113,9 +113,6 @@ const (
 	ReadableGroups = 4096
 	// ClientClockLead is how far ahead of this replica's clock the time of a revocation's cut may be.
 	ClientClockLead = time.Minute
-	// CancelledSearchBytes is how much of the cancelled operations is searched for the
-	// grants of a key that is being revoked.
-	CancelledSearchBytes = 64 << 20
 	// ReserveShare says that a writer keeps one part in so many of an allowance for revocations.
 	ReserveShare = 8
 )

@@ -55,6 +55,8 @@ type plan struct {
 	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
 	warning string
+	// unfinished says what is left undone if only the first body is written, as by a proposal.
+	unfinished string
 }
 
 // An actor is who will carry out a plan.
@@ -204,7 +206,14 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ pla
 	} else {
 		planned, err = r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
 	}
-	return plan{bodies: mapped(planned.Revocations, func(body op.Revocation) op.Body { return body }), warning: planned.Warning}, err
+	p := plan{bodies: mapped(planned.Revocations, func(body op.Revocation) op.Body { return body }), warning: planned.Warning}
+	if planned.Remaining > 0 {
+		p.unfinished = fmt.Sprintf("the key has more grants than one proposal can end, and this leaves %d, live or cancelled; "+
+			"after submitting it, propose again for as long as a proposal says so", planned.Remaining)
+	} else if len(p.bodies) > 1 {
+		p.unfinished = "the key has more grants than one proposal can name; those that this leaves out are revoked already, and keep their cuts"
+	}
+	return p, err
 }
 
 // Positions finds operations in the log.

@@ -43,10 +43,8 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
 		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, Grant.body))}
 	}
-	if len(plan.bodies) > 1 { // refusing would let a thief escape by granting itself roles
-		plan.warning = strings.TrimSuffix("the key has more grants than one proposal can end; after submitting this one, "+
-			"propose again for as long as tidewatch_grants shows any of them live; "+plan.warning, "; ")
-	}
+	// A refusal of what takes several operations would let a thief escape by granting itself roles.
+	plan.warning = strings.Trim(plan.unfinished+"; "+plan.warning, "; ")
 	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
 	founders, need := r.Ledger.Founders()
 	if err == nil && slices.Contains(founders, r.Signer.Key()) {
