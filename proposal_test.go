@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -253,6 +254,32 @@ const coordinatorsManageTasks = "CREATE POLICY manage ON tasks FOR ALL USING (ha
 
 var onlyLeadsManageTasks = tidewatch.Action{Schema: strings.Replace(examples.FloodGroups,
 	coordinatorsManageTasks, strings.Replace(coordinatorsManageTasks, "coordinator", "lead", 1), 1)}
+
+func TestAProposalSaysThatItOnlySparesCancelledWrites(t *testing.T) {
+	c, ctx := newCouncil(t, examples.Flood), t.Context()
+	shelter := c.forger("coordinator", "a").Next(ledgertest.Shelter("a", "gym"))
+	work := []op.Verified{shelter}
+	var revocation op.Revocation
+	for _, volunteer := range []*ledgertest.Author{c.forger("volunteer", "a"), c.forger("volunteer", "a")} {
+		for range limit.Spares/2 + 1 {
+			work = append(work, volunteer.Next(ledgertest.Report("a", "gym", 400), shelter))
+		}
+		revocation.Grants = append(revocation.Grants, volunteer.Uses...)
+	}
+	tight := c.forger("lead", "a").Next(revocation)
+	c.receive(append(work, tight)...)
+
+	for _, isList := range []bool{true, false} {
+		p := must(c.hq.Propose(ctx, smallerReports))
+		if strings.Contains(p.Warning, "does not change the schema yet") != isList {
+			t.Fatalf("the proposal warns %q", p.Warning)
+		}
+		must(c.hq.Submit(ctx, c.signed(p.File)))
+	}
+	c.wantOccupancy(`[[0]]`)
+	c.do(tidewatch.Action{Withdraw: &tight.Op().ID})
+	c.wantOccupancy(fmt.Sprintf(`[[%d]]`, 400*(len(work)-1)))
+}
 
 func TestATightCutLosesNothingToALaterPolicy(t *testing.T) {
 	c, ctx := newCounty(t), t.Context()

@@ -11,7 +11,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` is deleted, a command trusts a name that a device chose for itself
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
-- [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that has been dropped has no `results`
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever takes that port while `serve` is stopped can get a page's token
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address can keep it from showing its grant
@@ -276,6 +275,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others †
 - [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory †
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there †
+- [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them †
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time

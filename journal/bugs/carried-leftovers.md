@@ -1,15 +1,15 @@
 # carried-leftovers: a new policy that forbids over 16,384 cancelled writes builds on them
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** With 16,385 cancelled reports that a new policy forbids, all of them joined the history. The promise is that no honest write builds on what its device knows to be cancelled.
 
-**Cause.** A policy change must spare such writes, or [a withdrawal loses them](unmarked-leftovers.md). It can list 16,384, and fewer beside thousands of marks. It marks the rest or names them as parents. Such a proposal can be reviewed only at a replica that holds them. What it cannot carry either (a suspended chain in the root, a fifth branch, more than 512 chains there) is lost to a withdrawal, and the dry run warns of that.
+**Cause.** A policy change must spare such writes, or [a withdrawal loses them](unmarked-leftovers.md). It can list 16,384, and fewer beside thousands of marks. It marked the rest or named them as parents. What it could not carry either (a suspended chain in the root, a fifth branch, more than 512 chains there) was lost to a withdrawal.
 
-**Fix.** The list was built, and cures the smaller cases. One operation cannot do more: every replica must tell from it alone which writes are spared, and that takes an id for each. Sparing a chain up to a seq is short, but spares whatever the key signs later in those places. A refusal would let a thief block policy changes for good. Several changes in a row could list any number, but each needs the founders' signatures, and that was not built. The carrying is bounded by what the drafter's replica already held, and only the founders can set it off.
+**Fix.** A change already spares what the changes in its past list. So the writer puts the rest into schema changes whose text is only a comment, which go first, and the carrying is gone with its exceptions. A sole founder saves them all in one step. Where several must sign, the proposal is the next such list, and warns that the schema must be proposed again.
 
-**Test.** `TestBugAPolicyBuildsOnNoCancelledWorkHoweverMuchThereIs` in internal/core/ledger/bug_carried_leftovers_test.go, which is expected to fail. `TestAPolicySparesMoreLeftoversThanItCanList` shows that they are not lost.
+**Test.** `TestAPolicySparesMoreLeftoversThanItCanList` in internal/core/ledger/policy_test.go now has the first reproduction's check, and fails without the fix with "of 16385 cancelled writes are left out of the history". `TestProposalsSpareMoreLeftoversThanOneCanList` holds the proposals, with a suspended key's work, and `TestAProposalSaysThatItOnlySparesCancelledWrites` in proposal_test.go the warning and the tables.
 
-**Cost.** None known.
+**Cost.** Every device stores 32 bytes for each such write. The founders sign one more proposal for each 16,384.
 
 **Attempts to break it.** None yet.

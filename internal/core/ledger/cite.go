@@ -25,7 +25,7 @@ var (
 type need struct {
 	act     *act // nil for row changes and merges
 	managed []schema.Held
-	carried []Pos // for a schema change, the root's leftovers that it must name besides the heads
+	ahead   []op.Schema // for a schema change, the lists of spared writes that must be in its past
 }
 
 // liveGrants is k's live grants, in order of arrival, without the founders'.

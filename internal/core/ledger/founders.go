@@ -15,7 +15,7 @@ import (
 var ErrTooManyHeads = errors.New("the history has more heads than a proposal can name")
 
 // Propose makes an operation that uses the founders' grant and lacks only their
-// signatures, which op.Signer.Cosign adds. It stages nothing.
+// signatures, which op.Signer.Cosign adds. It stages nothing. See also ListsAhead.
 //
 // The author is a fresh key, used for nothing else. So signing offline never
 // forks a founder's chain, and a signature approves these parents only.
@@ -30,8 +30,11 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 	if err != nil {
 		return op.Verified{}, err
 	}
+	if len(n.ahead) > 0 {
+		d.Body = n.ahead[0]
+	}
 	d.Uses = []op.GrantRef{{Op: l.DB()}}
-	heads := append(l.HeadsIn(schema.Root, d.Partition), n.carried...)
+	heads := l.HeadsIn(schema.Root, d.Partition)
 	if room := limit.Parents - len(d.AllParents()); len(heads) > room { // The key cannot write merges.
 		if body.Kind() == op.KindSchema {
 			return op.Verified{}, fmt.Errorf("%w: %w; have any member write something, which merges them, and propose again", op.ErrTooLarge, ErrTooManyHeads)

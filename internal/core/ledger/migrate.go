@@ -10,7 +10,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A policy change bars for good the forbidden writes that it does not descend from, mark or list.
@@ -20,8 +19,9 @@ import (
 // A schemaDraft is a schema change with its marks.
 type schemaDraft struct {
 	op.Schema
-	carried   []Pos // leftovers in the root, which it must name as parents
-	forfeited bool  // it bars some leftovers, for which it has no room
+	// ahead has the leftovers that it must spare and has no room to list. A change also spares what
+	// those in its past do, so these go first, in changes that do nothing else.
+	ahead []op.ID
 }
 
 // draftSchema checks a schema change. If that can bar anything, it finds what to spare.
@@ -51,72 +51,40 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 	}
 	every := versionSet{first: len(l.source.schemas.all)}
 	forbidden := l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v, every)
-	unlisted := l.list(&d, forbidden, &room)
-	l.carry(&d, unlisted, &room)
+	l.list(&d, forbidden, &room)
 	return d, nil
 }
 
-// list has a draft spare some leftovers by their ids, and returns those for which it has no room.
-// It takes what arrived first, since a thief cannot arrive before the theft.
-func (l *Ledger) list(d *schemaDraft, leftovers bitmap.Set, room *markRoom) bitmap.Set {
+// list has a draft spare some leftovers by their ids.
+func (l *Ledger) list(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
 	d.Spares = slices.Clip(d.Spares)
-	rest := leftovers.Edit()
 	for p := range leftovers.All() {
-		if len(d.Spares) == limit.Spares || !room.takeID() {
-			break
-		}
-		d.Spares = append(d.Spares, l.log.ID(p))
-		rest.Put(p, false)
-	}
-	return rest.Set()
-}
-
-// carry has a draft mark or name the last of some leftovers on each branch. That spares any number,
-// but brings them into the history, so it is only for those that would otherwise be lost.
-func (l *Ledger) carry(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
-	const mostParents = limit.Parents / 2
-	var chains []oplog.Author
-	tips := map[oplog.Author][]Pos{}
-	for p, e := range l.source.entries(leftovers.All()) {
-		kept := tips[e.Author]
-		if kept == nil {
-			chains = append(chains, e.Author)
-		}
-		at := slices.IndexFunc(kept, func(tip Pos) bool {
-			return !l.log.Forked(e.Author) || l.log.Ancestor(p, l.source.Seq(tip)) == tip
-		})
-		switch {
-		case at >= 0:
-			kept[at] = p
-		case len(kept) < limit.KeyBranches:
-			tips[e.Author] = append(kept, p)
-		default:
-			d.forfeited = true
-		}
-	}
-	for _, chain := range chains {
-		partition, kept := l.log.PartitionOf(chain), tips[chain]
-		mayName := !l.forks.isFlagged(chain) && len(d.carried)+len(kept) <= mostParents // See the parent rule.
-		switch {
-		case partition == schema.Root && mayName:
-			d.carried = append(d.carried, kept...)
-		case partition != schema.Root && room.take(partition, len(kept)):
-			for _, p := range kept {
-				d.Marks = append(d.Marks, l.markAt(p))
-			}
-		default:
-			d.forfeited = true
+		if len(d.Spares) < limit.Spares && room.takeID() {
+			d.Spares = append(d.Spares, l.log.ID(p))
+		} else {
+			d.ahead = append(d.ahead, l.log.ID(p))
 		}
 	}
 }
 
-// Forfeits reports whether a schema change, if it were written now, would have to bar some
-// cancelled writes that are here, so that nothing could bring those back.
-func (l *Ledger) Forfeits(change op.Schema) (bool, error) {
+// spareListText is the text of a schema change that only spares writes. It is what a signer reads.
+const spareListText = "-- This changes nothing. It spares cancelled writes from a policy change that is to follow.\n"
+
+// spareLists is the schema changes that spare some operations, and do nothing else.
+func spareLists(ids []op.ID) (lists []op.Schema) {
+	for spares := range slices.Chunk(ids, limit.Spares) {
+		lists = append(lists, op.Schema{Text: spareListText, Spares: spares})
+	}
+	return lists
+}
+
+// ListsAhead is how many lists of spared writes must be saved before a schema change can be.
+// Write stages them itself, and Propose drafts the first in place of the change.
+func (l *Ledger) ListsAhead(change op.Schema) (int, error) {
 	l.settle()
 	if l.now.Leftover.Len() == 0 {
-		return false, nil
+		return 0, nil
 	}
 	d, err := l.draftSchema(change)
-	return d.forfeited, cmp.Or(l.failure(), err)
+	return len(spareLists(d.ahead)), cmp.Or(l.failure(), err)
 }

@@ -288,8 +288,40 @@ func TestAPolicySparesMoreLeftoversThanItCanList(t *testing.T) {
 	t.Parallel()
 	g, r, revocation := withLeftovers(t, limit.Spares+1)
 	r.Do(g.founder.Signer, op.Schema{Text: tighten(100)})
+	if n := r.View().Leftover.Len(); n != limit.Spares+1 {
+		t.Errorf("%d of %d cancelled writes are left out of the history", n, limit.Spares+1)
+	}
 	r.Do(g.coordinator.Signer, withdraw(revocation))
 	wantCancelled(t, r)
+	r.Restart()
+	wantCancelled(t, r)
+}
+
+// The leftovers are a suspended key's, which no operation could name as a parent.
+func TestProposalsSpareMoreLeftoversThanOneCanList(t *testing.T) {
+	t.Parallel()
+	g, r, revocation := withLeftovers(t, limit.Spares+1)
+	last := g.ops[len(g.ops)-2]
+	r.Add(branches(g.volunteer, limit.KeyBranches+1)...)
+	change := op.Schema{Text: tighten(100)}
+	for _, lists := range []int{1, 0} {
+		if n := must(r.ListsAhead(change)); n != lists {
+			t.Fatalf("%d lists must go ahead of the change, want %d", n, lists)
+		}
+		proposal := must(g.founder.Cosign(must(r.Propose(signer(fmt.Sprint("once ", lists)), r.Now, change))))
+		if _, _, err := r.SubmitProposal(proposal, false); err != nil {
+			t.Fatal(err)
+		}
+		r.Save()
+		if isChange := proposal.Op().Body.(op.Schema).Text == change.Text; isChange != (lists == 0) {
+			t.Fatalf("with %d lists to go, the proposal has the new policy: %v", lists, isChange)
+		}
+	}
+	r.Do(g.coordinator.Signer, withdraw(revocation))
+	r.Add(g.coordinator.Revoke(g.volunteer, last))
+	if r.Cancelled().Has(r.Pos(last)) || r.Cancelled().Len() != limit.KeyBranches+1 {
+		t.Errorf("%d operations are cancelled, want only the forks", r.Cancelled().Len())
+	}
 }
 
 // Only the listed writes are spared, and not others that the key signs in their places.

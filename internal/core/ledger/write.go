@@ -16,7 +16,7 @@ import (
 
 // Write stages a new operation by s, in the partition that its body belongs to. It descends
 // from the history of that partition and of the root. If those have more heads than one
-// operation can name, merges go first. A body that is refused stages nothing.
+// operation can name, merges go first, and so do the lists of ListsAhead. A body that is refused stages nothing.
 func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
 	return l.write(s, nowMs, body, 0, nil)
 }
@@ -70,12 +70,15 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, me
 	if err == nil {
 		err = l.checkFollowed(d.Partition)
 	}
+	for i := 0; i < len(need.ahead) && err == nil; i++ {
+		_, err = l.Write(s, nowMs, need.ahead[i])
+	}
 	if rows, ok := d.Body.(op.Rows); ok && err == nil {
 		err = l.fitCauses(rows, d.Partition)
 	}
 	var heads []Pos
 	if err == nil {
-		heads = append(l.HeadsIn(schema.Root, d.Partition), need.carried...)
+		heads = l.HeadsIn(schema.Root, d.Partition)
 		if d.Partition == schema.Root {
 			heads = l.deepened(heads, depth)
 		}
@@ -118,7 +121,7 @@ func (l *Ledger) draft(nowMs int64, body op.Body) (d op.Draft, n need, err error
 	case op.Schema:
 		var change schemaDraft
 		change, err = l.draftSchema(body)
-		d.Body, n.carried = change.Schema, change.carried
+		d.Body, n.ahead = change.Schema, spareLists(change.ahead)
 	default:
 		err = fmt.Errorf("%w: nobody writes a %s", schema.ErrConstraint, body.Kind())
 	}

@@ -103,11 +103,17 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	forfeits, err := r.Ledger.Forfeits(op.Schema{Text: m.Text})
-	if forfeits {
-		m.Warnings = append(m.Warnings, "it cannot spare all the cancelled work that its policies forbid, so withdrawing a revocation afterwards would not bring that back; withdraw it first")
+	change := op.Schema{Text: m.Text}
+	p := plan{bodies: []op.Body{change}, catalog: next, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}
+	if by == byThisDevice {
+		return p, nil
 	}
-	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, catalog: next, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}, err
+	lists, err := r.Ledger.ListsAhead(change)
+	if lists > 0 {
+		p.unfinished = fmt.Sprintf("this proposal does not change the schema yet: it only spares cancelled writes that the new policies forbid, "+
+			"which are too many to list with them; submit it, and propose the schema again (%d proposals in all)", lists+1)
+	}
+	return p, err
 }
 
 // Raise reports whether the action's schema is only RULES and a number, and gives that number.
