@@ -227,3 +227,29 @@ func TestADeviceThatIsRestoredFromAnExportWaitsForAPeer(t *testing.T) {
 	defer cancel()
 	must(0, c.open(restored, options).Ready(ctx))
 }
+
+// The lead follows every group, and nothing says that its folder is a copy, as when a snapshot of a whole disk is restored.
+func TestAHubDoesNotHonourATicketUntilItsGroupHasBeenSynced(t *testing.T) {
+	c := newCounty(t)
+	inviter, dir := c.enrol("lead", "*")
+	outsider, _ := c.enrol("volunteer", "south")
+	ticket := must(inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	join := func() error {
+		ticket.Addrs = must(inviter.Status()).Addrs
+		device := c.open(t.TempDir(), tidewatch.Options{})
+		defer device.Close()
+		return second(device.Join(t.Context(), ticket))
+	}
+	must(0, inviter.Close())
+	backup := backUp(t, dir)
+	inviter = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	eventually(t, "the first device gets in", func() bool { return join() == nil })
+	eventually(t, "the hub has the grant", func() bool { return must(inviter.Status()).Unacknowledged == 0 })
+	must(0, errors.Join(inviter.Close(), c.hub.Pause()))
+
+	inviter = c.open(backup, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	must(0, inviter.Ready(t.Context()))
+	if err := join(); !errors.Is(err, tidewatch.ErrCatchingUp) {
+		t.Errorf("with only the root synced, a second device was told: %v", err)
+	}
+}

@@ -648,3 +648,13 @@ func TestATableMayHaveTheNameOfAPragma(t *testing.T) {
 		SELECT * FROM pragma_table_info => [[1 "mine"]]
 		SELECT count(*) FROM pragma_table_xinfo('pragma_table_info') => [[2]]`)
 }
+
+func TestAColumnMayHaveTheNameOfAPragma(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, pragma_encoding TEXT)`)
+	play(t, db, `INSERT INTO t (id, pragma_encoding) VALUES (1, 'a')
+		UPDATE t SET id = 1, pragma_encoding = 'b' WHERE 'b' IS DISTINCT FROM pragma_encoding
+		SELECT id, t.pragma_encoding, 2 AS pragma_table_list FROM t ORDER BY id, pragma_encoding => [[1 "b" 2]]
+		SELECT count(*) FROM (SELECT 1 WHERE 1), (main.pragma_table_info('t')) => [[2]]
+		SELECT 'UTF-8' IN pragma_encoding => [[1]]`)
+	must(0, db.ExportSQLite(t.Context(), new(bytes.Buffer)))
+}

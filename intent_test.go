@@ -384,3 +384,24 @@ func TestATriggerCannotBeLeftUnnoticed(t *testing.T) {
 		{`UPDATE t SET id = id, n = n + 1`, refused},
 	})
 }
+
+// A view that only takes commands does not show the counter, and yet what is written to it may have been read from there.
+func TestAnAdditionIsNotTakenForARecountThroughAViewThatHidesTheCounter(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, n COUNTER);
+		CREATE VIEW setting AS SELECT 0 AS n;
+		CREATE TRIGGER saving INSTEAD OF UPDATE ON setting BEGIN UPDATE t SET n = new.n; END;
+		CREATE VIEW inserting AS SELECT 0 AS n;
+		CREATE TRIGGER passing INSTEAD OF INSERT ON inserting BEGIN UPDATE setting SET n = new.n; END;
+		CREATE TRIGGER renaming AFTER UPDATE OF name ON t BEGIN UPDATE setting SET n = new.n + 1; END;
+		CREATE TABLE arrivals (id TEXT);
+		CREATE TRIGGER arrival AFTER INSERT ON arrivals BEGIN UPDATE setting SET n = (SELECT n + 1 FROM t); END;
+		CREATE TABLE guests (id TEXT);
+		CREATE TRIGGER counting AFTER INSERT ON guests BEGIN UPDATE setting SET n = (SELECT count(*) FROM guests); END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
+		{`INSERT INTO inserting VALUES (40)`, `[[40]]`},
+		{`INSERT INTO guests VALUES ('ann')`, `[[1]]`},
+		{`INSERT INTO inserting SELECT n + 1 FROM t`, refused},
+		{`INSERT INTO arrivals VALUES ('gym')`, refused},
+		{`UPDATE t SET name = 'Hall'`, refused},
+	})
+}

@@ -354,3 +354,47 @@ func TestABadBitInTheSalvageFileLosesOnlyItsOperation(t *testing.T) {
 	link(phone, founder)
 	awaitOp(t, founder, unsent)
 }
+
+// The damage takes the time of the last honest operation, and the next time that the log has is after the theft.
+func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
+	for _, damage := range []string{"one bit", "one bit at the end", "two bits", "two bits at the end", "the kept times"} {
+		t.Run(damage, func(t *testing.T) {
+			hq, dir := foundNotes(t)
+			phone, _ := enrolClerk(t, hq)
+			addNote(t, phone, 1, "honest")
+			carry(t, phone, hq)
+			addNote(t, phone, 2, "spoilt, "+decaying)
+			carry(t, phone, hq)
+			time.Sleep(20 * time.Millisecond)
+			theft := time.Now()
+			time.Sleep(20 * time.Millisecond)
+			addNote(t, phone, 3, "stolen")
+			if !strings.HasSuffix(damage, "at the end") {
+				carry(t, phone, hq)
+			}
+			must(0, hq.Close())
+			decay(dir, decaying)
+			if strings.HasPrefix(damage, "two bits") {
+				decay(dir, "spoilt")
+			}
+
+			hq = openOffline(t, dir)
+			carry(t, phone, hq)
+			eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
+			if damage == "the kept times" {
+				path := filepath.Join(dir, "first-received")
+				must(0, os.WriteFile(path, make([]byte, len(must(os.ReadFile(path)))), 0o600))
+			}
+			since := func(when time.Time) tidewatch.Effect {
+				return must(hq.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), Since: when}}))
+			}
+			effect, isKnown := since(theft), strings.HasPrefix(damage, "one bit")
+			if isKnown != (effect.Warning == "") || isKnown && effect.Cancelled != 1 {
+				t.Errorf("one operation came after that time, and the revocation would cancel %d, with the warning %q", effect.Cancelled, effect.Warning)
+			}
+			if warning := since(theft.Add(-time.Hour)).Warning; warning != "" && damage != "the kept times" {
+				t.Errorf("a time long before the damage brings the warning %q", warning)
+			}
+		})
+	}
+}

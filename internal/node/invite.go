@@ -180,11 +180,11 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 }
 
 // holdsEarlierGrants reports whether the replica would hold a grant that it had made for an offer in
-// an earlier run. That may be in a group, of which the root says nothing. A hub is not held to
-// groups whose members are all away, unless its folder is a copy. The caller holds the step's lock.
+// an earlier run. That may be in a group, of which the root says nothing. That holds for a hub too,
+// since not every restore can be told from a restart. The caller holds the step's lock.
 func (n *Node) holdsEarlierGrants(offer invite.Offer, key op.Key) bool {
 	s := n.readiness.get()
-	if !s.whole() || s.alone || n.following.Load().All && !s.copied {
+	if !s.whole() || s.alone {
 		return s.whole()
 	}
 	for _, right := range offer.Rights {

@@ -154,7 +154,9 @@ type Node struct {
 // Start opens the folder, shows all that it holds, and joins the network.
 func Start(c Config) (*Node, error) {
 	c.recallJoin()
-	r, snapshot, err := replica.Open(c.Folder, c.Signer, replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow})
+	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow}
+	o.Log.NowMs = time.Now().UnixMilli()
+	r, snapshot, err := replica.Open(c.Folder, c.Signer, o)
 	if err != nil {
 		return nil, err
 	}

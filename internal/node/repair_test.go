@@ -262,14 +262,10 @@ func TestAnUnreadableFileOutsideTheLogDoesNotKeepAReplicaDown(t *testing.T) {
 	}
 }
 
-// imitationFrames is many copies of a frame from another database's log. Each has the checksum for another
-// guess at where the blob will lie in the victim's log, so its author need know that only roughly.
-func imitationFrames(from int64, guesses int, held uint64) (blob []byte) {
-	fs, signer := disktest.New(), op.GenerateSigner()
-	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `CREATE TABLE t (k TEXT PRIMARY KEY);`}, time.Now()))
-	const logHeader = 20
-	le, log := binary.LittleEndian, must(disk.ReadFile(fs, logFile))[logHeader:]
-	frame := log[:le.Uint32(log[4:])]
+// imitationFrames is many copies of a log's frame. Each has the checksum for another guess
+// at where the blob will lie in the victim's log, so its author need know that only roughly.
+func imitationFrames(frame []byte, from int64, guesses int, held uint64) (blob []byte) {
+	le := binary.LittleEndian
 	le.PutUint64(frame[8:], held+2)  // the position of its first record
 	le.PutUint64(frame[16:], held+1) // how many operations were durable before it
 	for guess := range int64(guesses) {
@@ -280,9 +276,48 @@ func imitationFrames(from int64, guesses int, held uint64) (blob []byte) {
 	return blob
 }
 
+// lastFrame is the last frame of a log that has any records.
+func lastFrame(fs disk.FS) (frame []byte) {
+	const logHeader, frameHeader = 20, 34
+	for log := must(disk.ReadFile(fs, logFile))[logHeader:]; len(log) > frameHeader; {
+		size := binary.LittleEndian.Uint32(log[4:])
+		if size <= frameHeader {
+			break
+		}
+		frame, log = log[:size], log[size:]
+	}
+	return frame
+}
+
 // A power cut tears the save of a member's operation. Nothing in its values may be salvaged.
 func TestAValueInATornWriteCannotKeepAReplicaUnsynced(t *testing.T) {
 	a := foundHost(t)
+	victim := tearImitation(t, a, func(*host) []byte {
+		fs, signer := disktest.New(), op.GenerateSigner()
+		must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `CREATE TABLE t (k TEXT PRIMARY KEY);`}, time.Now()))
+		return lastFrame(fs)
+	})
+	victim.eventually("the victim is synced", victim.synced)
+}
+
+// The value holds a well signed operation of the member's, whose parent it never sends.
+func TestAValueInATornWriteDoesNotPassForTheDevicesOwn(t *testing.T) {
+	a := foundHost(t)
+	victim := tearImitation(t, a, func(member *host) []byte {
+		twin := must(member.startOffline(member.fs.Kill()))
+		twin.note("withheld")
+		twin.note("stranded")
+		return lastFrame(twin.fs)
+	})
+	victim.eventually("the victim is synced", victim.synced)
+	if own := victim.readiness.get().strandedOwn; own > 0 {
+		t.Fatalf("the victim waits for the parents of %d writes of its own", own)
+	}
+	must(0, victim.Export(victim.ctx(), io.Discard, replica.Holdings{}))
+}
+
+// tearImitation has a member write copies of a frame as a value, and starts the replica whose save of that was torn.
+func tearImitation(t *testing.T, a *host, frame func(member *host) []byte) (victim *host) {
 	member, victim := a.enrol(), a.enrol()
 	member.wantNotes("a", a.note("a"))
 	victim.eventually("the victim is level", func() bool { return victim.shown.position() == a.shown.position() })
@@ -290,7 +325,7 @@ func TestAValueInATornWriteCannotKeepAReplicaUnsynced(t *testing.T) {
 	must(0, victim.WaitReady(victim.ctx()))
 	before := must(disk.ReadFile(victim.fs, logFile))
 
-	blob := imitationFrames(int64(len(before)), 1000, uint64(victim.shown.position()))
+	blob := imitationFrames(frame(member), int64(len(before)), 1000, uint64(victim.shown.position()))
 	cut := make(chan *disktest.FS, 1)
 	victim.fs.SetHook(func(c disktest.Call) error {
 		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) && len(cut) == 0 {
@@ -309,6 +344,5 @@ func TestAValueInATornWriteCannotKeepAReplicaUnsynced(t *testing.T) {
 	must(0, file.Truncate(end/512*512))
 	must(0, file.Close())
 
-	victim = startHost(t, torn, Config{Signer: victim.config.Signer, Peers: must(a.Status()).Addrs})
-	victim.eventually("the victim is synced", victim.synced)
+	return startHost(t, torn, Config{Signer: victim.config.Signer, Peers: must(a.Status()).Addrs})
 }

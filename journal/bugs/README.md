@@ -72,15 +72,15 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repair-strands-write-on-cancelled-parent](repair-strands-write-on-cancelled-parent.md): a saved write never returned though a peer held its parent, and the status said that all was well
 - [restore-refuses-second-group](restore-refuses-second-group.md): a member of two groups could not restore its own backup, or gain a group by file
 - [retry-ignores-unfound-witness](retry-ignores-unfound-witness.md): during a repair a retry wrote twice, or a saved write was called refused
-- [since-after-repair](since-after-repair.md): after a repair, revoking by a time cancelled earlier honest work †
+- [since-after-repair](since-after-repair.md): after a repair, revoking by a time cancelled earlier honest work
 - [start-deletes-foreign-files](start-deletes-foreign-files.md): a start deleted the user's files whose names began like the replica's
 - [start-fails-on-damage](start-fails-on-damage.md): a start that met damage in a large log panicked or failed †
 - [submitted-proposal-counts-as-acknowledged](submitted-proposal-counts-as-acknowledged.md): a submitted proposal never counted as unacknowledged, and a drop deleted its only copy
 - [thirty-two-bits](thirty-two-bits.md): a 32-bit build compiled, and then ran out of address space †
 - [two-drops](two-drops.md): a writer and the peer that acknowledged its write both dropped the group, and the write was gone
-- [unreadable-requests-file](unreadable-requests-file.md): one bad sector in the file of request ids blocked every start †
+- [unreadable-requests-file](unreadable-requests-file.md): one bad sector in the file of request ids blocked every start
 - [unwritable-tables](unwritable-tables.md): memory grew without bound while only the tables could not be written †
-- [value-imitates-log-frame](value-imitates-log-frame.md): a crafted value in a torn write kept a replica unsynced for good †
+- [value-imitates-log-frame](value-imitates-log-frame.md): a crafted value in a torn write kept a replica unsynced for good
 
 ## Fixed: the fold and the schema language
 
@@ -277,9 +277,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there †
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them †
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
+- [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported †
+- [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount †
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down †
+- [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time †
 - [decayed-last-sync-dropped](decayed-last-sync-dropped.md): a bad bit in the log's last Sync was taken for a torn write, if that Sync had no receipt
 - [declined-list-never-widens](declined-list-never-widens.md): a device that had lost its group never heard of a later grant on the same link †
 - [deep-expression-stops-fold](deep-expression-stops-fold.md): a long chain of generated columns could overflow SQLite's stack in the fold
@@ -288,13 +291,16 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
-- [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes †
+- [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance †
+- [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice †
+- [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
+- [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged †
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget †
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
@@ -319,15 +325,16 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retypers-end-one-another](retypers-end-one-another.md): two deliveries after a shelter had closed and opened again showed as the later one alone
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
-- [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it †
-- [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing †
+- [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down †
+- [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
+- [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
 - [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down †
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
-- [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written †
-- [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced †
+- [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
+- [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
 - [torn-write-taken-for-bad-bit](torn-write-taken-for-bad-bit.md): an ordinary power cut could be taken for decay of the log
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed

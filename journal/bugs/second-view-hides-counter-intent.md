@@ -14,7 +14,6 @@ where only one statement writes each. A column counts towards a row that is save
 **Test.** `TestAnAdditionIsNotTakenForARecountThroughSeveralTriggers` and `TestARecountCountsThroughAnyView` in intent_test.go. They fail without the fix with
 "[[101]], want refused" and "[[110]], want [[100]]".
 
-**Cost.** Those inserts are refused. Where several statements that may run together update one view, its `new.n` still counts as a reading of the counter. A
-change is then refused, and the value that the device holds writes nothing, as in [same-recount](same-recount.md).
+**Cost.** Those inserts are refused.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran 384 generated cases against a concurrent addition: two views, each written by insert or update and showing the counter or not, entered from a client and from two tables' triggers. 84 lost the addition: [command-view-hides-counter-intent](command-view-hides-counter-intent.md).

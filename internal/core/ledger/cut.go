@@ -233,6 +233,9 @@ func (p *planner) receivedBy(chain oplog.Author, timeMs int64) Pos {
 		var err error
 		if p.firstReceived, err = l.log.FirstReceived(p.target); err != nil {
 			p.warn("the times from before a repair of the log cannot be read, so earlier work may be cancelled too: %v", err)
+		} else if p.firstReceived.IsInDoubt(timeMs) {
+			p.warn("damage has destroyed the times at which some operations around then were received, so earlier work may be cancelled too; " +
+				"look at what this cancels, or name the last operation to keep")
 		}
 	}
 	for o := range l.walkBack(l.log.Tips(chain)) {

@@ -75,7 +75,7 @@ type planner struct {
 	named  cut                    // the operations of keep.Through
 	chains map[oplog.Author][]Pos // what keptOn has answered
 
-	firstReceived oplog.FirstReceived // the target's; nil until it is needed
+	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 
 	revocations []op.Revocation
 	warnings    []string

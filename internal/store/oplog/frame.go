@@ -119,6 +119,15 @@ func (f frame) badBit(offset int64) (bit int64, found bool) {
 	return 0, false
 }
 
+// mendedHeader is a copy of the header of a frame that has one bad bit, with that bit put right if it lies there.
+func (f frame) mendedHeader(offset int64) frame {
+	header := slices.Clone(f[:frameHeader])
+	if bit, _ := f.badBit(offset); bit/8 < frameHeader {
+		header[bit/8] ^= 1 << (bit % 8)
+	}
+	return header
+}
+
 // mayLackItsEnd reports whether other bytes, in place of the zeros that end the frame at offset, would
 // make it sound. Running the CRC backwards gives the one change to the last four bytes that does so.
 func (f frame) mayLackItsEnd(offset int64) bool {

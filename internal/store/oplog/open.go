@@ -49,6 +49,9 @@ type Options struct {
 	// remove, since salvage keeps no notes. If it fails, nothing is cut.
 	BeforeCut func(had Pos, own iter.Seq[CutRecord]) error
 
+	// NowMs is the time, if the caller knows it. Whatever damage has destroyed was received before that.
+	NowMs int64
+
 	// Suspect has Open check the whole log, because an earlier Log has found damage in it.
 	Suspect bool
 
@@ -123,7 +126,8 @@ type recovery struct {
 	resumed  bool          // from old; otherwise the caches are being rebuilt
 	lastSync int64         // the offset of the last Sync that was replayed, if any
 
-	endsAtBadBit bool // the frame at which the replay stopped has one
+	endsAtBadBit bool  // the frame at which the replay stopped has one
+	mended       frame // the header of that frame, as it was
 
 	oldTips     []ownTip // what latestFile held
 	hasReadTips bool     // otherwise that is not known
@@ -384,6 +388,9 @@ func (r *recovery) replay() error {
 	for offset := r.end; ; {
 		f, ok, err := r.file.try(offset)
 		r.endsAtBadBit = !ok && f != nil && r.hasOneBadBit(f, offset)
+		if r.endsAtBadBit {
+			r.mended = f.mendedHeader(offset)
+		}
 		if !ok || f.count() == 0 || f.first() != r.len+1 || f.saved() != r.saved {
 			return cmp.Or(err, r.Err())
 		}

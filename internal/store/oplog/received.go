@@ -2,7 +2,10 @@ package oplog
 
 import (
 	"bufio"
+	"cmp"
 	"io"
+	"math"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -15,9 +18,13 @@ import (
 //	id        8  the start of the id
 //	received  8
 //	checksum  4
+//
+// Where times are lost, a record gives the interval that they lay in. It has the end in place of the
+// id, the start in place of the time, and a checksum with another seed.
 const (
 	receivedFile  = "first-received"
 	receivedBytes = 24
+	gapSeed       = 1
 )
 
 // A receivedWriter adds to receivedFile.
@@ -49,6 +56,31 @@ func (w *receivedWriter) add(author op.Key, id op.ID, received int64) {
 	w.out.Write(appendChecksum(le.AppendUint64(b, uint64(max(received, w.earliest))), 0, 0))
 }
 
+// addGap records that some operations were received between two times, and that it is not known when.
+func (w *receivedWriter) addGap(from, to int64) {
+	b := le.AppendUint64(le.AppendUint32(w.out.AvailableBuffer(), 0), uint64(max(from, to)))
+	w.out.Write(appendChecksum(le.AppendUint64(b, uint64(min(from, to))), 0, gapSeed))
+}
+
+// lastReceived is the time of the last operation before the cut, or zero.
+func (r *recovery) lastReceived() int64 {
+	if last, ok, _ := r.file.try(r.lastFrame.offset); ok {
+		return last.received()
+	}
+	return 0
+}
+
+// openedAt is a time by which all that the log has ever held was received.
+func (r *recovery) openedAt() int64 { return cmp.Or(r.opts.NowMs, math.MaxInt64) }
+
+// noteAllTimesLost is for a disk that has no room for the times. It may have none for this either.
+func (r *recovery) noteAllTimesLost() {
+	if w, err := appendToReceived(r.fs, r.lastReceived()); err == nil {
+		w.addGap(w.earliest, r.openedAt())
+		_ = w.finish(nil)
+	}
+}
+
 // finish makes the records durable, or gives their space back if they or the rest of the salvage have failed.
 func (w *receivedWriter) finish(err error) error {
 	defer w.file.Close()
@@ -65,19 +97,29 @@ func (w *receivedWriter) finish(err error) error {
 }
 
 // FirstReceived has the times at which one key's operations were received before they were cut from the log.
-type FirstReceived map[uint64]int64
+type FirstReceived struct {
+	byID map[uint64]int64
+	gaps []interval // Some operations, of any key, were received in each of these, and their times are lost.
+}
+
+type interval struct{ from, to int64 }
+
+// IsInDoubt reports whether some operation may have been received by that time, though Of gives a later one.
+func (f *FirstReceived) IsInDoubt(timeMs int64) bool {
+	return slices.ContainsFunc(f.gaps, func(gap interval) bool { return gap.from <= timeMs && timeMs < gap.to })
+}
 
 // Of is when an operation of that key was first received, given the time in its record.
-func (f FirstReceived) Of(id op.ID, received int64) int64 {
-	if first, wasCut := f[le.Uint64(id[:])]; wasCut {
+func (f *FirstReceived) Of(id op.ID, received int64) int64 {
+	if first, wasCut := f.byID[le.Uint64(id[:])]; wasCut {
 		return min(first, received)
 	}
 	return received
 }
 
 // FirstReceived reads the times for one key. They are empty unless the log has been cut.
-func (l *Log) FirstReceived(author op.Key) (FirstReceived, error) {
-	times := FirstReceived{}
+func (l *Log) FirstReceived(author op.Key) (*FirstReceived, error) {
+	times := &FirstReceived{byID: map[uint64]int64{}}
 	if found, err := disk.Exists(l.fs, receivedFile); !found {
 		return times, err
 	}
@@ -86,23 +128,27 @@ func (l *Log) FirstReceived(author op.Key) (FirstReceived, error) {
 		return times, err
 	}
 	defer file.Close()
-	size, err := file.Size()
+	sectors, err := disk.NewSectorReader(file)
 	if err != nil {
 		return times, err
 	}
-	in, record := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), 1<<20), make([]byte, receivedBytes)
-	for range size / receivedBytes {
-		if _, err := io.ReadFull(in, record); err != nil {
-			return times, err
+	in, record := bufio.NewReaderSize(sectors, 1<<20), make([]byte, receivedBytes)
+	for isSpoilt := false; ; {
+		if _, err := io.ReadFull(in, record); err != nil { // That is the end, which a crash may have torn.
+			return times, nil
 		}
-		if [4]byte(record) != [4]byte(author[:]) {
-			continue
-		}
-		if _, ok := checked(record, 0); ok {
-			var id op.ID
-			copy(id[:], record[4:12])
-			times[le.Uint64(id[:])] = times.Of(id, int64(le.Uint64(record[12:])))
+		received := int64(le.Uint64(record[12:]))
+		if _, isTime := checked(record, 0); isTime {
+			if [4]byte(record) == [4]byte(author[:]) {
+				var id op.ID
+				copy(id[:], record[4:12])
+				times.byID[le.Uint64(id[:])] = times.Of(id, received)
+			}
+		} else if _, isGap := checked(record, gapSeed); isGap {
+			times.gaps = append(times.gaps, interval{received, int64(le.Uint64(record[4:]))})
+		} else if !isSpoilt {
+			isSpoilt = true
+			times.gaps = append(times.gaps, interval{0, math.MaxInt64})
 		}
 	}
-	return times, nil
 }

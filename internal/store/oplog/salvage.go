@@ -51,7 +51,9 @@ func (r *recovery) salvage() error {
 	if disk.IsFull(err) {
 		// Full forms are several times larger. Others' operations have another home.
 		s = r.salvagerOfTail()
-		err = s.save()
+		if err = s.save(); err == nil {
+			r.noteAllTimesLost()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s is damaged after operation %d, and what follows could not be set aside: %w", logFile, r.saved, err)
@@ -129,6 +131,8 @@ type salvager struct {
 	count int
 	loss  Loss
 	next  Pos // the operations before this one are salvaged, or noted as lost
+
+	lastTime int64 // when the last sound frame so far was received
 }
 
 // cachedIDs is the length of a salvager's idCache.
@@ -166,13 +170,10 @@ func (s *salvager) saveAll() (err error) {
 		return err
 	}
 	s.idCache = make([]cachedID, cachedIDs)
-	var earliest int64
-	if last, ok, _ := s.file.try(s.lastFrame.offset); ok {
-		earliest = last.received()
-	}
-	if s.times, err = appendToReceived(s.fs, earliest); err != nil {
+	if s.times, err = appendToReceived(s.fs, s.lastReceived()); err != nil {
 		return err
 	}
+	s.lastTime = s.times.earliest
 	return s.times.finish(s.save())
 }
 
@@ -202,17 +203,19 @@ func (s *salvager) fill(out io.Writer) error {
 // noteLost records the operations that have been passed over before a position.
 // They were received by that time, unless it is zero.
 func (s *salvager) noteLost(end Pos, received int64) {
+	isGapNoted := false
 	for ; s.next < min(end, s.loss.Had+1); s.next++ {
 		e, tip := s.indexed(s.next), s.lostTip(s.next)
+		if !s.noteTime(e, received) && !isGapNoted {
+			s.times.addGap(s.lastTime, cmp.Or(received, s.openedAt()))
+			isGapNoted = true
+		}
 		if tip != (op.ID{}) && tip != e.ID {
 			s.loss.Own = appendLatest(s.loss.Own, tip)
 			continue
 		}
 		if e.ID == (op.ID{}) {
 			continue
-		}
-		if s.times != nil && received != 0 {
-			s.times.add(s.keyOf(e.Author), e.ID, received)
 		}
 		switch {
 		case s.keyOf(e.Author) == s.opts.Own || tip == e.ID:
@@ -221,6 +224,23 @@ func (s *salvager) noteLost(end Pos, received int64) {
 			s.loss.Others = appendLatest(s.loss.Others, e.ID)
 		}
 	}
+}
+
+// noteTime keeps what is known of when the next operation, which is lost, was received: by that
+// time at the latest, unless it is zero. It reports false if the time should be kept, and is not known exactly.
+func (s *salvager) noteTime(e Entry, by int64) bool {
+	if s.times == nil {
+		return true
+	}
+	isExact := by == s.lastTime
+	if f := s.mended; f != nil && f.first() <= s.next && s.next < f.first()+f.count() {
+		by, isExact = f.received(), true
+	}
+	if e.ID == (op.ID{}) || by == 0 {
+		return false
+	}
+	s.times.add(s.keyOf(e.Author), e.ID, by)
+	return isExact
 }
 
 func appendLatest(list []op.ID, id op.ID) []op.ID {
@@ -240,13 +260,16 @@ func (s *salvager) write(o *op.Op) error {
 }
 
 func (s *salvager) rescue(f frame) error {
+	if f.count() > 0 {
+		s.noteLost(f.first(), f.received())
+		s.lastTime = f.received()
+	}
 	for p, b := range f.records() {
 		o := s.rebuild(b, p)
 		if o == nil {
 			s.noteLost(p+1, f.received())
 			continue
 		}
-		s.noteLost(p, f.received())
 		s.next = max(s.next, p+1)
 		if s.idFile != nil {
 			s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
@@ -282,7 +305,7 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 		s.newContexts[record.Context] = *record.spelt
 	}
 	if record.isStandalone() {
-		return s.rebuildOwn(&record)
+		return s.rebuildOwn(&record, p)
 	}
 	key := s.keyOf(record.Author)
 	if s.idFile == nil || key == (op.Key{}) || slices.ContainsFunc(record.Parents, func(p Pos) bool { return s.idOf(p) == op.ID{} }) {
@@ -303,7 +326,7 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 
 // rebuildOwn is rebuild for a record that depends on no other. That may be no record at all, but
 // a value inside a torn one, so it must prove to be an operation of this database.
-func (s *salvager) rebuildOwn(record *stored) *op.Op {
+func (s *salvager) rebuildOwn(record *stored, p Pos) *op.Op {
 	o, err := record.standalone()
 	if err != nil || s.saved > 0 && cmp.Or(o.DB, o.ID) != s.DB() {
 		return nil
@@ -311,10 +334,23 @@ func (s *salvager) rebuildOwn(record *stored) *op.Op {
 	if _, err := op.Verify(o); err != nil {
 		return nil
 	}
-	if o.Author != s.opts.Own {
+	if o.Author != s.opts.Own && s.wasSubmitted(o, record.Author, p) {
 		s.loss.Submitted = appendLatest(s.loss.Submitted, o.ID)
 	}
 	return o
+}
+
+// wasSubmitted reports whether another file bears out that an operation of another key began
+// on this device. A member can put any operation of its own in a value that imitates such a record.
+func (s *salvager) wasSubmitted(o *op.Op, chain Author, p Pos) bool {
+	if s.from != 0 { // The part was set aside for a bad sector, and the other files have moved on since.
+		return true
+	}
+	known := s.KeyOf(chain)
+	isVouchedFor := func(t ownTip) bool {
+		return t.id == o.ID || t.chain == chain && t.pos > p && (known == o.Author || known == op.Key{})
+	}
+	return slices.ContainsFunc(s.oldTips, isVouchedFor) || s.indexed(p).ID == o.ID
 }
 
 // keyOf returns an author's key, or zero if every mention of it is lost.
@@ -375,48 +411,84 @@ func (s *salvager) indexed(p Pos) Entry {
 	return Entry{}
 }
 
-// keepEarlier carries over the operations of an earlier salvage file. If that
-// is damaged too, it also keeps a copy, for a person to look at.
+// keepEarlier carries over the operations of an earlier salvage file. If that is
+// damaged too, it also keeps a copy, for a person to look at. If some of it cannot
+// be read, it keeps the file itself, since that may be read another day.
 func (s *salvager) keepEarlier() error {
 	if found, err := disk.Exists(s.fs, SalvageFile); !found {
 		return err
 	}
-	f, err := s.fs.Open(SalvageFile)
+	isSpoilt, isUnread, err := s.copyEarlier()
+	if err != nil || !isSpoilt {
+		return err
+	}
+	name, err := nameForDamaged(s.fs)
+	if err != nil {
+		return err
+	}
+	if !isUnread {
+		return copySalvage(s.fs, name)
+	}
+	if err := copySalvage(s.fs, SalvageFile+keptSuffix); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(SalvageFile, name); err != nil {
+		return err
+	}
+	if err := finishSettingAside(s.fs); err != nil { // The folder has no salvage file now, so a full disk must end the start too.
+		return fmt.Errorf("set %s aside: %v", SalvageFile, err)
+	}
+	return nil
+}
+
+// copyEarlier writes the sound operations of the salvage file, and says what is wrong with the rest.
+func (s *salvager) copyEarlier() (isSpoilt, isUnread bool, err error) {
+	err = readSalvage(s.fs, func(sectors *disk.SectorReader) error {
+		for earlier := opfile.NewSalvageReader(sectors); ; {
+			o, err := earlier.Next()
+			isSpoilt, isUnread = errors.Is(err, opfile.ErrMalformed), sectors.HasFailed()
+			if isSpoilt || errors.Is(err, io.EOF) {
+				return nil
+			}
+			if err == nil {
+				err = s.write(o)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+	return isSpoilt, isUnread, err
+}
+
+func readSalvage(folder disk.FS, read func(*disk.SectorReader) error) error {
+	f, err := folder.Open(SalvageFile)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	size, err := f.Size()
+	sectors, err := disk.NewSectorReader(f)
 	if err != nil {
 		return err
 	}
-	for earlier := opfile.NewSalvageReader(io.NewSectionReader(f, 0, size)); ; {
-		o, err := earlier.Next()
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case errors.Is(err, opfile.ErrMalformed):
-			return keepCopy(s.fs, io.NewSectionReader(f, 0, size))
-		case err != nil:
-			return err
-		}
-		if err := s.write(o); err != nil {
-			return err
-		}
-	}
+	return read(sectors)
 }
 
-func keepCopy(folder disk.FS, damaged io.Reader) error {
+func copySalvage(folder disk.FS, name string) error {
+	return readSalvage(folder, func(sectors *disk.SectorReader) error {
+		return disk.Replace(folder, name, func(w io.Writer) error {
+			_, err := io.Copy(w, sectors)
+			return err
+		})
+	})
+}
+
+// nameForDamaged is a name that is free for a damaged salvage file.
+func nameForDamaged(folder disk.FS) (string, error) {
 	names, err := folder.List()
-	if err != nil {
-		return err
-	}
 	for n := 1; ; n++ {
 		if name := fmt.Sprintf("%s.damaged.%d", SalvageFile, n); !slices.Contains(names, name) {
-			return disk.Replace(folder, name, func(w io.Writer) error {
-				_, err := io.Copy(w, damaged)
-				return err
-			})
+			return name, err
 		}
 	}
 }

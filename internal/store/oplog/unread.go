@@ -16,7 +16,7 @@ import (
 // So a file of the log that has one is never truncated. It is renamed, and a copy of its good
 // beginning takes its place. Each Open tries the sector again, and salvages what it then can.
 
-// keptSuffix follows the name of a part of the log, on the copy that is about to take its place.
+// keptSuffix follows the name of a part of the log, or of SalvageFile, on the copy that is about to take its place.
 const keptSuffix = ".kept"
 
 // An unreadFile is a former part of the log. Its offsets are those of the whole log.
@@ -132,7 +132,7 @@ func finishSettingAside(folder disk.FS) error {
 	names, err := folder.List()
 	for _, name := range names {
 		part, isCopy := strings.CutSuffix(name, keptSuffix)
-		if err != nil || !isCopy || !ownName.MatchString(part) {
+		if err != nil || !isCopy || !ownName.MatchString(part) && part != SalvageFile {
 			continue
 		}
 		err = folder.Sync()

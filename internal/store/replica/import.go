@@ -319,12 +319,12 @@ func OpenSalvage(folder disk.FS) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	size, err := f.Size()
+	sectors, err := disk.NewSectorReader(f)
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{io.NewSectionReader(f, 0, size), f}, nil
+	}{sectors, f}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"iter"
 	"slices"
 
@@ -91,6 +92,7 @@ type requests struct {
 	unsynced []answer // in the log, and perhaps not in the ring; oldest first
 	byKey    map[requestKey]answer
 	bySlot   map[uint64]requestKey
+	spoilt   []uint64 // the slots of the file that held no sound answer when it was opened
 }
 
 func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
@@ -99,9 +101,11 @@ func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading request ids: %w", err)
 	}
-	for ; len(b) >= answerBytes; b = b[answerBytes:] {
-		if a, ok := decodeAnswer([answerBytes]byte(b)); ok {
+	for slot := range uint64(len(b) / answerBytes) {
+		if a, ok := decodeAnswer([answerBytes]byte(b[slot*answerBytes:])); ok {
 			r.remember(a)
+		} else {
+			r.spoilt = append(r.spoilt, slot)
 		}
 	}
 	if err := r.loadWarnings(); err != nil {
@@ -113,7 +117,6 @@ func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 // readSectors returns a file's contents, with zeros for each sector that keeps failing,
 // as for one whose checksums fail. A missing file is empty.
 func readSectors(folder disk.FS, name string) ([]byte, error) {
-	const sectorBytes, tries = 4096, 8
 	if found, err := disk.Exists(folder, name); !found {
 		return nil, err
 	}
@@ -122,25 +125,11 @@ func readSectors(folder disk.FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	size, err := file.Size()
+	sectors, err := disk.NewSectorReader(file)
 	if err != nil {
 		return nil, err
 	}
-	contents := make([]byte, size)
-	read := func(b []byte, at int) bool {
-		n, _ := file.ReadAt(b, int64(at))
-		return n == len(b)
-	}
-	if read(contents, 0) {
-		return contents, nil
-	}
-	for at := 0; at < len(contents); at += sectorBytes {
-		sector := contents[at:min(at+sectorBytes, len(contents))]
-		for try := 0; try < tries && !read(sector, at); try++ {
-			clear(sector)
-		}
-	}
-	return contents, nil
+	return io.ReadAll(sectors)
 }
 
 // outlastDrop durably marks the answers whose witnesses are about to be dropped with a group.
@@ -198,16 +187,67 @@ func (r *requests) recover(l *ledger.Ledger) error {
 		}
 		r.recall(l.Memo(p, record), log.ID(p), p)
 	}
-	return log.Err()
+	return cmp.Or(log.Err(), r.refill(l))
+}
+
+// refill puts in the ring's spoilt slots the latest answers that the log has and the ring lacks.
+func (r *requests) refill(l *ledger.Ledger) error {
+	isTaken := func(slot uint64) bool {
+		_, taken := r.bySlot[slot]
+		return taken || slot >= r.capacity
+	}
+	free, log := slices.DeleteFunc(r.spoilt, isTaken), l.Log()
+	r.spoilt = nil
+	var found []answer
+	for end, seen := log.Len(), uint64(0); end > 0 && len(free) > 0 && seen < r.capacity; end -= min(end, r.lag) {
+		for _, p := range slices.Backward(slices.Collect(l.LocalRows(end-min(end, r.lag)+1, end))) {
+			record, err := log.Read(p)
+			if err != nil {
+				return err
+			}
+			a, ok := answerOfMemo(l.Memo(p, record), log.ID(p), p)
+			if !ok {
+				continue
+			}
+			seen++
+			if _, known := r.byKey[a.key]; !known && len(free) > 0 {
+				a.serial, free = r.lastSerialOf(free[len(free)-1]), free[:len(free)-1]
+				r.remember(a)
+				found = append(found, a)
+			}
+		}
+	}
+	if err := log.Err(); err != nil {
+		return err
+	}
+	for _, slot := range free { // A blank answer spares the next start this search.
+		found = append(found, answer{serial: r.lastSerialOf(slot)})
+	}
+	_ = r.write(found) // If it fails, the next start searches again.
+	return nil
+}
+
+// lastSerialOf is the serial of the latest answer that a slot can have held.
+func (r *requests) lastSerialOf(slot uint64) uint64 {
+	first := slot + 1
+	return first + (max(r.serial, first)-first)/r.capacity*r.capacity
+}
+
+func answerOfMemo(memo []byte, id op.ID, p Pos) (a answer, ok bool) {
+	if len(memo) < memoBytes {
+		return answer{}, false
+	}
+	a = answer{key: requestKey(memo), witness: id, wrote: true, inLog: p}
+	a.rowsAffected = binary.LittleEndian.Uint32(memo[len(a.key):])
+	return a, true
 }
 
 // recall takes in the memo of the operation at p, if it has one.
 func (r *requests) recall(memo []byte, id op.ID, p Pos) {
-	if len(memo) < memoBytes {
+	a, ok := answerOfMemo(memo, id, p)
+	if !ok {
 		return
 	}
-	a := answer{key: requestKey(memo), witness: id, wrote: true, inLog: p}
-	a.rowsAffected = binary.LittleEndian.Uint32(memo[len(a.key):])
 	if known := r.byKey[a.key]; known.witness == a.witness && known.wrote {
 		a.serial = known.serial
 	} else {

@@ -33,7 +33,7 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 	}
 	u := update{table: t}
 	for n, column := range t.Columns {
-		if column.Counter && (counterUse{c, w, t, n}).feedsBack() {
+		if column.Counter && newCounterUse(c, w, t, n).feedsBack() {
 			u.fedBack = append(u.fedBack, n)
 		}
 	}
@@ -47,7 +47,7 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 		}
 		kind := assigned
 		if t.Columns[n].Counter {
-			kind = counterUse{c, w, t, n}.classify(a.value)
+			kind = newCounterUse(c, w, t, n).classify(a.value)
 		}
 		isExcluded := func(t token) bool { return strings.EqualFold(t.name(), "excluded") }
 		if kind == assigned && slices.Contains(u.fedBack, n) && slices.ContainsFunc(a.value, isExcluded) {
@@ -133,6 +133,18 @@ type counterUse struct {
 	write  *write
 	table  *schema.Table
 	column int
+	// followed has the values that have been traced back already, since triggers may fire one another in a ring.
+	followed map[passedValue]bool
+}
+
+// A passedValue is what a write gives to a column of a view. For an insert, the column is empty and stands for all.
+type passedValue struct {
+	write  *write
+	column string
+}
+
+func newCounterUse(c *conn, w *write, t *schema.Table, column int) counterUse {
+	return counterUse{c, w, t, column, map[passedValue]bool{}}
 }
 
 // classify says whether an expression adds to the counter or recounts it. It returns
@@ -209,10 +221,14 @@ func (u counterUse) reads(e []token) (own, others bool) {
 	}
 	defer func() { c.onRead = nil }()
 	own = !c.compiles(probe)
-	for _, field := range u.triggerFields(e) {
-		others = others || u.isSource(c.scratch.catalog.Target(w.trigger), field.column)
-	}
-	return own, others
+	return own, others || u.readsTriggersRow(e)
+}
+
+// readsTriggersRow reports whether an expression in a trigger on the counter's table reads it from new or old.
+func (u counterUse) readsTriggersRow(e []token) bool {
+	return slices.ContainsFunc(u.triggerFields(e), func(f triggerField) bool {
+		return u.isSource(u.conn.scratch.catalog.Target(u.write.trigger), f.column)
+	})
 }
 
 // feedsBack reports whether the write is an insert that reads the counter in order to make its rows.
@@ -221,10 +237,7 @@ func (u counterUse) feedsBack() (reads bool) {
 	if len(w.source) == 0 || w.trigger == nil && w.with == "" && !slices.ContainsFunc(w.source, func(t token) bool { return t.is("SELECT") }) {
 		return false
 	}
-	for _, field := range u.triggerFields(w.source) {
-		reads = reads || u.isSource(c.scratch.catalog.Target(w.trigger), field.column)
-	}
-	if reads || u.readsThroughView(w.source) {
+	if u.readsTriggersRow(w.source) || u.readsThroughView(w.source) {
 		return true
 	}
 	c.onRead = func(table, column string) { reads = reads || u.isSource(table, column) }
@@ -273,32 +286,35 @@ func (u counterUse) readsThroughView(e []token) bool {
 	if view == nil {
 		return false
 	}
-	if hasWord(trigger.Event, "INSERT") {
-		return len(u.triggerFields(e)) > 0 && u.isFedThroughView()
-	}
 	return slices.ContainsFunc(u.triggerFields(e), func(f triggerField) bool {
-		if by := u.write.firedBy; f.isNew && by != nil {
-			if value := by.valueOf(f.column); value != nil {
-				return u.updateReads(view, by, value)
-			}
-		} else if f.isNew {
-			return u.viewReads(view, "*") // Some other trigger may have set it from any column.
+		if !f.isNew {
+			return u.viewReads(view, Quote(f.column))
 		}
-		return u.viewReads(view, Quote(f.column))
+		return slices.ContainsFunc(u.write.feeders, func(feeder *write) bool {
+			by := u
+			by.write = feeder
+			return by.passesReading(view, f.column)
+		})
 	})
 }
 
-// isFedThroughView reports whether the rows that fire a view's trigger may be made from the counter.
-// Where triggers pass rows on from view to view, any insert on the way may have read it.
-func (u counterUse) isFedThroughView() bool {
-	if by := u.write.firedBy; by != nil {
-		return counterUse{u.conn, by, u.table, u.column}.feedsBack()
+// passesReading reports whether what a write to a view gives its trigger for a column may come from the counter.
+func (u counterUse) passesReading(view *schema.View, column string) bool {
+	passed := passedValue{write: u.write}
+	if !u.write.inserts {
+		passed.column = strings.ToLower(column)
 	}
-	return slices.ContainsFunc(u.write.feeders, func(feeder *write) bool {
-		alone := *feeder
-		alone.feeders = nil // Each of those is looked at in its own turn.
-		return counterUse{u.conn, &alone, u.table, u.column}.feedsBack()
-	})
+	if u.followed[passed] {
+		return false
+	}
+	u.followed[passed] = true
+	if u.write.inserts {
+		return u.feedsBack()
+	}
+	if value := u.write.valueOf(column); value != nil {
+		return u.updateReads(view, value)
+	}
+	return u.viewReads(view, Quote(column))
 }
 
 // valueOf is the expression that an update gives a column, or nil.
@@ -312,17 +328,36 @@ func (w *write) valueOf(column string) []token {
 }
 
 // updateReads reports whether a value in an update of a view may come from the counter.
-func (u counterUse) updateReads(view *schema.View, w *write, value []token) bool {
-	if w.trigger != nil { // Another view passes the update on. Only a bare field is followed back.
-		outer := counterUse{u.conn, w, u.table, u.column}
-		isField := len(value) == 3 && len(outer.triggerFields(value)) == 1
-		return !isField && u.viewReads(view, "*") || outer.readsThroughView(value)
-	}
-	hasSubquery := slices.ContainsFunc(value, func(t token) bool { return t.is("SELECT", "IN") })
-	if hasSubquery || len(w.from) > 0 {
+func (u counterUse) updateReads(view *schema.View, value []token) bool {
+	if u.readsTriggersRow(value) || u.readsThroughView(value) {
 		return true
 	}
-	return slices.ContainsFunc(value, func(t token) bool { return t.isName() && u.viewReads(view, "v."+Quote(t.name())) })
+	hasSubquery := slices.ContainsFunc(value, func(t token) bool { return t.is("SELECT", "IN") })
+	if hasSubquery || len(u.write.from) > 0 {
+		return u.queryReads(view, value)
+	}
+	for t := range tokens(u.spell(value)) {
+		if t.isName() && u.viewReads(view, "v."+Quote(t.name())) {
+			return true
+		}
+	}
+	return false
+}
+
+// queryReads is updateReads for a value that may use other tables. It counts if any of those, or the view, reads the counter at all.
+func (u counterUse) queryReads(view *schema.View, value []token) (reads bool) {
+	c, w := u.conn, u.write
+	from := ""
+	if len(w.from) > 0 {
+		from = ", " + u.spell(w.from)
+	}
+	probe := fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM main.%s AS %s%s", w.with, u.spell(value), Quote(view.Name), Quote(w.alias), from)
+	if u.readsTriggersRow(w.from) || u.readsThroughView(w.from) {
+		return true
+	}
+	c.onRead = func(table, column string) { reads = reads || u.isSource(table, column) }
+	defer func() { c.onRead = nil }()
+	return !c.compiles(probe) || reads
 }
 
 // viewReads reports whether a view's column, or with "*" any of them, may come from the

@@ -173,6 +173,17 @@ func soleWriter(catalog *schema.Catalog, target string, client *write, inTrigger
 	return nil
 }
 
+// mayFire reports whether a write is an insert or an update, of the kind and the table or view that a trigger is for.
+func (w *write) mayFire(catalog *schema.Catalog, trigger *schema.Trigger) bool {
+	if !strings.EqualFold(w.table, catalog.Target(trigger)) {
+		return false
+	}
+	if w.inserts {
+		return hasWord(trigger.Event, "INSERT")
+	}
+	return len(w.assignments) > 0 && hasWord(trigger.Event, "UPDATE")
+}
+
 // planTriggers records in a client's plan what the statements of the triggers that it may fire set.
 func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 	var writes []*write
@@ -191,12 +202,10 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 			writes = append(writes, w)
 		}
 	}
-	feeders := slices.DeleteFunc(append(slices.Clone(writes), client), func(w *write) bool {
-		return !w.inserts || p.catalog.View(w.table) == nil
-	})
+	all := append(slices.Clone(writes), client)
 	for _, w := range writes {
 		w.firedBy = soleWriter(p.catalog, p.catalog.Target(w.trigger), client, writes)
-		w.feeders = feeders
+		w.feeders = slices.DeleteFunc(slices.Clone(all), func(other *write) bool { return !other.mayFire(p.catalog, w.trigger) })
 	}
 	for _, w := range writes {
 		u, err := c.planUpdate(w, p.catalog.Table(w.table))

@@ -96,16 +96,50 @@ func asksForOutline(c *schema.Catalog, sql string) bool {
 	if !containsFold(sql, "pragma") && !containsFold(sql, "sqlite_") {
 		return false
 	}
+	var places tablePlaces
 	for t := range tokens(sql) {
 		name := strings.ToLower(t.name())
+		isTable := places.next(t)
 		pragma, isPragma := strings.CutPrefix(name, "pragma_")
 		isPragma = isPragma && (slices.Contains(describingPragmas, pragma) || slices.Contains(fixedPragmas, pragma))
 		isPragma = isPragma && c.Table(name) == nil && c.View(name) == nil && c.FullText(name) == nil
-		if t.isName() && (isPragma || name == "sqlite_master" || name == "sqlite_schema") {
+		if t.isName() && (isPragma && isTable || name == "sqlite_master" || name == "sqlite_schema") {
 			return true
 		}
 	}
 	return KindOf(sql) == Pragma
+}
+
+// tablePlaces follows a statement's tokens, to tell where a table's name may stand.
+type tablePlaces struct {
+	last    token
+	expects bool         // The next token may name a table.
+	inFrom  map[int]bool // By depth, whether a FROM clause is open.
+}
+
+// next takes the next token, and reports whether it stands in such a place.
+func (p *tablePlaces) next(t token) (isTable bool) {
+	if p.inFrom == nil {
+		p.inFrom = map[int]bool{}
+	}
+	isTable, p.expects = p.expects, false
+	switch {
+	case t.is("FROM") && !p.last.is("DISTINCT"), t.is("JOIN"):
+		p.inFrom[t.depth], p.expects = true, true
+	case t.is("SELECT", "VALUES", "WHERE", "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "RETURNING"):
+		p.inFrom[t.depth] = false
+	case t.is("("):
+		p.expects = isTable && !p.last.is("IN")
+		p.inFrom[t.depth+1] = p.expects
+	case t.is(","):
+		p.expects = p.inFrom[t.depth]
+	case t.is("IN"):
+		p.expects = true
+	case t.is("."), strings.EqualFold(t.name(), "main"), strings.EqualFold(t.name(), "temp"):
+		p.expects = isTable
+	}
+	p.last = t
+	return isTable
 }
 
 func containsFold(s, lower string) bool { return strings.Contains(strings.ToLower(s), lower) }
