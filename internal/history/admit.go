@@ -224,7 +224,9 @@ func (h *History) checkInLog(w *waiting, parents []Index, end chainEnd) (err err
 	if h.hasUnindexed() && h.log.Find(w.op.Op().ID) != 0 {
 		return ErrLater // an import has staged it, and it gets an Index when that is saved
 	}
-	if h.window.holding && h.extendsChain(w.op.Op(), end) {
+	// What a barrier marks may be in the window, and the barrier is foreseen with what is in the log.
+	hasMarks := len(op.MarksOf(w.op.Op().Body)) > 0
+	if h.window.holding && !hasMarks && h.extendsChain(w.op.Op(), end) {
 		h.chooseAncestors(parents)
 		err = h.stage(isChosen)
 	} else {

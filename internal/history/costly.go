@@ -63,11 +63,13 @@ func (h *History) keepBack(w *waiting) {
 // costlyBefore finds a costly operation that must be in the log before o can be judged: a
 // parent, or one on the same chain, which o would fork. A proof counts as on the chain that it
 // accuses too, since the ledger makes the same proof when that chain gains a fifth branch.
+// So must a barrier whose mark o fits, or what the two do together would be foreseen for neither.
 func (h *History) costlyBefore(o *op.Op, parents []Index) *costly {
 	for _, c := range h.window.costly {
 		other := c.op.Op()
 		isOfChain := chainOf(other) == chainOf(o) || other.Accuses(o) || o.Accuses(other)
-		if isOfChain || slices.Contains(parents, c.index) {
+		_, isMarked := slices.BinarySearchFunc(op.MarksOf(other.Body), o.Mark(), op.Mark.Compare)
+		if isOfChain || isMarked || slices.Contains(parents, c.index) {
 			return c
 		}
 	}

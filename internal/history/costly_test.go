@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -94,6 +95,34 @@ func TestAThiefsRevocationGoesBeforeTheThiefsOwn(t *testing.T) {
 	f.wantNext(f.revocation, false, true)
 	f.stageCostly(f.revocation)
 	f.wantSaved(0, true, f.Find(f.revocation.Op().ID))
+}
+
+// The operation comes while the barrier that marks it is itself kept back.
+func TestAnOperationThatFitsAMarkIsKeptBackAfterItsBarrier(t *testing.T) {
+	f := &theft{fixture: newFixtureOf(t, examples.FloodGroups)}
+	f.Visits = func(v ledger.Valid, _ bool) int {
+		if v.Revises() {
+			return limit.CostlyRows
+		}
+		return 0
+	}
+	writer := f.others[0]
+	writer.Partition = "g"
+	marked := writer.Next(op.Merge{})
+	change := f.founder.Next(op.Schema{Text: "DROP POLICY manage ON tasks", Marks: []op.Mark{marked.Op().Mark()}})
+	if err := f.take(change, listedBy(f.founder)); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.take(marked, listedBy(f.founder)); !errors.Is(err, ErrLater) {
+		t.Fatalf("while the change is kept back, the marked operation gets %v", err)
+	}
+	f.stageCostly(change)
+	if err := f.take(marked, listedBy(f.founder)); err != nil {
+		t.Fatal(err)
+	}
+	f.wantSaved(limit.HoldTime, false, f.Len())
+	f.stageCostly(marked)
+	f.wantSaved(0, true, f.Len())
 }
 
 func TestAForkWaitsForTheCostlyOperationOnItsChain(t *testing.T) {

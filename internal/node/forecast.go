@@ -54,9 +54,13 @@ func (f *forecaster) forecast(v ledger.Valid, isOverdue bool) (rows int, costly 
 		return 0, nil
 	}
 	if v.Revises() {
-		return f.forecastBarrier(v, isOverdue)
+		rows, costly = f.forecastBarrier(v, isOverdue)
 	}
-	return f.forecastCascade(v)
+	if costly != nil || v.Op().Body.Kind() != op.KindRows {
+		return rows, costly
+	}
+	cascading, costly := f.forecastCascade(v)
+	return max(rows, cascading), costly
 }
 
 // forecastBarrier lets overdue barriers pass unexamined just after a speculation, and once it
@@ -124,7 +128,9 @@ func (f *forecaster) ofStaged() *change {
 func (f *forecaster) reconsider(v ledger.Valid) *change {
 	if v.Revises() {
 		_, costly := f.changeOfVerdicts(v)
-		return costly
+		if costly != nil || v.Op().Body.Kind() != op.KindRows {
+			return costly
+		}
 	}
 	changes, _ := v.Op().Body.(op.Rows)
 	latest := f.node.shown.current()

@@ -1,15 +1,15 @@
 # late-mark-stalls: writes wait for a policy change that comes into force with a late mark
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** The operation that fits the last mark of a policy change is not counted as one that revises verdicts. So what it cancels is not worked out on a copy. The wait was not timed.
 
-**Cause.** Only barriers and fifth branches are foreseen. By reading, the same holds for the mark of a revocation.
+**Cause.** Only barriers and fifth branches were foreseen. The same held for the mark of a revocation, which ends the wait for other branches, and brings back a suspended key's work.
 
-**Fix.** None was built. The ledger would have to foresee a mark's coming, also on the path that checks row changes ahead of the log.
+**Fix.** An operation that fits an awaited mark counts as one that revises verdicts. It is not checked ahead of the log, and its effect is foreseen by the code that will judge it. So it is kept back, and worked out on a copy, like the barrier itself. It also waits for that barrier if the barrier is being kept back, and a barrier with marks is foreseen only once the window is in the log, so that the effect is foreseen in either order.
 
-**Test.** `TestBugTheLastMarkOfAPolicyChangeIsKnownToReviseVerdicts` in internal/core/ledger/bug_late_mark_stalls_test.go, which is expected to fail.
+**Test.** `TestTheLastMarkOfAPolicyChangeIsForeseen`, which extends the first reproduction, and `TestTheMarkOfARevocationIsForeseen` in internal/core/ledger/foresee_test.go fail without the fix with "is taken for an ordinary one". `TestAnOperationThatFitsAMarkIsKeptBackAfterItsBarrier` in internal/history/costly_test.go holds the order. The random scenarios compare each such forecast with the outcome. The wait itself was not timed.
 
-**Cost.** None known.
+**Cost.** An operation that fits a late mark is admitted within a save, and not in a step.
 
 **Attempts to break it.** None yet.

@@ -180,10 +180,11 @@ func (s *State) putMarks(e *ending, on bool) {
 	}
 }
 
-// putArrival notes that the operation at p fits a mark, or with p zero, that none does.
-func (s *State) putArrival(m op.Mark, p Pos) {
+// putArrival notes that an operation fits a mark, or with a position of zero, that none does.
+func (s *State) putArrival(a arrival) {
+	m, p := a.mark, a.pos
 	state := s.marks.get(m)
-	if state.by == nil || state.at == p {
+	if state.by == nil || state.at == p && !a.foreseen {
 		return
 	}
 	s.changes++
@@ -193,7 +194,7 @@ func (s *State) putArrival(m op.Mark, p Pos) {
 		}
 	}
 	s.marked.set(max(p, state.at), p != 0)
-	s.marks.set(m, markState{state.by, p})
+	s.marks.set(m, markState{state.by, p, a.foreseen})
 	// Reaches are remembered by node, so those that rested on the mark need new nodes.
 	for e := range state.by.values {
 		s.putEnding(e, true)

@@ -108,8 +108,9 @@ func (s *State) sparedBy(e *ending, partition string) (r reach) {
 		if m.Partition != partition {
 			break
 		}
-		r.tips[i] = s.marks.get(m).at
-		if r.tips[i] == 0 {
+		state := s.marks.get(m)
+		r.tips[i] = state.at
+		if state.at == 0 && !state.foreseen {
 			r.through = max(r.through, m.Seq)
 		}
 	}

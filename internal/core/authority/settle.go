@@ -2,6 +2,8 @@ package authority
 
 import (
 	"container/heap"
+	"maps"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -63,9 +65,9 @@ func (s *State) Settle() {
 		}
 	}
 	for _, a := range s.arrived {
-		s.putArrival(a.mark, a.pos)
+		s.putArrival(a)
 	}
-	s.pending, s.arrived = nil, nil
+	s.pending, s.pendingMarks, s.arrived = nil, nil, nil
 	s.revise()
 }
 
@@ -221,13 +223,17 @@ func (h *walkHeap) Pop() any {
 }
 
 // Foresee is the verdicts that there would be if some revocations and withdrawals were
-// appended, and were live. Their positions must follow the log's last. It changes nothing,
-// and the result has no true hash.
-func (s *State) Foresee(acts []*Act) Verdicts {
+// appended, and were live. Their positions must follow the log's last. So were the operations
+// that fit some marks, each of which is given with its prev, or zero. It changes nothing, and
+// the result has no true hash.
+func (s *State) Foresee(acts []*Act, marks map[op.Mark]Pos) Verdicts {
 	point := s.Savepoint()
 	log, changes := s.log, s.changes
 	s.log, s.sums.paused, s.foreseeing = foreseenLog{log, acts}, true, true
 	s.pending = acts
+	for _, m := range slices.SortedFunc(maps.Keys(marks), op.Mark.Compare) {
+		s.arrived = append(s.arrived, arrival{mark: m, pos: marks[m], foreseen: true})
+	}
 	foreseen := s.Verdicts()
 	s.log, s.sums.paused, s.foreseeing = log, false, false
 	s.Rollback(point)
@@ -275,7 +281,7 @@ func (s *State) Rewind(barriers []Pos, unseen bitmap.Set) {
 	}
 	for m, state := range s.marks.entries.All() {
 		if unseen.Has(state.at) {
-			s.putArrival(m, 0)
+			s.putArrival(arrival{mark: m})
 		}
 	}
 	s.revise()

@@ -43,6 +43,8 @@ type State struct {
 	// What has been appended since the last Settle, and has yet to have its effect.
 	pending []*Act
 	arrived []arrival
+	// pendingMarks has the marks of the pending revocations.
+	pendingMarks map[op.Mark]bool
 
 	foreseeing bool                        // only the verdicts matter, and all will be rolled back
 	hidden     bitmap.Set                  // in a past view, the barriers that do not count
@@ -66,6 +68,8 @@ func (r revocationState) stands() bool { return r.enacted && r.withdrawals == 0 
 type markState struct {
 	by *trie[*ending] // one for each barrier that has the mark, by its position
 	at Pos            // the operation that fits it, or zero until that has come
+	// foreseen is set in Foresee if that operation is about to come. At is then its prev, or zero.
+	foreseen bool
 }
 
 type proof struct {
@@ -75,8 +79,9 @@ type proof struct {
 }
 
 type arrival struct {
-	mark op.Mark
-	pos  Pos
+	mark     op.Mark
+	pos      Pos
+	foreseen bool // see markState
 }
 
 // New returns the state of an empty log.
@@ -106,14 +111,41 @@ func (s *State) Append(o Op, act *Act, mark op.Mark) {
 	s.cancelled.Put(o.Pos, !live)
 	s.accounts.charge(o, live)
 	if s.marks.len() > 0 && s.marks.get(mark).by != nil {
-		s.arrived = append(s.arrived, arrival{mark, o.Pos})
+		s.arrived = append(s.arrived, arrival{mark: mark, pos: o.Pos})
 	}
 	switch {
 	case IsBarrier(o.Kind):
 		s.pending = append(s.pending, act)
+		s.notePendingMarks(act)
 	case act != nil && live:
 		s.enact(act, true)
 	}
+}
+
+func (s *State) notePendingMarks(a *Act) {
+	if a.Kind != op.KindRevocation {
+		return
+	}
+	for _, m := range a.Marks {
+		if s.pendingMarks == nil {
+			s.pendingMarks = map[op.Mark]bool{}
+		}
+		s.pendingMarks[m] = true
+	}
+}
+
+// Awaits reports whether a revocation that stands, or has yet to be settled, has the mark of an
+// operation that is not in the log. Its coming ends the wait for other branches.
+func (s *State) Awaits(m op.Mark) bool {
+	if s.pendingMarks[m] {
+		return true
+	}
+	for e := range s.marks.get(m).by.values {
+		if len(e.grants) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Unsettled reports whether Settle has work to do.
@@ -152,7 +184,7 @@ func (s *State) Rollback(point Savepoint) {
 	v := point.Verdicts
 	s.cancelled, s.lapsed, s.revoked = v.Cancelled.Edit(), v.Lapsed.Edit(), v.revoked
 	s.sums = sums{frozen: v.sums}
-	s.toggled, s.pending, s.arrived = nil, nil, nil
+	s.toggled, s.pending, s.pendingMarks, s.arrived = nil, nil, nil, nil
 	s.changes++
 }
 

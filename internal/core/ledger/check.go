@@ -45,6 +45,7 @@ type Valid struct {
 	version  *schema.Version // for the genesis and schema changes
 	memo     []byte          // see WriteRows
 	suspends bool            // see Suspends
+	awaited  bool            // a barrier was waiting for it, by a mark, when it was checked
 	local    bool            // see flagLocal
 }
 
@@ -55,12 +56,12 @@ func (v *Valid) Op() *op.Op { return v.op.Op() }
 func (v *Valid) Catalog() *schema.Catalog { return v.catalog }
 
 // Revises reports whether it can change the verdicts on other operations: it is a revocation,
-// a withdrawal, a proof, a policy change, or the branch that suspends its key.
+// a withdrawal, a proof, a policy change, the branch that suspends its key, or fits a mark that has yet to come.
 func (v *Valid) Revises() bool {
 	if v.version != nil {
 		return v.version.IsBarrier()
 	}
-	return v.suspends || v.act != nil && authority.IsBarrier(v.act.Kind)
+	return v.suspends || v.awaited || v.act != nil && authority.IsBarrier(v.act.Kind)
 }
 
 // Suspends reports whether it was one branch too many for its chain, when it was checked.
@@ -86,6 +87,9 @@ func (l *Ledger) CheckAhead(v op.Verified, logged []Pos, ahead []*Valid) (Valid,
 		return Valid{}, ErrNeedsLog
 	}
 	valid, err := l.checkAll(v, logged, ahead)
+	if valid.awaited {
+		return Valid{}, ErrNeedsLog
+	}
 	valid.parents = nil
 	return valid, err
 }
@@ -126,6 +130,7 @@ func (l *Ledger) checkAll(v op.Verified, parents []Pos, ahead []*Valid) (Valid, 
 	case failure != nil:
 		return Valid{}, failure
 	case err == nil:
+		valid.awaited = l.isAwaited(valid.Op())
 		return valid, nil
 	case slices.ContainsFunc(undecided, func(kind error) bool { return errors.Is(err, kind) }):
 		return Valid{}, err

@@ -6,16 +6,21 @@ import (
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // Foresee is what would be cancelled if all that is staged were committed, and with it
-// next, for which Revises must be true, and which may have one policy change at most. It changes nothing.
+// next, for which Revises must be true, and which may bring one policy change into force at most. It changes nothing.
 func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 	l.settle()
 	var acts []*act
-	barred := l.now.bars
+	barred, marks := l.now.bars, map[op.Mark]Pos{}
 	for _, v := range next {
 		o := v.Op()
+		if v.awaited {
+			marks[o.Mark()] = l.log.Find(o.Prev)
+			barred = l.barsWithMark(o, barred)
+		}
 		if v.suspends {
 			acts = append(acts, l.proofsAgainst(o.Author, o.Partition)...)
 		}
@@ -25,13 +30,15 @@ func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 			// The proofs cancel whatever it does itself. None can suspend the founders' grant.
 		case v.version != nil:
 			barred = l.barsWith(&v)
+		case !authority.IsBarrier(o.Body.Kind()):
+			// It does no more than fit a mark.
 		case v.act.Kind == op.KindProof:
 			acts = l.appendProof(acts, v.act.Suspends, o.Partition)
 		case l.Wanted(o):
 			acts = append(acts, v.act)
 		}
 	}
-	foreseen := l.foresee(acts)
+	foreseen := l.foresee(acts, marks)
 	foreseen.setVerdicts(foreseen.verdicts, barred)
 	return foreseen.Cancelled
 }
@@ -73,11 +80,34 @@ func (l *Ledger) barsWith(change *Valid) bars {
 	return policy.settle(&s)
 }
 
-// foresee is the view that there would be if some live barriers followed all that is staged.
-func (l *Ledger) foresee(next []*act) View {
+// isAwaited reports whether an operation that is not in the log fits a mark of a revocation or of a policy change.
+func (l *Ledger) isAwaited(o *op.Op) bool {
+	if len(l.marking) == 0 || o.Partition == schema.Root {
+		return false
+	}
+	return l.policy.awaited[o.Mark()] || l.authority.Awaits(o.Mark())
+}
+
+// barsWithMark is what would be barred, instead of before, if an operation that fits a mark were next in the log.
+func (l *Ledger) barsWithMark(o *op.Op, before bars) bars {
+	parents, missing := l.Resolve(o)
+	if len(missing) > 0 {
+		return before
+	}
+	e := entrant{mark: o.Mark(), parents: parents}
+	e.Pos = l.log.Len() + 1
+	l.prepare(&e)
+	policy := policyState{bars: before}
+	policy.take(&e, &l.source.schemas)
+	return policy.settle(&l.source)
+}
+
+// foresee is the view that there would be if some live barriers followed all that is staged, and
+// the operations that fit some marks. Each mark is given with its operation's prev.
+func (l *Ledger) foresee(next []*act, marks map[op.Mark]Pos) View {
 	l.settle()
 	foreseen := l.now
-	if len(next) == 0 {
+	if len(next) == 0 && len(marks) == 0 {
 		return foreseen
 	}
 	acts := make([]*authority.Act, len(next))
@@ -85,6 +115,6 @@ func (l *Ledger) foresee(next []*act) View {
 		acts[i] = new(a.Act)
 		acts[i].Pos = l.log.Len() + 1 + Pos(i)
 	}
-	foreseen.setVerdicts(l.authority.Foresee(acts), foreseen.bars)
+	foreseen.setVerdicts(l.authority.Foresee(acts, marks), foreseen.bars)
 	return foreseen
 }

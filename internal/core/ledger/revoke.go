@@ -285,7 +285,7 @@ func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
 		}
 		acts, named = append(acts, n.act), append(named, revokedBy(n.act)...)
 	}
-	after := l.foresee(acts)
+	after := l.foresee(acts, nil)
 	return effectBetween(l.now, after, named), l.failure()
 }
 
