@@ -123,8 +123,10 @@ func (m *Model) Add(op *Op) {
 		m.versions = append(m.versions, e)
 		m.bar(e)
 	case wire.Proof:
-		e.hashed = make([]bool, 1)
-		m.authorities = append(m.authorities, e)
+		if op.Partition == "" || m.Grant(op.Suspends).Scope != "*" {
+			e.hashed = make([]bool, 1)
+			m.authorities = append(m.authorities, e)
+		}
 		m.users[op.Suspends] = append(m.users[op.Suspends], e)
 		m.suspended[suspension{op.Suspends, op.Partition}] = true
 		m.rejudgeUsers(op.Suspends)

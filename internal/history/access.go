@@ -48,7 +48,22 @@ func (h *History) Keeps(group string) bool {
 }
 
 // Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
-func (h *History) Wanted(o *op.Op) bool { return h.ledger.Takes(o) && h.ledger.Wanted(o) }
+func (h *History) Wanted(o *op.Op) bool {
+	return h.ledger.Takes(o) && h.ledger.Wanted(o) && !h.ledger.IsStrayProof(o)
+}
+
+// IsStray reports whether an operation is a live proof in a group of which nothing is known here.
+//
+// A proof costs no allowance, so a key with a grant for every group can make proofs against itself
+// in groups that it invents. Such a proof cancels nothing that is held, and is in no hash. So it is
+// not wanted, and nothing is lacking without it, until the replica holds something of its group.
+func (h *History) IsStray(o *op.Op) bool {
+	return h.ledger.IsStrayProof(o) && h.ledger.Takes(o) && h.ledger.Wanted(o)
+}
+
+// Partitions is how many partitions have an operation in the log. A proof that was stray may be
+// needed once that has changed.
+func (h *History) Partitions() int { return h.log.Partitions() }
 
 // CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 func (h *History) CheckSigners(o *op.Op) error { return h.ledger.CheckSigners(o) }

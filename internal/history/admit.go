@@ -60,16 +60,12 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if h.window.rolledBack || h.Full() {
 		return 0, ErrLater
 	}
-	straySponsor, err := h.awaitVoucher(now, o, how)
-	if err != nil {
-		return 0, err
-	}
 	turn := h.turnOf(now, o, how)
 	if err := h.awaitTurn(o, parents, turn, how); err != nil {
 		return 0, err
 	}
 	w := &waiting{op: v, index: h.Len() + 1}
-	err = ledger.ErrNeedsLog
+	err := ledger.ErrNeedsLog
 	if h.mayWait(o, end) {
 		err = h.checkAhead(w, parents, end.tip)
 	}
@@ -108,7 +104,6 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 		h.recent.add(author, o.Seq, w.index)
 	}
 	h.shares.take(now, turn, visits)
-	h.strays.take(now, straySponsor)
 	if how.Paced {
 		how.Lag = 0 // Its list is stuck by this replica's choice, which does not make the replica behind.
 	}

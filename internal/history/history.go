@@ -46,7 +46,6 @@ type History struct {
 	lag     lagMeter
 	timing  timing
 	shares  shares
-	strays  strays
 
 	mostHeads int // limit.ShownHeads, except in tests
 

@@ -2,15 +2,12 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // failToSaveProof has a thief's fifth branch come, then an honest write, and then the proof of the
@@ -103,43 +100,6 @@ func TestAFailedSaveOfAProofLeavesTheWindowSound(t *testing.T) {
 	t.Run("the fifth branch is costly", func(t *testing.T) { failToSaveProof(t, true) })
 }
 
-// A key with a grant for every group can make a proof against itself in any group that it invents,
-// also once it is revoked. Each is live, and yet only a member who may follow the group is believed.
-func TestAProofInAnUnknownGroupWaitsForAPeerThatMayFollowIt(t *testing.T) {
-	signer := ledgertest.Signer("founder")
-	genesis := ledgertest.Genesis(examples.FloodGroups, 1, signer)
-	founder := ledgertest.Founder(signer, genesis)
-	thief, granted := founder.Enrol(ledgertest.Signer("thief"), "lead", "*")
-	f := &fixture{t: t, now: time.Unix(1e9, 0), replica: ledgertest.New(t, genesis, granted, founder.Revoke(thief))}
-	f.History = New(f.replica.Ledger, op.Key{1}, f.replica.FS)
-	var evidence []op.SignedHeader
-	for i := range int64(5) {
-		branch := *thief
-		branch.Partition, branch.Time = "invented", i
-		evidence = append(evidence, branch.Next(op.Merge{}).Op().SignedHeader())
-	}
-	unchecked, err := op.NewProof(thief.Uses[0], granted.Op().Header(), evidence)
-	if err != nil {
-		t.Fatal(err)
-	}
-	proof, err := op.Verify(unchecked)
-	if err != nil || !f.Wanted(unchecked) {
-		t.Fatalf("the proof is not wanted: %v", err)
-	}
-	f.Appending(func() {
-		if _, err := f.offer(proof, Arrival{Listers: onePeer(thief.Key())}); !errors.Is(err, ErrPaced) {
-			t.Errorf("from the thief: %v", err)
-		}
-		if _, err := f.offer(proof, Arrival{Listers: onePeer(signer.Key())}); err != nil {
-			t.Errorf("from a hub: %v", err)
-		}
-	})
-}
-
-type onePeer op.Key
-
-func (p onePeer) Any(test func(op.Key) bool) bool { return test(op.Key(p)) }
-
 // The ledger makes the proof when the fifth branch comes, so the two must not both be admitted while one waits.
 func TestAProofThatIsKeptBackHoldsUpTheChainThatItAccuses(t *testing.T) {
 	f := newFixture(t)
@@ -185,76 +145,6 @@ func TestAProofThatIsKeptBackHoldsUpTheChainThatItAccuses(t *testing.T) {
 	if err := f.save(); err != nil || Pos(f.Len()) != f.replica.Log().Len() {
 		t.Errorf("the log has %d operations and the history %d: %v", f.replica.Log().Len(), f.Len(), err)
 	}
-}
-
-// rovers is a replica that knows a coordinator of every group, and a volunteer of every group whom that has enrolled.
-type rovers struct {
-	*fixture
-	founder, coordinator, puppet *ledgertest.Author
-	makers                       map[op.Key]op.Verified
-}
-
-func newRovers(t *testing.T) *rovers {
-	signer := ledgertest.Signer("founder")
-	genesis := ledgertest.Genesis(examples.FloodGroups, 1, signer)
-	founder := ledgertest.Founder(signer, genesis)
-	coordinator, first := founder.Enrol(ledgertest.Signer("coordinator"), "coordinator", "*")
-	puppet, second := coordinator.Enrol(ledgertest.Signer("puppet"), "observer", "*")
-	f := &fixture{t: t, now: time.Unix(1e9, 0), replica: ledgertest.New(t, genesis, first, second)}
-	f.History = New(f.replica.Ledger, op.Key{1}, f.replica.FS)
-	return &rovers{f, founder, coordinator, puppet, map[op.Key]op.Verified{coordinator.Key(): first, puppet.Key(): second}}
-}
-
-// offerProofs has a peer list proofs against a key in so many invented groups, and returns how many are taken.
-func (r *rovers) offerProofs(count int, accused *ledgertest.Author, lister op.Key) (taken int) {
-	for range count {
-		group := fmt.Sprint("invented-", r.Len())
-		var evidence []op.SignedHeader
-		for i := range int64(5) {
-			branch := *accused
-			branch.Partition, branch.Seq, branch.Prev, branch.Time = group, 0, op.ID{}, i
-			evidence = append(evidence, branch.Next(op.Merge{}).Op().SignedHeader())
-		}
-		unchecked, err := op.NewProof(accused.Uses[0], r.makers[accused.Key()].Op().Header(), evidence)
-		if err != nil {
-			r.t.Fatal(err)
-		}
-		proof, err := op.Verify(unchecked)
-		if err != nil {
-			r.t.Fatal(err)
-		}
-		r.Appending(func() { _, err = r.offer(proof, Arrival{Listers: onePeer(lister)}) })
-		if err == nil {
-			taken++
-		} else if !errors.Is(err, ErrPaced) {
-			r.t.Fatal(err)
-		}
-	}
-	return taken
-}
-
-// A proof costs no allowance, so a live key must not be able to vouch for its own in groups that it invents.
-func TestALiveKeyCannotFillAHubWithProofsInInventedGroups(t *testing.T) {
-	r := newRovers(t)
-	want := func(what string, want, taken int) {
-		t.Helper()
-		if taken != want {
-			t.Errorf("%s: %d of 50 are taken, want %d", what, taken, want)
-		}
-	}
-	want("on the word of the accused", 0, r.offerProofs(50, r.coordinator, r.coordinator.Key()))
-	want("on the word of its puppet", 1, r.offerProofs(50, r.coordinator, r.puppet.Key()))
-	want("against its puppet", 0, r.offerProofs(50, r.puppet, r.coordinator.Key()))
-	r.now = r.now.Add(limit.StrayProofGap)
-	want("against its puppet, later", 1, r.offerProofs(50, r.puppet, r.coordinator.Key()))
-	want("on the word of an independent hub", 50, r.offerProofs(50, r.puppet, r.founder.Key()))
-
-	// Whoever is left of a revoked sponsor's people was kept on purpose, and may have many to pass on.
-	r.Appending(func() { r.admit(r.founder.Revoke(r.coordinator, r.makers[r.puppet.Key()])) })
-	if err := r.save(); err != nil {
-		t.Fatal(err)
-	}
-	want("once the sponsor is revoked", 50, r.offerProofs(50, r.coordinator, r.puppet.Key()))
 }
 
 // Settle goes through the staged operations in the order of the log.

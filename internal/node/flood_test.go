@@ -112,3 +112,37 @@ func TestOneKeyCannotFillTheDiskWithBranches(t *testing.T) {
 		t.Errorf("the log has grown by %d bytes, which is %d allowances, and holds %d cancelled operations", grown, grown/allowance, must(victim.Status()).Cancelled)
 	}
 }
+
+// A member offers operations that are never judged, each with three new branches of a revoked key behind
+// it. The replica is started afresh for each.
+func TestARestartRemembersWhatALiarHasHadStored(t *testing.T) {
+	t.Parallel()
+	const rounds, perRound = 8, 3
+	victim := newDatabase(t)
+	thief, carrier := op.GenerateSigner(), op.GenerateSigner()
+	penOf := func(s *op.Signer) liar.Pen {
+		must(victim.Do(victim.ctx(), replica.Action{Grants: []replica.Grant{{Key: s.Key(), Role: "clerk", Scope: "*"}}}))
+		return must(locked(victim.Node, func() (liar.Pen, error) { return liar.NewPen(s, victim.replica.Ledger) }))
+	}
+	thiefsPen, carriersPen := penOf(thief), penOf(carrier)
+	must(victim.Do(victim.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}}))
+	store := liar.Store{}
+	store.Add(slices.Concat(thiefsPen.Past, carriersPen.Past)...)
+	branches := store.Add(liar.Branches(thiefsPen, rounds*perRound, op.Merge{})...)
+	withheld := liar.Parent{ID: op.ID{31: 1}, Depth: 1} // A walk comes to the least id last.
+
+	for some := range slices.Chunk(branches, perRound) {
+		pen, dealer := carriersPen, liar.NewDealer(store, 0)
+		dealer.Deal(store.Add(pen.Next(op.Merge{}, append(liar.Parents(some...), withheld)...))...)
+		status := must(victim.Status())
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
+		must(0, liar.Run(ctx, transport.Config{Signer: carrier, DB: status.DB, Peers: status.Addrs, Listen: []string{"127.0.0.1:0"}}, dealer))
+		stop()
+		victim.Close()
+		victim = startHost(t, victim.fs, victim.config)
+	}
+	// The first branch is stored before the chain has forked.
+	if stored := must(victim.Status()).Cancelled; stored == 0 || stored > 1+limit.Loans {
+		t.Errorf("the replica holds %d of the branches", stored)
+	}
+}

@@ -110,6 +110,8 @@ type Node struct {
 	writers  writers       // local writes that hold it or wait for it
 	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
 	saverDue chan struct{} // holds a token if the saver has work
+	// unsavedLoans is what saveLoans has yet to write, or nil. It is guarded by saveMu.
+	unsavedLoans []byte
 
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
 	mu      sync.Mutex
@@ -190,6 +192,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
+	n.restoreLoans()
 	n.members.update(r.Ledger)
 	n.following.Store(&following{})
 	n.groups.everSynced = map[string]bool{}

@@ -135,6 +135,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	}
 	if err == nil {
 		n.load.beginSave(start)
+		n.saveLoans()
 		saved, err = n.replica.Commit(start)
 		n.load.noteSave(time.Now(), n.history.Full())
 		n.noteSave(saved.Batch, time.Since(start), err)

@@ -22,6 +22,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` goes by arrival, which may not be the order of writing
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark take minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK shows, though it fails the present one
+- [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock keeps that time after the revocation
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
@@ -36,7 +37,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-chosen](planted-grant-chosen.md): a device can still take a thief's grant for the honest one
 - [proved-write-forgotten](proved-write-forgotten.md): a copy can answer though a peer that has gone had proved that it lacks a write of its own
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger can cease to fire, and a view can read the other's table
-- [restart-renews-loans](restart-renews-loans.md): each restart of a replica lets a liar have its quota of branches stored again
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [reused-key-inherits-children](reused-key-inherits-children.md): a key whose only insert was cancelled inherits its children and counts when it is used again
 - [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
@@ -46,7 +46,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
-- [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group can store proofs outside their allowances
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that loses its receipt to a power cut, and then a sector to decay, is taken for a torn write
@@ -320,6 +319,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results` †
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
+- [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again †
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning †
 - [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
 - [retypers-end-one-another](retypers-end-one-another.md): two deliveries after a shelter had closed and opened again showed as the later one alone
@@ -333,6 +333,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down †
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
+- [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording

@@ -28,4 +28,4 @@ On eight replicas of a busy machine, `bench equivocate --colluders 2` was `ok` i
 
 **Attempts to break it.** A reviewer who did not write the fix read the walk and the loans for a way to blame or refuse an honest link, and ran valid histories across one link. Two kinds never arrived, and are fixed:
 [exempt-loans-stall](exempt-loans-stall.md) and [one-branch-many-loans](one-branch-many-loans.md). A forged cut stored no more than the quota. With the quota switched off, `TestWalksThatAreAbandonedLeaveFewBranches` fails.
-Three are open: [late-marks](late-marks.md), [restart-renews-loans](restart-renews-loans.md), and [grant-ladder](grant-ladder.md), which shows that the past of a valid loan has no bound once a key that can grant has been stolen.
+Three more were found: [late-marks](late-marks.md), [restart-renews-loans](restart-renews-loans.md), and [grant-ladder](grant-ladder.md), which shows that the past of a valid loan has no bound once a key that can grant has been stolen.

@@ -19,6 +19,7 @@ They fail without the fix with "after 30 s the reader holds 264 operations of 32
 
 **Cost.** A member who lies gets ten times its quota in a day, and nineteen times in a year. With a stolen key that can grant, even a revoked one, it can have branches stored without a bound
 behind an operation that is never judged. It could do that before as well, in the past of a single loan: see [grant-ladder](grant-ladder.md).
+That is open, as [liars-quota-grows](liars-quota-grows.md).
 `bench equivocate --colluders 2` on six replicas stores 25 branches, as before.
 
 **Attempts to break it.** A reviewer who did not write the fix only read it, and ran no new attack. An operation of grants or a revocation cannot be empty, so a

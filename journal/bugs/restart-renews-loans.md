@@ -1,16 +1,17 @@
-# restart-renews-loans: each restart of a replica lets a liar have its quota of branches stored again
+# restart-renews-loans: each restart of a replica let a liar have its quota of branches stored again
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A member offered an invalid operation with a thousand cancelled branches behind it. After three starts the replica held three quotas of them. They change no table, and the liar cannot cause the restarts.
+**How it showed.** A member offered an invalid operation with a thousand cancelled branches behind it. After three starts the replica held three quotas of them.
 
-**Cause.** The loans of [branch-flood](branch-flood.md) are counted in memory.
+**Cause.** The loans of [branch-flood](branch-flood.md) were counted only in memory, and the log does not say who brought an operation.
 
-**Fix.** None. Counting a chain's leftover tips at the start was thought through. The log does not say who brought them, so they would be charged to honest links too, and one liar could then hold those up.
-The accounts would have to be saved in a file of the folder, which was not built.
+**Fix.** The accounts are saved in the file `loans`, before the commit that saves a new loan, and are read at the start. Loans that the log has lost since are left out.
+If the file cannot be read or written, the replica says so in its log and goes on.
 
-**Test.** `TestBugARestartRenewsALiarsQuota` in internal/sync/engine/bug_restart_renews_loans_test.go is expected to fail.
+**Test.** `TestARestartDoesNotRenewALiarsQuota` in internal/sync/engine/ancestors_test.go is the reproduction, and now passes. `TestARestartRemembersWhatALiarHasHadStored` in
+internal/node/flood_test.go does the same to a real node. It fails without the fix with "the replica holds 24 of the branches".
 
-**Cost.** None.
+**Cost.** A new file, of 64 bytes a loan. A save that takes in cancelled branches of a forked key makes two more fsyncs.
 
 **Attempts to break it.** None yet.

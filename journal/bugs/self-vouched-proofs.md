@@ -7,12 +7,11 @@
 **Cause.** The fix of [vanished-group](vanished-group.md) takes a proof in an unknown group from any member who may follow that group, and the accused key is one.
 
 **Fix.** The accused is no voucher. A key with the same sponsor may be its puppet, or an honest hub whose list must not stop for good, so that is believed once in 10 s.
-What remains is [stray-proofs-unbounded](stray-proofs-unbounded.md).
+That left [stray-proofs-unbounded](stray-proofs-unbounded.md), whose fix has replaced this one: such a proof is now taken on nobody's word.
 
-**Test.** `TestALiveKeyCannotFillAHubWithProofsInInventedGroups` in internal/history/proof_test.go. It fails without the fix with "on the word of the accused: 50 of 50 are
+**Test.** `TestProofsInInventedGroupsAreNotStored` in internal/testing/sim/proofs_test.go. The first test offered the proofs straight to the history, and failed without the first fix with "on the word of the accused: 50 of 50 are
 taken, want 0".
 
-**Cost.** If a key has forked in groups that have since vanished, a hub that hears of that only from the same sponsor's keys takes 10 s for each proof. One that hears of it
-only from the forked key itself is not level with that peer until another lists the proof.
+**Cost.** See [stray-proofs-unbounded](stray-proofs-unbounded.md).
 
 **Attempts to break it.** A reviewer who did not write the fix had one thief accuse a puppet whose grant it had cancelled, so that the accused had no sponsor. Offered straight to the history, 50 of 50 such proofs passed the pacing. But by reading, a proof against a cancelled grant is not wanted, so no peer gets one that far. No new hole was found.

@@ -9,13 +9,13 @@ none of the steward's later writes was acknowledged.
 revocations, and liveness does not ask it.
 
 **Fix.** `Wanted` follows from liveness alone. The bound has become a rule of validity, which depends only on the operation's past: under a `*` grant with an allowance,
-one parent must open the group or be work in it. A proof uses no grant, so that rule cannot cover it. A proof in a group of which nothing is known waits until a member
-who may follow the group lists it, which keeps a revoked key from making them without end. A device may also write in any group that has a history.
+one parent must open the group or be work in it. A proof uses no grant, so that rule cannot cover it. A proof in a group of which nothing is known is not taken:
+see [stray-proofs-unbounded](stray-proofs-unbounded.md). A device may also write in any group that has a history.
 
 **Test.** `TestALiveWriteSpreadsThoughTheGrantThatOpenedItsGroupIsCancelled` and `TestAThiefCannotSplitHubsByCancellingTheGrantThatOpenedAGroup` in groups_agree_test.go.
 They fail without the fix with "it did not come about within 30s that two linked hubs show the same tasks". The bounds are held by
-`TestAnAllowanceCannotBeSpentInAGroupThatNobodyHasOpened` in internal/core/ledger/groups_test.go and `TestAProofInAnUnknownGroupWaitsForAPeerThatMayFollowIt` in
-internal/history/proof_test.go. Both first reproductions now pass.
+`TestAnAllowanceCannotBeSpentInAGroupThatNobodyHasOpened` in internal/core/ledger/groups_test.go and `TestProofsInInventedGroupsAreNotStored` in
+internal/testing/sim/proofs_test.go. Both first reproductions now pass.
 
 **Cost.** A new rule of validity. It let a live key with a `*` grant store proofs in invented groups, which is [self-vouched-proofs](self-vouched-proofs.md).
 

@@ -86,6 +86,9 @@ type Act struct {
 	Marks     []op.Mark // for a revocation or a schema change, ascending
 	Withdraws Pos       // for a withdrawal
 	Suspends  GrantID   // for a proof
+	// Unhashed is set for a proof in a group against a grant for every group. A replica that knows
+	// nothing of the group does not take such a proof, so it is in no authority sum.
+	Unhashed bool
 }
 
 // A Target is a revocation as it bears on one key.

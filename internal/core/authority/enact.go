@@ -37,7 +37,7 @@ func (s *State) enact(a *Act, on bool) {
 		s.putRevocation(a.Withdraws, r, nil)
 	case op.KindProof:
 		s.touch(a.Suspends)
-		s.putProof(a.Suspends, proof{a.Pos, a.Partition, on})
+		s.putProof(a.Suspends, proof{a.Pos, a.Partition, on, a.Unhashed})
 		s.reviseProofs(a.Suspends)
 	case op.KindSchema:
 		s.putMarks(&ending{by: a.Pos, marks: a.Marks}, on)
@@ -96,7 +96,9 @@ func (s *State) reviseProofs(g GrantID) {
 		live := s.isMade(g)
 		if live == s.cancelled.Has(p.pos) {
 			s.cancelled.Put(p.pos, !live)
-			s.sums.put(p.partition, s.log.ID(p.pos), live)
+			if !p.unhashed {
+				s.sums.put(p.partition, s.log.ID(p.pos), live)
+			}
 		}
 		s.lapsed.Put(p.pos, live && (!p.enacted || s.endings.get(g) != nil))
 	}

@@ -296,7 +296,7 @@ func (s *State) Omit(acts []Pos) {
 			continue
 		}
 		a := s.log.Act(p)
-		if kind == op.KindProof {
+		if kind == op.KindProof && !a.Unhashed {
 			s.sums.put(a.Partition, a.ID, false)
 		}
 		for _, g := range a.Makes {

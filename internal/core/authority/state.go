@@ -76,6 +76,7 @@ type proof struct {
 	pos       Pos
 	partition string
 	enacted   bool // it suspends the grant; false while it is pending or hidden
+	unhashed  bool // as in its Act
 }
 
 type arrival struct {
@@ -103,8 +104,8 @@ func (s *State) Append(o Op, act *Act, mark op.Mark) {
 	live := s.Allows(o)
 	if o.Kind == op.KindProof {
 		live = s.isMade(act.Suspends)
-		s.putProof(act.Suspends, proof{pos: o.Pos, partition: act.Partition})
-		if live {
+		s.putProof(act.Suspends, proof{pos: o.Pos, partition: act.Partition, unhashed: act.Unhashed})
+		if live && !act.Unhashed {
 			s.sums.put(act.Partition, act.ID, true)
 		}
 	}

@@ -489,6 +489,7 @@ func (l *Ledger) resolveAct(a *act, c *schema.Catalog) (managed []schema.Held, e
 			err = fmt.Errorf("%w: it names no grant that can be suspended there", ErrNotFound)
 		}
 		a.Suspends, a.forker = g.ID, g.Key
+		a.Unhashed = a.Partition != schema.Root && g.Scope == schema.EveryScope
 	case op.Schema:
 		if a.Partition != schema.Root {
 			err = fmt.Errorf("%w: a schema change belongs in the root", ErrCrossPartition)

@@ -11,7 +11,7 @@ import (
 
 // A grant in the root *opens* the group that its scope names. That grant may be cancelled later,
 // while what others wrote in the group stays live. So whether a group is open decides only where
-// an honest device writes, and never what it takes from its peers, shows or hashes.
+// an honest device writes, and never what work it takes from its peers, shows or hashes.
 //
 // An allowance counts in each group, so a grant for every group must not be spent in invented
 // ones. That is a rule of validity, which depends on the operation's own past: see checkOpened.
@@ -101,7 +101,7 @@ func (l *Ledger) openerFor(d *op.Draft, parents []Pos) Pos {
 // IsStrayProof reports whether an operation is a proof in a group of which nothing else is known
 // here. A key with a grant for every group can make those without end, even once it is revoked.
 func (l *Ledger) IsStrayProof(o *op.Op) bool {
-	if o.Body.Kind() != op.KindProof || o.Partition == schema.Root {
+	if o.Body.Kind() != op.KindProof || o.Partition == schema.Root || !l.source.schemas.partitioned() {
 		return false
 	}
 	return !l.HasGroup(o.Partition) && !l.log.Holds(o.Partition) && !l.isMarked(o)

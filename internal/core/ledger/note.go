@@ -111,6 +111,11 @@ func appendAct(b []byte, a *act) []byte {
 		b = codec.AppendInt(b, a.Withdraws)
 	case op.KindProof:
 		b = append(codec.AppendInt(b, a.Suspends), a.forker[:]...)
+		if a.Unhashed {
+			b = append(b, 1)
+		} else {
+			b = append(b, 0)
+		}
 	}
 	return b
 }
@@ -133,6 +138,7 @@ func readAct(tail []byte, a *act) error {
 	case op.KindProof:
 		a.Suspends = authority.GrantID(r.AtMost(uint64(firstLater)-1, "a grant"))
 		r.Fill(a.forker[:])
+		a.Unhashed = r.AtMost(1, "a flag") == 1
 	}
 	return r.Finish()
 }

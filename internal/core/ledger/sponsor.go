@@ -32,14 +32,6 @@ func (l *Ledger) SponsorOf(o *op.Op) Sponsor {
 	return Sponsor{Key: o.Author}
 }
 
-// SponsorOfAccused finds the sponsor of the grant that a proof suspends.
-func (l *Ledger) SponsorOfAccused(proof *op.Op) Sponsor {
-	if g, made := l.madeGrant(proof.Body.(op.Proof).Grant); made {
-		return l.sponsorOf(g)
-	}
-	return Sponsor{Key: proof.Evidence[0].Author}
-}
-
 func (l *Ledger) sponsorOf(g authority.Grant) Sponsor {
 	c, rank := l.catalog(), g.Rank
 	if !c.HasAllowance(g.Role) {

@@ -250,8 +250,6 @@ const (
 	LargeRowBytes = 1024
 	// ShareBurst is how many rows it may write ahead of either.
 	ShareBurst = 8192
-	// StrayProofGap is the time between proofs in unknown groups that are taken on the word of the accused key's own sponsor.
-	StrayProofGap = 10 * time.Second
 	// VisitsPerRow is how many rows that a barrier or a cascade visits count as one that is written.
 	VisitsPerRow = 16
 	// SmallRows is the most rows of an operation that is counted apart from the large ones.

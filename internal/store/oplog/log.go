@@ -92,6 +92,9 @@ func (l *Log) Holds(partition string) bool {
 	return known
 }
 
+// Partitions is how many partitions the log Holds.
+func (l *Log) Partitions() int { return len(l.partitionNumbers) }
+
 // AuthorOf is AuthorIn for the root.
 func (l *Log) AuthorOf(k op.Key) (Author, bool) { return l.AuthorIn(k, "") }
 

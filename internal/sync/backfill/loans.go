@@ -27,18 +27,21 @@ var (
 // In depth-first order, the children of a walk's loans lie on one path. The highest of them has all
 // those loans in its past, so by the parent rule they are on at most four branches of one chain,
 // exempt parents apart. A walk with a fifth is therefore a lie, long before any verdict. A liar may
-// instead abandon each walk in time, or claim exemptions. So loans outlast their walks and their
-// links, and each Borrower may have only so many. That holds up no other link, and any other
-// member's can go on from where it stopped.
+// instead abandon each walk in time, or claim exemptions. So loans outlast their walks, their
+// links and the process (saved.go), and each Borrower may have only so many. That holds up no other
+// link, and any other member's can go on from where it stopped.
 //
 // A valid operation may need any number of exempt parents, and must arrive. So a member is not held
 // to its quota where the exemption is proved: see isExcused. And since a proof may come too late, and
 // honest walks are abandoned too, a member's quota that stays full is raised after waits that double.
 //
+// A stray proof is a chain by itself, and there may be any number. So they all count as one chain's branches.
+//
 // The zero Loans has none.
 type Loans struct {
 	accounts map[accountKey]*account
-	sweepAt  int // the number of accounts at which those that have been repaid are forgotten
+	sweepAt  int  // the number of accounts at which those that have been repaid are forgotten
+	changed  bool // since TakeChanges
 }
 
 // A Borrower is who answers for the loans of a walk.
@@ -56,6 +59,9 @@ type accountKey struct {
 	mayBeExempt bool
 }
 
+// strayProofs is the chain of the account that has those.
+const strayProofs = ^dag.Chain(0)
+
 type account struct {
 	loans   []loan    // one for each branch
 	raises  int       // how often its quota has been raised
@@ -63,9 +69,9 @@ type account struct {
 }
 
 type loan struct {
-	index dag.Index
-	child op.ID
-	walk  uint64 // as the caller numbers them
+	index     dag.Index
+	id, child op.ID
+	walk      uint64 // as the caller numbers them, from 1; zero if it was in an earlier run
 }
 
 // mostAccounts bounds the memory of Loans. It takes hundreds of forked keys to fill it, and the
@@ -75,6 +81,9 @@ const mostAccounts = 1 << 14
 // Allow returns ErrOverdrawn if an unwanted ancestor may not be admitted.
 func (l *Loans) Allow(now time.Time, history dag.Writer, b Borrower, a *Ancestor) error {
 	chain, known := history.AuthorIn(a.Op.Author, a.Op.Partition)
+	if a.IsStray {
+		chain, known = strayProofs, true
+	}
 	ac, quota := l.accounts[accountKey{b, chain, a.MayBeExempt}], limit.Loans
 	if a.MayBeExempt {
 		quota = limit.ExemptLoans
@@ -142,9 +151,12 @@ func (ac *account) replacedBy(history dag.Reader, a *Ancestor) func(loan) bool {
 // if that shows the wanted operation to be invalid.
 func (l *Loans) Add(history dag.Writer, b Borrower, walk uint64, a *Ancestor, i dag.Index) error {
 	chain := history.Entry(i).Author
-	if !history.Forked(chain) {
+	if a.IsStray {
+		chain = strayProofs
+	} else if !history.Forked(chain) {
 		return nil
 	}
+	l.changed = true
 	if len(l.accounts) >= l.sweepAt {
 		l.sweep(history)
 	}
@@ -158,7 +170,7 @@ func (l *Loans) Add(history dag.Writer, b Borrower, walk uint64, a *Ancestor, i 
 	if len(ac.loans) >= limit.Loans && isExcused(history, b, a) {
 		return nil
 	}
-	ac.loans = append(ac.loans, loan{i, a.Child, walk})
+	ac.loans = append(ac.loans, loan{i, a.Op.ID, a.Child, walk})
 	if a.MayBeExempt || len(ac.loans) <= limit.KeyBranches {
 		return nil
 	}

@@ -60,6 +60,8 @@ type Ancestor struct {
 	MayBeExempt bool
 	// WasAside is set if the copy is not from the Cache.
 	WasAside bool
+	// IsStray is set, by whoever admits it, if it is a proof in a group of which nothing is known.
+	IsStray bool
 
 	isKept bool // it is in the child's cut
 	walk   *Walk

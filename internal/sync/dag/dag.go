@@ -61,6 +61,10 @@ type Writer interface {
 	Reader
 	// Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
 	Wanted(o *op.Op) bool
+	// IsStray reports whether an operation is a live proof that is not wanted, since nothing is known of its group.
+	IsStray(o *op.Op) bool
+	// Partitions is how many partitions have an operation that is held.
+	Partitions() int
 	// CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 	CheckSigners(o *op.Op) error
 	// HasMarkOf reports whether an operation fits a mark of any barrier that is held, live or not.

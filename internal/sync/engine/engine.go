@@ -222,6 +222,14 @@ func (e *Engine) AdmitUpTo(now time.Time, most int) (more bool) {
 	return e.history.Accepting() && e.pool.Admit(now, most)
 }
 
+// TakeLoans returns the accounts of what peers have had stored for operations that were never judged,
+// or nil if those have not changed since the last call. The caller saves them before it saves the
+// operations that have been admitted, so that a restart renews no liar's quota.
+func (e *Engine) TakeLoans() []byte { return e.pool.TakeLoans() }
+
+// RestoreLoans takes in what TakeLoans last returned in an earlier run. It must precede any link.
+func (e *Engine) RestoreLoans(saved []byte) error { return e.pool.RestoreLoans(saved) }
+
 // Deadline is when the next step is due if nothing happens, which may have passed. It is zero if
 // there is nothing to do.
 func (e *Engine) Deadline() time.Time { return e.deadline }

@@ -219,6 +219,9 @@ func (l *link) reviewList(now time.Time) {
 	if l.source.WrongStart {
 		l.opener.OpenExactly()
 	}
+	if l.source.MayLackProof() && l.list.CaughtUp() {
+		l.opener.Open()
+	}
 	// An honest sender lists an unwanted operation only with a descendant, once it knows what we
 	// know. If none has come, it has dropped the operation since, or we want it by now. But a list
 	// that lags may yet bring the descendant.

@@ -124,7 +124,7 @@ func (l *link) reviewStanding() {
 // isLevel reports whether all that is wanted of the list's backlog is held. An entry that was
 // passed over counts only if nothing has been admitted since that could have made it wanted.
 func (l *link) isLevel() bool {
-	if !l.list.CaughtUp() {
+	if !l.list.CaughtUp() || l.source.MayLackProof() {
 		return false
 	}
 	history := l.engine.history

@@ -244,6 +244,7 @@ func (l *List) retire(now time.Time, end uint64) {
 		case o.Stage == missing.Held:
 			*l.indexes.At(n) = uint32(o.Index)
 			l.reader.OnChecked(o.Index, l.link)
+		case o.IsStray: // Nothing is lacking without it.
 		default:
 			l.passed = append(l.passed, passedEntry{n, o})
 			l.passedAt = now
@@ -311,10 +312,11 @@ func (l *List) Rebind(entry uint64, id op.ID) *missing.Op {
 }
 
 // Decline passes over an unchecked entry whose id is known. Its operation stays missing for the other lists.
-func (l *List) Decline(d Delivery) {
+// A stray proof does not strand the list, and does not hold up its acknowledgements.
+func (l *List) Decline(d Delivery, isStray bool) {
 	if c := l.cells.At(d.Number); c.op == d.Op {
 		l.reader.Table.Unlist(d.Op, l.link)
-		c.op = &missing.Op{Stage: missing.Dropped, ID: d.Op.ID}
+		c.op = &missing.Op{Stage: missing.Dropped, ID: d.Op.ID, IsStray: isStray}
 	}
 }
 

@@ -33,6 +33,8 @@ type Op struct {
 	Stage Stage
 	// Paced is set while it is Assembled, and waits for its sponsor's turn.
 	Paced bool
+	// IsStray is set if it was Dropped as a proof in a group of which nothing is known.
+	IsStray bool
 	// From is the link whose copy was assembled last, or else the one for whose sake that was withdrawn.
 	From Link
 	// Queued counts the copies that have come and have not been looked at.

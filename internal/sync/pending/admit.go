@@ -39,6 +39,9 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 		p.putAmongPaced(a)
 	case waiting:
 		p.later = append(p.later, a)
+	case p.History.IsStray(a.form):
+		s.noteStray()
+		p.decline(a)
 	case !p.History.Wanted(a.form):
 		p.pass(now, a)
 	case p.mayNotCarry(a):
@@ -72,7 +75,7 @@ func (p *Pool) mayNotCarry(a *arrival) bool {
 func (p *Pool) decline(a *arrival) {
 	s := a.source
 	if s.isCurrent(a) {
-		s.list.Decline(a.Delivery)
+		s.list.Decline(a.Delivery, p.History.IsStray(a.form))
 	}
 	p.Table.Withdraw(a.Op)
 	s.Waste += wasteOf(a.bytes)

@@ -123,6 +123,12 @@ func (p *Pool) climb(now time.Time, a *arrival, most int) error {
 	return err
 }
 
+// TakeLoans is backfill.Loans.TakeChanges.
+func (p *Pool) TakeLoans() []byte { return p.loans.TakeChanges(p.History) }
+
+// RestoreLoans is backfill.Loans.Restore.
+func (p *Pool) RestoreLoans(saved []byte) error { return p.loans.Restore(p.History, saved) }
+
 // carriedRefund is about what an ancestor has been charged by the time that it is admitted.
 const carriedRefund = 2
 
@@ -130,6 +136,7 @@ const carriedRefund = 2
 func (p *Pool) admitAncestor(now time.Time, wanted *arrival, next *backfill.Ancestor, parents []dag.Index) error {
 	s, walk := wanted.source, wanted.walk
 	isLoan := !p.History.Wanted(next.Op)
+	next.IsStray = p.History.IsStray(next.Op)
 	if isLoan {
 		if err := p.loans.Allow(now, p.History, walk.borrower, next); err != nil {
 			return err

@@ -50,6 +50,9 @@ type Source struct {
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
 
+	// strayAmong is how many partitions were held when the list first had a stray proof, or zero.
+	strayAmong int
+
 	backfilling
 
 	aside      ring.Ring[asideCopy] // the unwanted operations that it brought, oldest first
@@ -97,7 +100,15 @@ func (s *Source) Void() {
 	}
 	clear(s.spoilt)
 	s.cache.Clear()
-	s.hasGaps = false
+	s.hasGaps, s.strayAmong = false, 0
+}
+
+func (s *Source) noteStray() { s.strayAmong = cmp.Or(s.strayAmong, s.pool.History.Partitions()) }
+
+// MayLackProof reports whether the list has had a stray proof, and a new group has come since.
+// That may be the proof's group, so the list must be opened again.
+func (s *Source) MayLackProof() bool {
+	return s.strayAmong != 0 && s.strayAmong != s.pool.History.Partitions()
 }
 
 // OnCatalog takes the catalog of the records that follow.

@@ -16,7 +16,7 @@ type View struct {
 	Live      map[op.ID]bool // each of the version's operations is in this,
 	Cancelled map[op.ID]bool // or in this
 	Grants    []op.GrantRef  // the live ones, the founders' too, ascending
-	Proofs    []op.ID        // the live ones, ascending
+	Proofs    []op.ID        // the live ones that are hashed, ascending
 	Lapsed    map[op.ID]bool // the live operations that are not in force
 	Tables    []*Table       // as in Catalog
 }
@@ -60,7 +60,7 @@ func (h *History) View(at, from []op.ID) *View {
 		if !j.inForce(n) {
 			v.Lapsed[n.ID] = true
 		}
-		if n.Body.Kind() == op.KindProof {
+		if proof, isProof := n.Body.(op.Proof); isProof && h.isHashed(proof, n.Partition) {
 			v.Proofs = append(v.Proofs, n.ID)
 		}
 	}
@@ -68,6 +68,12 @@ func (h *History) View(at, from []op.ID) *View {
 	v.Grants = liveGrants(j, live)
 	v.Tables = fold(v.Catalog, live, cancelled, v.Live)
 	return v
+}
+
+// isHashed holds for every proof but one in a group against a grant for every group.
+func (h *History) isHashed(proof op.Proof, partition string) bool {
+	accused := h.byID[proof.Grant.Op].Body.(op.Grants)[proof.Grant.Index]
+	return partition == schema.Root || accused.Scope != schema.EveryScope
 }
 
 // Leftovers is the operations that are outside their partitions' histories, and the heads of

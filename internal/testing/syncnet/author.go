@@ -25,6 +25,8 @@ type Author struct {
 	Padding int
 	// Grant is the operation whose grant it uses, which must have depth 2. Zero means the genesis.
 	Grant op.ID
+	// Body, if set, is that of each operation, in place of a row change.
+	Body op.Body
 
 	last  link
 	count int64 // makes the operations of a copy differ, once Fork has changed it
@@ -66,6 +68,9 @@ func (a *Author) prepare(parents []link) op.Unsigned {
 		DB: DB, Partition: a.Partition, Seq: a.last.seq + 1, Prev: a.last.id, Depth: max(a.last.depth, 1) + 1,
 		Catalog: [32]byte{1}, Time: 1<<40 + a.count, Uses: []op.GrantRef{{Op: cmp.Or(a.Grant, DB)}},
 		Body: op.Rows{{Verb: op.Delete, Key: []op.Value{op.Text(strings.Repeat("x", 44+a.Padding/2)), op.Text(strings.Repeat("y", a.Padding/2))}}},
+	}
+	if a.Body != nil {
+		d.Body = a.Body
 	}
 	if a.Grant != (op.ID{}) {
 		d.Depth = max(d.Depth, 3)

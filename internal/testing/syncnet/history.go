@@ -28,6 +28,8 @@ type History struct {
 	Invalid map[op.ID]bool
 	// Shown has what Credentials returns.
 	Shown [][]byte
+	// Loans is what its replica's engine last gave to be saved.
+	Loans []byte
 	// OnAdmit, if set, is told of each operation that Admit takes, and OnWidespread of each that is widespread.
 	OnAdmit      func(o *op.Op, how history.Arrival)
 	OnWidespread func(i dag.Index)
@@ -218,6 +220,10 @@ func (h *History) Nonce() [16]byte                { return h.op(1).Body.(op.Gene
 // This history knows of no marks, and of no roles.
 func (h *History) HasMarkOf(*op.Op) bool                { return false }
 func (h *History) CanRevoke(op.Key, []op.GrantRef) bool { return false }
+
+// This history takes every proof.
+func (h *History) IsStray(*op.Op) bool { return false }
+func (h *History) Partitions() int     { return 1 }
 
 // CheckSigners refuses any co-signature.
 func (h *History) CheckSigners(o *op.Op) error {

@@ -67,6 +67,9 @@ func (n *Net) Start(author *Author, h *History) *Replica {
 		return Verify(ops)
 	}
 	r.Engine = engine.New(engine.Config{Key: author.Key(), Seed: [32]byte{byte(n.replicas), byte(n.replicas >> 8)}, Verify: verify}, h)
+	if err := r.Engine.RestoreLoans(h.Loans); err != nil {
+		n.t.Fatal(err)
+	}
 	r.Host.Start(r)
 	return r
 }
@@ -202,6 +205,9 @@ func (r *Replica) step() {
 	r.began, r.due = r.net.Now(), time.Time{}
 	r.Steps++
 	more := r.Engine.Admit(r.began)
+	if loans := r.Engine.TakeLoans(); loans != nil {
+		r.Loans = loans
+	}
 	r.Do(func() {
 		r.flush()
 		if deadline := r.Engine.Deadline(); more {
