@@ -146,6 +146,10 @@ var mechanisms = []mechanism{
 		"pending/assemble.go", "impostor := !a.Op.KnownByID() &&", "impostor := false &&"},
 	{"a child is checked against the parents that it assumed", "pending", "TestAChildIsNotAdmittedOnAnotherBranchOfItsParent",
 		"pending/admit.go", "failed || p.assumedWrongly(a)", "failed"},
+	{"records that fail in turn are fetched in full form together", "../testing/sim", "TestManyWritesWhoseGrantWasLeftOutCostNoRoundTripEach",
+		"pending/assemble.go", "\t\ts.noteSpoilt(a)\n", ""},
+	{"a list that had a stray proof is opened again for a new group", "../testing/sim", "TestAProofThatWasStrayIsTakenOnceItsGroupHasWork",
+		"engine/reading.go", "if l.source.MayLackProof() &&", "if false &&"},
 
 	// Cancelled ancestors.
 	{"unwanted operations are kept for a while", "engine", "TestCancelledAncestorsComeWithTheirDescendant",
@@ -174,6 +178,8 @@ var mechanisms = []mechanism{
 		"backfill/loans.go", "walk) > limit.KeyBranches {", "walk) < 0 {"},
 	{"loans outlast their walks", "../testing/liar", "TestWalksThatAreAbandonedLeaveFewBranches",
 		"backfill/loans.go", "if !known ||", "if true || !known ||"},
+	{"stray proofs are loans too", "../testing/sim", "TestProofsInInventedGroupsAreCarriedInOnlyToAQuota",
+		"pending/ancestors.go", "next.IsStray = p.History.IsStray(next.Op)", ""},
 	{"an invalid descendant discredits its author", "engine", "TestAnInvalidDescendantBringsInCancelledOperationsOnlyOnce",
 		"pending/admit.go", "p.discredited[author] = true", "_ = author"},
 

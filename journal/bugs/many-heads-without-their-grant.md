@@ -1,19 +1,19 @@
-# many-heads-without-their-grant: a new volunteer's 600 writes take minutes to arrive if the list leaves their grant out
+# many-heads-without-their-grant: a new volunteer's 600 writes took minutes to arrive if the list left their grant out
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** As in [head-without-its-grant](head-without-its-grant.md), a coordinator's device was restored from a backup, and enrolled a volunteer. The
-volunteer wrote 600 times. Between two honest replicas with a round trip of 100 ms, those took up to 171 s to arrive, where one write takes 3 to 14 s. Nothing
-is lost.
+volunteer wrote 600 times. Between two honest replicas with a round trip of 100 ms, those took up to 171 s to arrive, where one write takes 3 to 14 s.
 
-**Cause.** By reading, the list is opened strictly only once it no longer lags, and each write that lacks its grant is first fetched in full and passed over.
-That was not confirmed by a trace.
+**Cause.** A trace showed one `PullFull` in each round trip. Every write names its grant by the coordinator's chain and a seq, and to the reader that name meant one of the coordinator's lost writes.
+So each record failed, and could do so only once the full form of its prev had come. A checksum would have shown the mistake, but it is compared only when its whole batch is settled.
 
-**Fix.** None. Opening strictly at the first such write, while the list still lags, cured two of the six slow cases, and made one slower, so it was not kept.
-Reopening a lagging list also risks one that never gets to its end.
+**Fix.** Once three records of a link have failed in turn, each after waiting for a parent, all of that link's records that wait for a parent are fetched in full form together.
+That serves any name that means two operations, and not only a grant's.
 
-**Test.** `TestBugManyWritesWhoseGrantWasLeftOutTakeMinutes` in internal/testing/sim/bug_many_heads_without_their_grant_test.go is expected to fail.
+**Test.** `TestManyWritesWhoseGrantWasLeftOutCostNoRoundTripEach` in internal/testing/sim/opening_test.go has the reproduction and nine variants, which now take 2 to 8 s.
+It fails without the fix with "the reader waited 2m22s for the writes".
 
-**Cost.** None.
+**Cost.** Some records that would have been good are fetched again in full form.
 
 **Attempts to break it.** None yet.

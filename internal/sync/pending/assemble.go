@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/missing"
@@ -327,6 +328,31 @@ func (p *Pool) spoil(now time.Time, a *arrival) {
 			}
 		}
 		s.list.WantFull(a.Number)
+		s.noteSpoilt(a)
 	}
 	p.release(a)
+}
+
+// mostSpoiltInTurn is how many records may each fail after waiting for the one before, until all that wait are given up.
+const mostSpoiltInTurn = 3
+
+// noteSpoilt looks for a name that means another operation here, and that a whole chain of records
+// uses, as they do their grant's. Each would fail only after the full form of the last had come, and so
+// cost a round trip. The records that wait for a parent are then all fetched in full form, together.
+func (s *Source) noteSpoilt(a *arrival) {
+	followsSpoilt := a.hasWaited && s.pool.calledAt.Sub(s.spoiltAt) < limit.DoubtTime
+	s.spoiltAt = s.pool.calledAt
+	if !followsSpoilt {
+		s.spoiltInTurn = 0
+	}
+	s.spoiltInTurn++
+	if s.spoiltInTurn < mostSpoiltInTurn {
+		return
+	}
+	for _, waiting := range s.parkedInOrder() {
+		if waiting.waits == forParent {
+			s.unpark(waiting)
+			s.pool.giveUp(waiting, false)
+		}
+	}
 }

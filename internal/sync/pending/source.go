@@ -47,6 +47,9 @@ type Source struct {
 
 	// spoilt has the hash of the rest of each record that failed, to compare with its full form.
 	spoilt map[uint64][sha256.Size]byte
+	// spoiltInTurn counts the records that have lately failed, each after it had waited. The last did at spoiltAt.
+	spoiltInTurn int
+	spoiltAt     time.Time
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,73 @@ func TestAHeadWhoseGrantWasLeftOutIsTaken(t *testing.T) {
 	}
 	t.Run("by a guess, control", func(t *testing.T) { byGuess(t, false) })
 	t.Run("by a guess", func(t *testing.T) { byGuess(t, true) })
+}
+
+// These are the cases of TestAHeadWhoseGrantWasLeftOutIsTaken, with many writes in place of one. Each
+// names its grant. That name may mean one of the restored key's lost writes to the reader, or nothing.
+func TestManyWritesWhoseGrantWasLeftOutCostNoRoundTripEach(t *testing.T) {
+	for _, c := range []leftOutGrant{
+		{writes: 600, lost: 5, revoked: true},
+		{writes: 10_000, lost: 5, revoked: true},
+		{writes: 600, lost: 5},
+		{writes: 600, lost: 5, before: 2, revoked: true},
+		{writes: 600, lost: 5, before: 2},
+		{writes: 600, lost: 1, before: 2},
+		{writes: 600, lost: 5, chains: limit.ExactChains + 100, revoked: true},
+		{writes: 600, lost: 5, chains: limit.ExactChains + 100},
+		{writes: 600, lost: 1, before: 2, chains: limit.ExactChains + 100},
+		{writes: 600, chains: limit.ExactChains + 100},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), c.run)
+	}
+}
+
+type leftOutGrant struct {
+	writes  int  // the volunteer's
+	lost    int  // the coordinator's writes that its backup lacked
+	revoked bool // those are cancelled
+	before  int  // its writes between the restore and the grant
+	chains  int  // of other members, which both replicas hold
+}
+
+func (c leftOutGrant) run(t *testing.T) {
+	w, reader, sender := readerAndSender()
+	defer w.close()
+	coordinator, others := w.enrol("coordinator", 1)[0], w.enrol("volunteer", c.chains)
+	shared := []op.Verified{w.base[len(w.base)-1]}
+	for _, a := range others {
+		shared = append(shared, a.Next(ledgertest.Report(group, "s", 1), shared[len(shared)-1]))
+	}
+	reports := func(a *ledgertest.Author, count int, arrivals int64) (ops []op.Verified) {
+		for range count {
+			ops = append(ops, a.Next(ledgertest.Report(group, "kept", arrivals)))
+		}
+		return ops
+	}
+	kept := coordinator.Next(ledgertest.Shelter(group, "kept"))
+	restored := *coordinator
+	lost := reports(coordinator, c.lost, 1)
+	var regranting []op.Verified
+	if c.revoked {
+		revocation := w.founder.Revoke(coordinator, kept)
+		again, regrant := w.founder.Enrol(coordinator.Signer, "coordinator", group)
+		restored.Uses, regranting = again.Uses, []op.Verified{revocation, regrant}
+	}
+	before := reports(&restored, c.before, 2)
+	volunteer, grant := restored.Enrol(ledgertest.Signer("volunteer"), "volunteer", group)
+	writes := reports(volunteer, c.writes, 1)
+	reader.start(slices.Concat(w.base, []op.Verified{kept}, lost, regranting, shared)...)
+	sender.start(slices.Concat(w.base, []op.Verified{kept}, regranting, before, []op.Verified{grant}, writes, shared)...)
+
+	w.join(reader, sender)
+	var waited time.Duration
+	for ; waited < 10*time.Minute && reader.history.Find(writes[len(writes)-1].Op().ID) == 0; waited += time.Second {
+		w.Run(time.Second)
+	}
+	t.Logf("the writes came after %v", waited)
+	if waited > convergeWithin {
+		t.Errorf("the reader waited %v for the writes: %v", waited, w.err)
+	}
 }
 
 func readerAndSender() (w *world, reader, sender *node) {
