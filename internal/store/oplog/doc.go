@@ -10,7 +10,7 @@
 //	ops.index       an Entry for each position, in checksummed blocks (index.go)
 //	ops.ids.A-B     positions A to B, sorted by id (runs.go)
 //	ops.checkpoint  what is kept in memory, as of some position (checkpoint.go)
-//	ops.latest      the last operation of each of the device's own chains (latest.go)
+//	ops.latest      the log's length, and the last operation of each of the device's own chains (latest.go)
 //	ops.damaged     exists from the discovery of damage until its repair
 //	salvage         operations rescued from beyond damage (salvage.go)
 //	salvage.json    what the damage has lost (loss.go)
@@ -23,7 +23,7 @@
 // The log and its index go on in further files after each GiB, such as
 // ops.log.part-000001 (series.go).
 //
-// Only ops.log is fsynced on the write path. Open loads the checkpoint and
+// A Sync fsyncs ops.log and then ops.latest, and no other file. Open loads the checkpoint and
 // replays the log from there, or from the start if any cache is missing,
 // damaged or belongs to another log.
 //

@@ -9,9 +9,10 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// latestFile names the last saved operation of each of the device's own chains. The index lags
-// behind the log, and so would not name the very writes that are likeliest to exist nowhere else.
-// If damage destroys one, this file shows that it was saved, and which operation has to come back.
+// latestFile has the length of the log, and names the last saved operation of each of the device's own chains.
+// A Sync that has decayed can look just like one that a crash has torn, and its receipt may have decayed
+// with it. The index lags behind the log, and so would not name the very writes that are likeliest to exist
+// nowhere else. This file shows that they were saved, and which operations have to come back.
 //
 // It sorts before the log, as the index does, so that a copy of a running folder has no later one.
 const latestFile = "ops.latest"
@@ -25,6 +26,9 @@ type ownTip struct {
 	pos   Pos
 	id    op.ID
 }
+
+// wholeLog stands for the chain of the tip that has only the length of the log, and no id.
+const wholeLog = ^Author(0)
 
 func (t ownTip) encode() []byte {
 	b := make([]byte, tipBytes-4, tipBytes)
@@ -52,7 +56,7 @@ func readOwnTips(folder disk.FS) (tips []ownTip, ok bool) {
 	return nil, false
 }
 
-// A tipBook keeps latestFile. A tip is written after the fsync of its operation, and has no fsync of its own.
+// A tipBook keeps latestFile. A tip is written after the fsync of its operation, and is fsynced before that counts as saved.
 type tipBook struct {
 	folder disk.FS
 	file   disk.File // nil until the first write
@@ -80,29 +84,47 @@ func (b *tipBook) note(t ownTip) {
 	}
 }
 
-// commit takes the staged operations as saved.
-func (b *tipBook) commit() {
+// commit takes the staged operations as saved, in a log of that length.
+func (b *tipBook) commit(length Pos) {
+	b.note(ownTip{chain: wholeLog, pos: length})
 	for _, t := range b.staged {
 		b.note(t)
 	}
 	b.staged = b.staged[:0]
 }
 
-// write brings the file up to date. What fails is tried again by the next call.
-func (b *tipBook) write() error {
-	if b.file == nil && len(b.unwritten) > 0 {
-		file, err := b.folder.Open(latestFile)
-		if err != nil {
-			return err
-		}
-		b.file = file
+// save brings the file up to date, durably. A failed fsync may have dropped any write, so the next call makes them all again.
+func (b *tipBook) save() error {
+	if len(b.unwritten) == 0 {
+		return nil
+	}
+	if err := b.open(); err != nil {
+		return err
 	}
 	for _, slot := range b.unwritten {
 		if _, err := b.file.WriteAt(b.tips[slot].encode(), int64(slot)*tipBytes); err != nil {
 			return err
 		}
 	}
+	if err := b.file.Sync(); err != nil {
+		return err
+	}
 	b.unwritten = b.unwritten[:0]
+	return nil
+}
+
+func (b *tipBook) open() error {
+	if b.file != nil {
+		return nil
+	}
+	file, err := b.folder.Open(latestFile)
+	if err != nil {
+		return err
+	}
+	if err := b.folder.Sync(); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	b.file = file
 	return nil
 }
 
@@ -113,26 +135,18 @@ func (b *tipBook) close() {
 }
 
 // SyncOwnTips makes sure that the loss of any of the device's saved operations would be noticed,
-// even after a power cut. It may not run beside a Flush.
+// even if a Sync has failed to record them. It may not run beside a Flush.
 func (l *Log) SyncOwnTips() error {
-	b := &l.ownTips
-	if len(b.tips) == 0 || l.doubtful != 0 || l.uncut != nil {
+	if l.doubtful != 0 || l.uncut != nil {
 		return nil
 	}
-	b.unwritten = b.unwritten[:0]
-	for slot := range b.tips { // An earlier fsync may have failed, and dropped them.
-		b.unwritten = append(b.unwritten, slot)
-	}
-	if err := b.write(); err != nil {
-		return err
-	}
-	return errors.Join(b.file.Sync(), l.fs.Sync())
+	return l.ownTips.save()
 }
 
 // lostTip returns the id of the device's own tip at a position beyond the cut, or zero.
 func (r *recovery) lostTip(p Pos) op.ID {
 	for _, t := range r.oldTips {
-		if t.pos == p {
+		if t.pos == p && t.chain != wholeLog {
 			return t.id
 		}
 	}
@@ -144,6 +158,7 @@ func (r *recovery) settleOwnTips() error {
 	isCut := func(t ownTip) bool { return t.pos > r.saved }
 	replayed := r.ownTips.tips
 	r.ownTips = tipBook{folder: r.fs, slots: map[Author]int{}}
+	r.ownTips.commit(r.saved)
 	for _, t := range r.oldTips {
 		if r.resumed && !isCut(t) {
 			r.ownTips.note(t)
@@ -154,9 +169,6 @@ func (r *recovery) settleOwnTips() error {
 	}
 	if !r.hasReadTips || slices.ContainsFunc(r.oldTips, isCut) {
 		return r.fs.Remove(latestFile)
-	}
-	if slices.Equal(r.ownTips.tips, r.oldTips) {
-		r.ownTips.unwritten = nil
 	}
 	return nil
 }

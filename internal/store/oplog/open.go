@@ -404,7 +404,7 @@ func (r *recovery) replay() error {
 		}
 		if f.isLast() {
 			r.lastSync = r.end
-			r.ownTips.commit()
+			r.ownTips.commit(r.len)
 			r.commit(frameID{offset, f.sum()}, offset+f.size())
 		}
 		offset += f.size()
@@ -540,7 +540,7 @@ func (r *recovery) settle() error {
 	if r.dirtyTail {
 		return r.Err()
 	}
-	_ = r.ownTips.write() // The next Sync tries again.
+	_ = r.ownTips.save() // The next Sync tries again.
 	r.writeIndex(r.saved, 1)
 	r.trimTail()
 	r.drawInterval()

@@ -57,8 +57,8 @@ func (f *Flush) Save() {
 		return
 	}
 	l.writeReceipt(l.len, l.end+int64(len(f.frames)))
-	l.ownTips.commit()
-	_ = l.ownTips.write() // Like the receipt, it is allowed to fail.
+	l.ownTips.commit(l.len)
+	_ = l.ownTips.save() // The operations are durable even if this fails, and the next Sync tries again.
 	f.checkpoint = l.checkpointer.due(l.len, l.end+int64(len(f.frames)))
 	if f.checkpoint {
 		l.writeIndex(l.len, 1)
@@ -123,8 +123,7 @@ func (l *Log) cutTail() error {
 	return nil
 }
 
-// writeReceipt is allowed to fail. All that is lost then is the knowledge that
-// damage to the last Sync, if any comes, is not a torn write.
+// writeReceipt is allowed to fail, since latestFile also shows that the last Sync was saved.
 func (l *Log) writeReceipt(durable Pos, end int64) {
 	l.scratch = appendReceipt(l.scratch[:0], durable, end)
 	_, _ = l.log.WriteAt(l.scratch, end)

@@ -11,7 +11,7 @@ import (
 )
 
 // This file is about a last Sync that is not whole, and that nothing shows to have been saved.
-// Nearly always a crash has torn it. But it may have been saved, have lost its receipt to a power cut, and have decayed.
+// Nearly always a crash has torn it. But it may have been saved and have decayed, if its receipt and latestFile have both been lost.
 
 // atomicBytes is the least that a disk writes whole or not at all.
 const atomicBytes = 512

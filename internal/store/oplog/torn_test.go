@@ -46,17 +46,59 @@ func overwrite(t *testing.T, folder disk.FS, offset int64, b []byte) {
 	check(t, errors.Join(err, f.Sync(), f.Close()))
 }
 
-// zeroedAfterAPowerCut is the folder with no receipt, and with a sector of its first write reading as zeros.
-func (y *youngLog) zeroedAfterAPowerCut(t *testing.T) *disktest.FS {
-	folder := y.folder.Crash(nil)
+// unwitnessed is a folder after a power cut that came just after the fsync of the log, so that nothing else shows that Sync.
+func unwitnessed(t *testing.T, folder *disktest.FS) *disktest.FS {
+	folder = folder.Crash(nil)
+	check(t, errors.Join(folder.Remove(latestFile), folder.Sync()))
+	return folder
+}
+
+// zeroASector has a sector of the first write read as zeros.
+func (y *youngLog) zeroASector(t *testing.T, folder *disktest.FS) *disktest.FS {
 	overwrite(t, folder, (y.start/atomicBytes+2)*atomicBytes, make([]byte, atomicBytes))
 	return folder
+}
+
+func TestAZeroedSectorInALastSaveIsNotTakenForATornWrite(t *testing.T) {
+	y := newYoungLog(t)
+	folder := y.zeroASector(t, y.folder.Crash(nil))
+	if mustOpen(t, folder, tiny).Damage() == nil {
+		t.Fatal("two saved writes were dropped, and no damage is reported")
+	}
+	equal(t, "the salvage", "", salvaged(t, folder), y.own[1:])
+}
+
+// What a peer wrote has been acknowledged. The whole Sync reads as zeros, as if it had never begun.
+func TestTheLossOfAWholeLastSyncOfOthersWritesIsNoticed(t *testing.T) {
+	for name, end := range map[string]func(*disktest.FS) *disktest.FS{
+		"a power cut": func(folder *disktest.FS) *disktest.FS { return folder.Crash(nil) },
+		"a power cut before the second fsync, a start and another": func(folder *disktest.FS) *disktest.FS {
+			folder = unwitnessed(t, folder)
+			mustOpen(t, folder, tiny)
+			return folder.Crash(nil)
+		},
+	} {
+		h, folder := newHistory(1, 2), disktest.New()
+		l := mustOpen(t, folder, tiny)
+		h.stage(t, l, 1)
+		check(t, h.sync(l))
+		start, it := l.end, h.add(signer(7), 0, nil, row(10))
+		l.Append(it.v, it.parents, Mark{}, nil)
+		check(t, h.sync(l))
+		folder = end(folder)
+		overwrite(t, folder, start, make([]byte, l.end+frameHeader-start))
+		if mustOpen(t, folder, tiny).Damage() == nil {
+			t.Errorf("after %s a saved operation was dropped in silence", name)
+		}
+		loss, _ := ReadLoss(folder)
+		equal(t, "the own operations lost after", name, len(loss.Own), 0)
+	}
 }
 
 func TestSeveralBadBytesInALastSyncWithNoReceiptAreNotTakenForATornWrite(t *testing.T) {
 	y := newYoungLog(t)
 	for _, offset := range []int64{0, 6, 12, 24, 100, 1500} {
-		folder := y.folder.Crash(nil)
+		folder := unwitnessed(t, y.folder)
 		overwrite(t, folder, y.start+offset, []byte("decay"))
 		if mustOpen(t, folder, tiny).Damage() == nil {
 			t.Fatalf("with bad bytes at %d, two saved writes were dropped in silence", offset)
@@ -70,7 +112,7 @@ func TestAWriteThatStopsShortIsNotTakenForDamage(t *testing.T) {
 	t.Parallel()
 	y := newYoungLog(t)
 	for end := y.start; end < y.log.end; end++ {
-		folder := y.folder.Crash(nil)
+		folder := unwitnessed(t, y.folder)
 		overwrite(t, folder, end, make([]byte, y.log.end-end))
 		equal(t, "the damage if it stops at", end, mustOpen(t, folder, tiny).Damage(), nil)
 	}
@@ -78,7 +120,7 @@ func TestAWriteThatStopsShortIsNotTakenForDamage(t *testing.T) {
 
 func TestOwnOperationsInASyncThatSeemsTornAreSetAside(t *testing.T) {
 	y := newYoungLog(t)
-	folder := y.zeroedAfterAPowerCut(t)
+	folder := y.zeroASector(t, unwitnessed(t, y.folder))
 	mustOpen(t, folder, tiny)
 	names, _ := folder.List()
 	at := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, SalvageFile) })
@@ -92,9 +134,10 @@ func TestOwnOperationsInASyncThatSeemsTornAreSetAside(t *testing.T) {
 // All of the last Sync reads as zeros, and so does its receipt.
 func TestADestroyedOwnOperationIsNamedThoughNoIndexHasIt(t *testing.T) {
 	for name, end := range map[string]func(*youngLog) *disktest.FS{
-		"a kill": func(y *youngLog) *disktest.FS { return y.folder.Kill() },
+		"a power cut": func(y *youngLog) *disktest.FS { return y.folder.Crash(nil) },
+		"a kill":      func(y *youngLog) *disktest.FS { return y.folder.Kill() },
 		"a power cut and a start": func(y *youngLog) *disktest.FS {
-			folder := y.folder.Crash(nil)
+			folder := unwitnessed(t, y.folder)
 			mustOpen(t, folder, tiny)
 			return folder.Kill()
 		},
@@ -193,7 +236,7 @@ func TestABadBitBesideASectorOfZerosIsNotTakenForATornWrite(t *testing.T) {
 			l.Append(it.v, it.parents, Mark{}, nil)
 		}
 		check(t, h.sync(l))
-		folder = folder.Crash(nil)
+		folder = unwitnessed(t, folder)
 		log, err := disk.ReadFile(folder, logFile)
 		check(t, err)
 		folder.Flip(logFile, int64(bytes.LastIndex(log, []byte("decays"))), 0)
@@ -214,7 +257,7 @@ func TestABadBitThatClearsItsByteIsNotTakenForATornWrite(t *testing.T) {
 	it := h.add(signer(1), 0, nil, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Blob(value)}}})
 	l.Append(it.v, it.parents, Mark{}, nil)
 	check(t, h.sync(l))
-	folder = folder.Crash(nil)
+	folder = unwitnessed(t, folder)
 	log, err := disk.ReadFile(folder, logFile)
 	check(t, err)
 	folder.Flip(logFile, int64(bytes.LastIndex(log, []byte(" decays"))), 5)
@@ -234,7 +277,7 @@ func TestALostSectorWithOneBitSetIsNotTakenForDamage(t *testing.T) {
 	it := h.add(signer(1), 0, nil, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Blob(slices.Concat(zeros, []byte(" "), zeros))}}})
 	l.Append(it.v, it.parents, Mark{}, nil)
 	check(t, h.sync(l))
-	folder = folder.Crash(nil)
+	folder = unwitnessed(t, folder)
 	log, err := disk.ReadFile(folder, logFile)
 	check(t, err)
 	space := bytes.Index(log, append([]byte(" "), zeros...))

@@ -5,7 +5,7 @@
 // An operation goes through three stages:
 //
 //	stage    Group.Stage, Draft.Stage, StageAction, Importer.Stage, or the history
-//	save     Commit: one fsync for all that is staged
+//	save     Commit: one Sync of the log for all that is staged
 //	show     Show: the tables take it in, and a Snapshot shows it
 //
 // A Replica has two halves, each for one goroutine at a time. Show, the flushes, Dirty,

@@ -80,7 +80,7 @@ func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 // requests remembers the latest answers, in a file used as a ring.
 //
 // No operation may be durable without its answer, or a retry would write twice.
-// Row changes carry theirs into the log as a memo, so a write takes one fsync. The
+// Row changes carry theirs into the log as a memo, so a write takes no fsync here. The
 // ring catches up before the log has grown by lag, and Open reads that much of the
 // log's end. The other answers are rare, and are fsynced before the log is.
 type requests struct {
