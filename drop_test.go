@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -143,5 +144,36 @@ func TestADropForgetsNoRequestID(t *testing.T) {
 	}
 	if again := run("south", inSouth); again.Op == nil || *again.Op != *wrote.Op {
 		t.Errorf("the retry of a write in the dropped group got %+v", again)
+	}
+}
+
+func TestARetryGetsItsWholeFirstAnswerAfterItsGroupIsDropped(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	write := tidewatch.Transaction{
+		Statements: []tidewatch.Statement{{SQL: `UPDATE tasks SET priority = 1 WHERE org = 'south' RETURNING id`}},
+		RequestID:  "south",
+	}
+	action := tidewatch.Action{RequestID: "both"}
+	for _, group := range []string{"north", "south"} {
+		action.Grants = append(action.Grants, tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: group})
+	}
+	answers := func() string {
+		must(0, laptop.Ready(t.Context()))
+		written, done := must(laptop.Write(t.Context(), write)), must(laptop.Do(t.Context(), action))
+		return fmt.Sprint(written.Op, written.Results, done.Op, done.Ops)
+	}
+	first := answers()
+	await(t, c.hub, must(laptop.Do(t.Context(), action)))
+	await(t, c.hub, must(laptop.Write(t.Context(), write)))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	if again := answers(); again != first {
+		t.Fatalf("the retries get %s, and the first answers were %s", again, first)
+	}
+	must(0, laptop.Close())
+	laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	if again := answers(); again != first {
+		t.Fatalf("with the south back, the retries get %s, and the first answers were %s", again, first)
 	}
 }

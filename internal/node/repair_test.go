@@ -174,6 +174,35 @@ func TestTheRetryOfARepairedWriteGetsItsResults(t *testing.T) {
 	}
 }
 
+// The grant in the south comes back at once. The one in the north waits for the note that has decayed.
+func TestTheRetryOfAnActionHasItsOperationsAfterARepair(t *testing.T) {
+	hub := foundWith(t, strings.Replace(groupedNotes, "BY founder", "BY founder ALLOWANCE 1 MB", 1))
+	phone := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
+	hub.grantStranger("south")
+	must(hub.Do(hub.ctx(), replica.Action{Grants: []replica.Grant{{Key: phone.key, Role: "clerk", Scope: "north"}}}))
+	must(0, errors.Join(carryAll(hub, phone), phone.WaitReady(t.Context())))
+	must(phone.noteOnce("note", `INSERT INTO notes VALUES ('north', 'decays', NULL)`))
+	must(0, carryAll(phone, hub))
+	action := replica.Action{RequestID: "request"}
+	for _, group := range []string{"north", "south"} {
+		action.Grants = append(action.Grants, replica.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: group})
+	}
+	first := must(hub.Do(hub.ctx(), action))
+	hub.Close()
+	decay(hub.fs, "decays")
+
+	hub = startHost(t, hub.fs, hub.config)
+	hub.eventually("the grant in the south is back", func() bool {
+		_, err := hub.Op(t.Context(), *first.Op)
+		return err == nil
+	})
+	must(0, carryAll(phone, hub))
+	hub.eventually("the repair ends", func() bool { return !must(replica.NeedsRepair(hub.fs)) && hub.CatchingUp() == nil })
+	if again := must(hub.Do(hub.ctx(), action)); len(first.Ops) != 2 || !reflect.DeepEqual(again.Ops, first.Ops) {
+		t.Fatalf("the operations were %v, and those of the retry are %v", first.Ops, again.Ops)
+	}
+}
+
 // The process is killed before any index names the write, of which the backup has the only other copy.
 func TestADestroyedWriteThatNoIndexNamesKeepsTheBackupFromBeingReplaced(t *testing.T) {
 	a := foundHost(t)

@@ -1,15 +1,15 @@
-# dropped-retry-lacks-results: the retry of a write in a group that has been dropped has no `results`
+# dropped-retry-lacks-results: the retry of a write in a group that had been dropped had no `results`
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A write with `RETURNING` and a request id went to the south, which was then dropped. Its retry got the first operation and count of rows, and no `results`, even after the south had been fetched again. The retry of a grant had no `ops` while the group was gone. The API promises the first answer.
+**How it showed.** A write with `RETURNING` and a request id went to the south, which was then dropped. Its retry got the first operation and count of rows, and no `results`, even after the south had been fetched again. The retry of a grant had no `ops` while the group was gone.
 
-**Cause.** The results are a note on the operation's record, and a drop deletes the record. [drop-forgets-request-ids](drop-forgets-request-ids.md) keeps only what is in the file `requests`.
+**Cause.** The results are a note on the operation's record, and an action's operations were found by reading back through the log. A drop deletes the records.
 
-**What was tried.** Nothing was built, since it was found too late to test a fix. A drop could put the notes in `requests.results`, as a cut does, and a retry could look there when its operation is not in the log.
+**Fix.** Before it deletes anything, a drop saves the notes in `requests.results`, as a cut does, and a retry looks there when its operation is not in the log. A drop and a cut now also save the operations of each action there. A drop that cannot save them fails.
 
-**Test.** `TestBugTheRetryOfAWriteInADroppedGroupLacksItsResults` in bug_dropped_retry_lacks_results_test.go, which is expected to fail.
+**Test.** `TestARetryGetsItsWholeFirstAnswerAfterItsGroupIsDropped` in drop_test.go, which is the first reproduction with a grant in two groups, and with the group fetched again. It fails without the fix with "the retries get". `TestTheRetryOfAnActionHasItsOperationsAfterARepair` in internal/node/repair_test.go is for a cut.
 
-**Cost.** None.
+**Cost.** The file `requests.results` has entries for actions too.
 
 **Attempts to break it.** None yet.

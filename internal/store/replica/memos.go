@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"iter"
+	"maps"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -15,17 +18,18 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// memosFile has the memos of operations that have been cut from the log, since those come back without
-// them. Each entry is a length, a checksum, and then so many bytes: the operation's id and its memo.
+// memosFile has the memos of operations that have been cut or dropped from the log, since those come back without
+// them. An action has none in the log; here its memo has the ids of its operations in place of results.
+// Each entry is a length, a checksum, and then so many bytes: the operation's id and its memo.
 const memosFile = requestsFile + ".results"
 
 const memoHeader = 8
 
-// keepMemos saves the memos that are about to be cut, and those of earlier cuts, as
-// far as their requests are still remembered. If the disk is full it does without.
-func (r *requests) keepMemos(own iter.Seq[oplog.CutRecord]) error {
+// keepMemos saves the memos that the log is about to lose, and those that it has lost
+// before, as far as their requests are still remembered.
+func (r *requests) keepMemos(memos iter.Seq2[op.ID, []byte]) error {
 	kept := map[op.ID]bool{}
-	err := disk.Replace(r.folder, memosFile, func(file io.Writer) error {
+	return disk.Replace(r.folder, memosFile, func(file io.Writer) error {
 		w := bufio.NewWriter(file) // Its errors are sticky.
 		keep := func(id op.ID, memo []byte) bool {
 			if len(memo) > memoBytes && r.byKey[requestKey(memo)].witness == id && !kept[id] {
@@ -37,19 +41,87 @@ func (r *requests) keepMemos(own iter.Seq[oplog.CutRecord]) error {
 			}
 			return true
 		}
-		for cut := range own {
-			keep(cut.Op.ID, ledger.MemoOfCut(cut))
-		}
 		r.keptMemos(keep)
+		memos(keep)
 		return w.Flush()
 	})
-	if disk.IsFull(err) {
-		return nil
-	}
-	return err
 }
 
-// keptMemo returns the memo that an operation had before it was cut from the log, or nil.
+// cutMemos yields the memos of the device's own records that a cut removes.
+func (r *requests) cutMemos(own iter.Seq[oplog.CutRecord]) iter.Seq2[op.ID, []byte] {
+	actions := map[op.ID]answer{}
+	for _, a := range r.byKey {
+		if a.opCount() > 0 {
+			actions[a.witness] = a
+		}
+	}
+	return func(yield func(op.ID, []byte) bool) {
+		var run []op.ID // the latest operations that share a time, as those of an action do
+		var timeMs int64
+		for cut := range own {
+			if cut.Op.Body.Kind() == op.KindMerge {
+				continue
+			}
+			if cut.Op.Time != timeMs {
+				run, timeMs = nil, cut.Op.Time
+			}
+			run = append(run, cut.Op.ID)
+			memo := ledger.MemoOfCut(cut)
+			if a, found := actions[cut.Op.ID]; found && len(run) >= a.opCount() {
+				memo = a.actionMemo(run[len(run)-a.opCount():])
+			}
+			if !yield(cut.Op.ID, memo) {
+				return
+			}
+		}
+	}
+}
+
+// droppedMemos yields the memos of the writes in a group, and of every action, since one may span several groups.
+func (r *requests) droppedMemos(l *ledger.Ledger, own op.Key, group string) iter.Seq2[op.ID, []byte] {
+	log := l.Log()
+	return func(yield func(op.ID, []byte) bool) {
+		for _, key := range slices.SortedFunc(maps.Keys(r.byKey), func(a, b requestKey) int { return bytes.Compare(a[:], b[:]) }) {
+			a := r.byKey[key]
+			p := log.Find(a.witness)
+			var memo []byte
+			switch {
+			case p == 0 || !a.wrote:
+			case a.opCount() > 0:
+				memo = a.actionMemo(opsEndingIn(log, own, a.witness, a.opCount()))
+			case log.PartitionOf(log.Entry(p).Author) == group:
+				if record, err := log.Read(p); err == nil { // The log remembers a failure.
+					memo = l.Memo(p, record)
+				}
+			}
+			if !yield(a.witness, memo) {
+				return
+			}
+		}
+	}
+}
+
+// actionMemo is the memo of an action with these operations.
+func (a answer) actionMemo(ops []op.ID) []byte {
+	memo := a.memo()
+	for _, id := range ops {
+		memo = append(memo, id[:]...)
+	}
+	return memo
+}
+
+// keptOps returns the operations that an action had before a cut or a drop, or nil.
+func (r *requests) keptOps(a answer) (ops []op.ID) {
+	memo := r.keptMemo(a.witness)
+	for id := range slices.Chunk(memo[min(len(memo), memoBytes):], len(op.ID{})) {
+		if len(id) == len(op.ID{}) {
+			ops = append(ops, op.ID(id))
+		}
+	}
+	return ops
+}
+
+// keptMemo returns the memo that an operation had before it was cut or dropped from the log, or nil.
 func (r *requests) keptMemo(id op.ID) []byte {
 	for of, memo := range r.keptMemos {
 		if of == id {

@@ -132,9 +132,12 @@ func readSectors(folder disk.FS, name string) ([]byte, error) {
 	return io.ReadAll(sectors)
 }
 
-// outlastDrop durably marks the answers whose witnesses are about to be dropped with a group.
-func (r *requests) outlastDrop(l *ledger.Ledger, group string) error {
+// outlastDrop durably marks the answers whose witnesses are about to be dropped with a group, and keeps their memos.
+func (r *requests) outlastDrop(l *ledger.Ledger, own op.Key, group string) error {
 	if err := r.recover(l); err != nil {
+		return err
+	}
+	if err := r.keepMemos(r.droppedMemos(l, own, group)); err != nil {
 		return err
 	}
 	log := l.Log()
@@ -266,7 +269,10 @@ func (r *requests) beforeCut(had Pos, own iter.Seq[oplog.CutRecord]) error {
 	if err := r.syncRecalled(); err != nil {
 		return err
 	}
-	return r.keepMemos(own)
+	if err := r.keepMemos(r.cutMemos(own)); !disk.IsFull(err) {
+		return err
+	}
+	return nil // A repair must not wait for room for them.
 }
 
 func (r *requests) syncRecalled() error {

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
@@ -53,7 +54,7 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 	}
 	result := a.result()
 	if a.rowsAffected&isAction != 0 {
-		result.Ops = r.opsEndingIn(a.witness, int(a.rowsAffected&^isAction))
+		result.Ops = r.opsOf(a)
 	} else {
 		result.Results = r.resultsOf(a)
 	}
@@ -63,13 +64,29 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 // isAction is set in the rowsAffected of an action's answer, whose other bits then count its operations.
 const isAction = 1 << 31
 
+// opCount is the number of an action's operations, and zero for any other answer.
+func (a answer) opCount() int {
+	if a.rowsAffected&isAction == 0 {
+		return 0
+	}
+	return int(a.rowsAffected &^ isAction)
+}
+
+// opsOf lists the operations of an action that has been answered.
+func (r *Replica) opsOf(a answer) []op.ID {
+	if kept := r.requests.keptOps(a); a.opCount() > 0 && len(kept) == a.opCount() {
+		return kept
+	}
+	return opsEndingIn(r.Log, r.Signer.Key(), a.witness, a.opCount())
+}
+
 // opsEndingIn lists an action's operations, given the last. They were saved in a row, but
 // for merges. It returns nil if a repair or a drop has parted them since.
-func (r *Replica) opsEndingIn(last op.ID, count int) (ids []op.ID) {
+func opsEndingIn(log *oplog.Log, own op.Key, last op.ID, count int) (ids []op.ID) {
 	var timeMs int64
-	for p := r.Log.Find(last); p > 0 && len(ids) < count; p-- {
-		o, err := r.Log.Op(p)
-		if err != nil || o.Author != r.Signer.Key() || len(ids) > 0 && o.Time != timeMs {
+	for p := log.Find(last); p > 0 && len(ids) < count; p-- {
+		o, err := log.Op(p)
+		if err != nil || o.Author != own || len(ids) > 0 && o.Time != timeMs {
 			return nil
 		}
 		if o.Body.Kind() != op.KindMerge {
@@ -86,12 +103,14 @@ func (r *Replica) resultsOf(a answer) []sandbox.Result {
 	if !a.wrote || a.results != "" {
 		return readResults([]byte(a.results))
 	}
-	p := r.Log.Find(a.witness)
-	record, err := r.Log.Read(p)
-	if err != nil {
-		return nil
+	var memo []byte
+	if p := r.Log.Find(a.witness); p != 0 {
+		record, err := r.Log.Read(p)
+		if err != nil {
+			return nil
+		}
+		memo = r.Ledger.Memo(p, record)
 	}
-	memo := r.Ledger.Memo(p, record)
 	if len(memo) == 0 {
 		memo = r.requests.keptMemo(a.witness)
 	}
