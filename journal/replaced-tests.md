@@ -250,7 +250,7 @@ A reviewer who wrote none of the first five changes read them, and ran the first
 | `TestStamp` demands an addition and no lift after a cancelled write | Sound. It had pinned the bugs, and now checks the cause too |
 | mistaken-revocation.txt has the supplies come back with a retyped shelter | It holds the new behaviour, which breaks a promise. The old expectation is now the test of [reused-key-inherits-children](bugs/reused-key-inherits-children.md) |
 | `writeRow` lets an insert show the old counts of a row that lacked a live insert | Less strict, for that open bug alone, and now says so |
-| `own-writes` passes over an ancestor that was cancelled when the write was signed | Less strict. The case is now the test of [revived-write-beats-later](bugs/revived-write-beats-later.md) |
+| `own-writes` passes over an ancestor that was cancelled when the write was signed | It was less strict, and is undone now that [revived-write-beats-later](bugs/revived-write-beats-later.md) is fixed |
 | Generators, vectors and models follow the new form of a cause | They pass, and the slow model's rule for counters was compared with the fold by search. Their diffs were not read line by line |
 
 The reviewer made two more changes, which are checked under [Inherited counts, and transactions that are too large](#inherited-counts-and-transactions-that-are-too-large).

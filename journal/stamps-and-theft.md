@@ -15,7 +15,7 @@ The protocol, the slow model and the outside check all agreed on this, so none o
 - A cascade is recorded nowhere, so the insert stands in for it, with a cause. That is now a condition on verdicts, in disjunctive normal form. One operation was not enough. A row can be hidden by either of two deletes, or by a move and a delete together,
   and a thief can cover an honest cascade with writes of its own, which takes a negated term to see through.
 - The writer works the cause out from the rows' histories when it signs. The fold keeps no blame, and the writer's own grant is never a cause.
-- A writer lifts its change only to the time of live writes.
+- A change has another write's time only while that write is live: see [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 
 The fold only evaluates the condition, from the verdicts on the operation's own parents. So however the writer's search is bounded or mistaken, it cannot split replicas.
 
@@ -46,7 +46,7 @@ A thief's delete could keep a child from counting as something to inherit. And a
 
 ## What remains
 
-- [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
+- [many-keys-clock-lasts](bugs/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md).
 - [unseen-child-outlasts-delete](bugs/unseen-child-outlasts-delete.md).
 
@@ -54,7 +54,7 @@ The rule also brought five bugs of its own. Each entry says why the old bug was 
 
 - [retyped-row-inherits](bugs/retyped-row-inherits.md), which the judge meets with seed 52047.
 - [reused-key-inherits-children](bugs/reused-key-inherits-children.md).
-- [revived-write-beats-later](bugs/revived-write-beats-later.md).
+- [revived-write-beats-later](bugs/revived-write-beats-later.md), since fixed.
 - [root-delete-names-cancelled](bugs/root-delete-names-cancelled.md).
 - [many-causes-refused](bugs/many-causes-refused.md).
 

@@ -328,9 +328,7 @@ func (o *ownPast) judge(m *model.Model, op *model.Op) {
 		ok := m.Has(after.ID) && !lacks(after, o.where(first.After))
 		o.hold(record.Causal, ok, first, "the write %s does not descend from %s, which it was to come after", id, first.After)
 	}
-	// The model is at the write's own position. What is cancelled there beats nothing unless it is revived,
-	// and that case is excused as the open bug revived-write-beats-later.
-	i := slices.IndexFunc(m.Beaten(op.ID), func(by wire.ID) bool { return o.marked[short(by)] && m.Live(by) })
+	i := slices.IndexFunc(m.Beaten(op.ID), func(by wire.ID) bool { return o.marked[short(by)] })
 	o.hold(record.OwnWrites, i < 0, first, "the write %s loses to one that it had seen", id)
 }
 

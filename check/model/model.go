@@ -211,12 +211,15 @@ func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
 	return slices.ContainsFunc(e.Parents, func(p wire.ID) bool { return m.descends(m.ops[p], from, tried) })
 }
 
-// Beaten lists the other operations whose writes come after one of id's, in the same row.
+// Beaten lists the other operations whose writes come after one of id's, in the same row, or
+// would if they were revived. A revival brings back its author's earlier writes too.
 func (m *Model) Beaten(id wire.ID) (by []wire.ID) {
 	e := m.ops[id]
 	for place, r := range e.rows {
-		for _, w := range r.writes[r.find(write{e, place}):] {
-			if w.entry != e {
+		own := write{e, place}
+		for _, w := range slices.Concat(r.writes[r.find(own):], r.anchored) {
+			isLive := func(other *entry) bool { return other.live || other.Author == w.Author && other.Seq <= w.Seq }
+			if w.entry != e && r.comparer(isLive)(w, own) > 0 {
 				by = append(by, w.ID)
 			}
 		}
@@ -230,9 +233,31 @@ type write struct {
 	place int
 }
 
-func (w write) time() uint64 { return w.Time + w.Changes[w.place].Lift }
+func (w write) signedTime() uint64 { return w.Time + w.Changes[w.place].Lift }
 
-// compare is the order of writes.
+// compare is the order of writes, if no anchor holds.
 func compare(a, b write) int {
-	return cmp.Or(cmp.Compare(a.time(), b.time()), cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID), cmp.Compare(a.place, b.place))
+	return cmp.Or(cmp.Compare(a.signedTime(), b.signedTime()), breakTie(a, b))
+}
+
+func breakTie(a, b write) int {
+	return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID), cmp.Compare(a.place, b.place))
+}
+
+// comparer gives the order of a row's writes under some verdicts.
+func (r *row) comparer(isLive func(*entry) bool) func(a, b write) int {
+	return func(a, b write) int { return cmp.Or(cmp.Compare(r.time(a, isLive), r.time(b, isLive)), breakTie(a, b)) }
+}
+
+func (r *row) time(w write, isLive func(*entry) bool) uint64 {
+	time := w.signedTime()
+	for _, anchor := range w.Changes[w.place].Anchors {
+		i, _ := slices.BinarySearchFunc(r.writes, anchor.Time, func(w write, time uint64) int { return cmp.Compare(w.signedTime(), time) })
+		for ; i < len(r.writes) && r.writes[i].signedTime() == anchor.Time; i++ {
+			if named := r.writes[i]; named.ID == anchor.Op && isLive(named.entry) {
+				time = max(time, anchor.Time+anchor.Excess)
+			}
+		}
+	}
+	return time
 }

@@ -8,12 +8,13 @@ import (
 )
 
 type row struct {
-	table   *app.Table
-	blank   *state
-	writes  []write  // in order, cancelled ones included
-	states  []*state // after each of the first writes
-	hashed  *state   // what the state hash has of this row
-	touched bool     // whether it is in Model.touched
+	table    *app.Table
+	blank    *state
+	writes   []write  // in order of their signed times, cancelled ones included
+	anchored []write  // those that have anchors
+	states   []*state // after each of the first writes
+	hashed   *state   // what the state hash has of this row
+	touched  bool     // whether it is in Model.touched
 }
 
 // A state is a row after some of its writes. It is never changed once it is made, but for what it caches.
@@ -67,11 +68,17 @@ func (r *row) find(w write) int {
 func (r *row) insert(w write) {
 	i := r.find(w)
 	r.writes = slices.Insert(r.writes, i, w)
-	r.states = r.states[:min(len(r.states), i)]
+	if len(w.Changes[w.place].Anchors) > 0 {
+		r.anchored = append(r.anchored, w)
+	}
+	r.forget(w)
 }
 
 // forget drops the states that depend on w.
 func (r *row) forget(w write) {
+	if len(r.anchored) > 0 {
+		r.states = nil // Any write may move others in the order.
+	}
 	if len(r.states) > 0 {
 		r.states = r.states[:min(len(r.states), r.find(w))]
 	}
@@ -83,7 +90,11 @@ func (m *Model) state(r *row) *state {
 	if len(r.states) > 0 {
 		s = r.states[len(r.states)-1]
 	}
-	for _, w := range r.writes[len(r.states):] {
+	writes := r.writes[len(r.states):]
+	if len(r.anchored) > 0 {
+		writes = slices.SortedFunc(slices.Values(writes), r.comparer(func(e *entry) bool { return e.live }))
+	}
+	for _, w := range writes {
 		if w.live {
 			s = m.apply(r.table, s, w.Changes[w.place])
 		}

@@ -125,6 +125,10 @@ func (r *Reader) mark() Mark {
 func (r *Reader) change(parentAt func(place uint64) ID) Change {
 	header := r.Uint()
 	c := Change{Table: header / 8, Verb: header % 4, Lift: r.Uint()}
+	if c.Lift >= anchoredBit {
+		c.Lift -= anchoredBit
+		c.Anchors = List(r, func() Anchor { return Anchor{r.Uint(), r.ID(), r.Uint()} })
+	}
 	if header&extraBit != 0 {
 		c.Generation = r.Uint()
 		term := func() Term {

@@ -104,11 +104,19 @@ type Change struct {
 	Table, Verb, Lift uint64
 	Key               []Value
 	Sets              []Set
+	Anchors           []Anchor
 
 	// These serve foreign keys. Cause is a list of alternatives, and empty if there is none.
 	Generation uint64
 	Cause      [][]Term
 	References []uint64
+}
+
+// An Anchor gives a change the time Time + Excess, while the write that it names is live.
+type Anchor struct {
+	Time   uint64
+	Op     ID
+	Excess uint64
 }
 
 // A Term of a cause says that an operation is live, or that it is cancelled.
@@ -370,11 +378,25 @@ func (b Buffer) Value(v Value) Buffer {
 // extraBit is set in the header of a change that has the fields for foreign keys.
 const extraBit = 4
 
+// anchoredBit is set in the lift of a change that has anchors.
+const anchoredBit = 1 << 63
+
+func (b Buffer) lift(c Change) Buffer {
+	if len(c.Anchors) == 0 {
+		return b.Uint(c.Lift)
+	}
+	b = b.Uint(anchoredBit + c.Lift).Count(len(c.Anchors))
+	for _, a := range c.Anchors {
+		b = append(b.Uint(a.Time), a.Op[:]...).Uint(a.Excess)
+	}
+	return b
+}
+
 func (o *Op) change(b Buffer, c Change) Buffer {
 	if c.Generation == 0 && len(c.Cause) == 0 && len(c.References) == 0 {
-		b = b.Uint(8*c.Table + c.Verb).Uint(c.Lift)
+		b = b.Uint(8*c.Table + c.Verb).lift(c)
 	} else {
-		b = b.Uint(8*c.Table + extraBit + c.Verb).Uint(c.Lift).Uint(c.Generation).Count(len(c.Cause))
+		b = b.Uint(8*c.Table + extraBit + c.Verb).lift(c).Uint(c.Generation).Count(len(c.Cause))
 		for _, terms := range c.Cause {
 			b = b.Count(len(terms))
 			for _, term := range terms {

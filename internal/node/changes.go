@@ -48,7 +48,7 @@ type Cursor struct {
 
 // Changes makes a cursor that starts after a position, or now if that is negative.
 func (n *Node) Changes(after int64) *Cursor {
-	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key)}
+	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key, &anchorFinder{find: n.positionOf})}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid

@@ -33,6 +33,8 @@ type overwriteWatch struct {
 	unaware     map[oplog.Pos]bool
 	unawareFrom oplog.Pos
 
+	anchors *anchorFinder
+
 	awareness awarenessIndex // it spares nearly every search
 	parents   []oplog.Pos    // scratch space
 }
@@ -84,9 +86,9 @@ func (c ownClaim) matters() bool {
 // An overwrite says that the operation by has beaten some of the operation own.
 type overwrite struct{ own, by oplog.Pos }
 
-func newOverwriteWatch(self op.Key) *overwriteWatch {
+func newOverwriteWatch(self op.Key, anchors *anchorFinder) *overwriteWatch {
 	return &overwriteWatch{
-		self: self, awareness: awarenessIndex{remembered: rememberedOps},
+		self: self, anchors: anchors, awareness: awarenessIndex{remembered: rememberedOps},
 		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{},
 	}
 }
@@ -137,7 +139,7 @@ func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudg
 	if len(own) == 0 {
 		return w, nil, log.Err()
 	}
-	again := newOverwriteWatch(w.self)
+	again := newOverwriteWatch(w.self, w.anchors)
 	again.awareness.forgotten = own[0] - 1
 	found, err := again.scan(log, view, own[0], upto)
 	if err != nil {
@@ -217,9 +219,21 @@ func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.
 	}
 	for place := range changes {
 		raw := &changes[place]
-		visit(catalog.TableByNumber(raw.Table), raw, merge.Stamp{Time: timeMs + raw.Lift, Depth: record.Depth, Pos: p, Place: place})
+		table := catalog.TableByNumber(raw.Table)
+		visit(table, raw, merge.Stamp{Time: w.timeOf(table, raw, timeMs), Depth: record.Depth, Pos: p, Place: place})
 	}
 	return nil
+}
+
+// timeOf is the time that the present verdicts give a change.
+func (w *overwriteWatch) timeOf(table *schema.Table, raw *op.RawChange, opTimeMs int64) int64 {
+	timeMs := opTimeMs + raw.Lift
+	for _, anchor := range raw.Anchors {
+		if anchor.To > timeMs && w.anchors.holds(w.log, w.view, anchor, table.ID, raw.Key) {
+			timeMs = anchor.To
+		}
+	}
+	return timeMs
 }
 
 // scan takes in the next operations of the log, and returns what they overwrite, in order.
@@ -264,7 +278,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 			return nil, err
 		}
 		table := catalog.TableByNumber(raw.Table)
-		stamp := merge.Stamp{Time: timeMs + raw.Lift, Depth: record.Depth, Pos: p, Place: place}
+		stamp := merge.Stamp{Time: w.timeOf(table, raw, timeMs), Depth: record.Depth, Pos: p, Place: place}
 		beaten = w.appendOverwritten(beaten, table, raw, stamp)
 		beaten = w.appendDispossessed(beaten, table, raw, stamp)
 		if isOwn {

@@ -22,10 +22,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark take minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK shows, though it fails the present one
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
-- [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock keeps that time after the revocation
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-grants](many-grants.md): with 1.8 million grants a write waits 7 s, and a start takes 6
+- [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation in a row that more keys wrote than a change has anchors
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders can add more generated NOT NULL columns than fit their budget, and one then reads NULL
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
@@ -38,7 +38,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [reused-key-inherits-children](reused-key-inherits-children.md): a key whose only insert was cancelled inherits its children and counts when it is used again
 - [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
-- [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beats one that was made while it was cancelled
 - [revoked-reads-root](revoked-reads-root.md): a revoked volunteer reads new rows of the root through any device of another group
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
@@ -296,6 +295,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark †
+- [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation †
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged †
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out †
@@ -323,6 +323,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
 - [retypers-end-one-another](retypers-end-one-another.md): two deliveries after a shelter had closed and opened again showed as the later one alone
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
+- [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beat one that was made while it was cancelled †
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down †
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it

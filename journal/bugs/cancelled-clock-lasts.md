@@ -6,10 +6,10 @@
 
 **Cause.** A writer lifted its change to the greatest time of any write to the row, cancelled ones included. Concurrent writes were then ordered by depth.
 
-**Fix.** A row keeps the greatest time of its live writes, and works it out again when that write is cancelled. This does not cure a row that an honest device wrote while the thief's write was live: see [lifted-clock-lasts](lifted-clock-lasts.md).
+**Fix.** A row keeps the greatest time of its live writes, and works it out again when that write is cancelled. That did not cure a row that an honest device wrote while the thief's write was live, and anchors have since replaced it: see [lifted-clock-lasts](lifted-clock-lasts.md).
 
 **Test.** `TestARevokedThiefsClockOrdersNoLaterWrites` in theft_test.go. It fails without the fix with `got [[40 "Plenty of room"]], want [[100 "Full"]]`. The first reproduction now passes.
 
-**Cost.** A write that is revived counts as concurrent with those that were made while it was cancelled, and so beats them if its time is later.
+**Cost.** Until there were anchors, a write that was revived beat those that were made while it was cancelled, if its time was later.
 
 **Attempts to break it.** A reviewer who did not write the fix undid it, and saw its test fail. Withdrawing the revocation after an honest write breaks another promise: [revived-write-beats-later](revived-write-beats-later.md).

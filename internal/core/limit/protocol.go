@@ -36,6 +36,7 @@ const (
 	Columns     = 1024      // a column's number is below this
 	KeyBytes    = 1024      // the TEXT and BLOB values of a primary key together, and each value in a foreign key or an index
 	KeyColumns  = 16        // columns in a primary key
+	Anchors     = 128       // anchors of one change
 
 	CauseAlternatives = 16 // alternatives in an insert's cause
 	CauseTerms        = 8  // terms in one of those

@@ -49,7 +49,7 @@ func (r *Row) findBirth(slot int, a Archive, log Log) error {
 		return nil // nothing has ever ended the row
 	}
 	var last, ending, birth Stamp
-	err := r.walk(a, laneOf(slot, Open), &last, func(write Stamp, _ Item) {
+	err := r.walk(a, log, laneOf(slot, Open), &last, func(write Stamp, _ Item) {
 		if log.Live(write.Pos) && write.After(last, log) {
 			last = write
 		}
@@ -63,7 +63,7 @@ func (r *Row) findBirth(slot int, a Archive, log Log) error {
 	}
 	if ending.Pos != 0 {
 		birth = last
-		err = r.walk(a, laneOf(slot, Open), &ending, func(write Stamp, _ Item) {
+		err = r.walk(a, log, laneOf(slot, Open), &ending, func(write Stamp, _ Item) {
 			if log.Live(write.Pos) && !ending.After(write, log) && birth.After(write, log) {
 				birth = write
 			}
@@ -77,7 +77,7 @@ func (r *Row) findBirth(slot int, a Archive, log Log) error {
 // endingUpTo is the last ending that bears on counters and does not follow a write, or zero.
 func (r *Row) endingUpTo(limit Stamp, a Archive, log Log) (Stamp, error) {
 	walkEndings := func(floor *Stamp, visit func(Entry)) error {
-		return r.walk(a, laneOf(PlainGeneration, Raise), floor, func(write Stamp, it Item) {
+		return r.walk(a, log, laneOf(PlainGeneration, Raise), floor, func(write Stamp, it Item) {
 			isBetween := write.After(*floor, log) && !write.After(limit, log)
 			if isBetween && log.Live(write.Pos) && it.Cause.Holds(log) {
 				visit(Entry{write, it})
@@ -121,7 +121,7 @@ func (r *Row) total(slot int, a Archive, log Log) error {
 		return nil
 	}
 	s.after = 0
-	return r.walk(a, laneOf(slot, Add), &from, func(write Stamp, it Item) {
+	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
 		if s.counts(write, log) && log.Live(write.Pos) {
 			s.after += it.Value.Int()
 		}

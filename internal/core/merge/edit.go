@@ -36,8 +36,6 @@ const (
 // Known is what a writer needs to know of a row in order to stamp a change. The zero
 // Known is that of a row that nobody has mentioned.
 type Known struct {
-	// Latest is the greatest time of a live write. A cancelled write's clock orders nothing.
-	Latest int64
 	// Generation is the greatest that any write carries, cancelled or not. A new reference
 	// names it, and so goes on holding if that write is revived.
 	Generation uint32
@@ -49,7 +47,7 @@ type Known struct {
 
 // Known summarises the row for a writer.
 func (r *Row) Known() Known {
-	return Known{Latest: r.latest, Generation: r.held, referenced: r.referenced}
+	return Known{Generation: r.held, referenced: r.referenced}
 }
 
 // covers reports whether the next generation will exceed named.
@@ -62,16 +60,15 @@ func (k Known) next() uint32 {
 	return uint32(min(max(uint64(k.Generation)+1, k.referenced), math.MaxUint32))
 }
 
-// Stamp gives an edit its lift and its generation, so that it follows all that is
+// Stamp gives an edit its generation, so that it follows all that is
 // known of its row. An insert must already have its cause, if it needs one.
-func (k Known) Stamp(e *Edit, timeMs int64) {
-	e.Lift = max(timeMs, k.Latest) - timeMs
+func (k Known) Stamp(e *Edit) {
 	if e.Verb == op.Delete || e.Prior == Replaced || len(e.Cause) > 0 {
 		e.Generation = k.next()
 	}
 }
 
 // After is what is known once a stamped change has been made.
-func (k Known) After(c *op.Change, timeMs int64) Known {
-	return Known{Latest: timeMs + c.Lift, Generation: max(k.Generation, c.Generation), referenced: k.referenced}
+func (k Known) After(c *op.Change) Known {
+	return Known{Generation: max(k.Generation, c.Generation), referenced: k.referenced}
 }

@@ -12,13 +12,14 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [held  referenced]  last  latest - last.Time  chunk  count  {slot}  tail
+//	row  = flags  [held  referenced]  last  ceiling - last.Time  [anchored]  chunk  count  {slot}  tail
 //	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [ending  birth]  [trail] [trail] [trail]
 
 // A row's flags.
 const (
 	isShown = 1 << iota
 	hasGenerations
+	hasAnchors
 )
 
 // A slot's flags. The usual ones come first, and fit one byte.
@@ -44,13 +45,16 @@ func flag(set bool, bit uint64) uint64 {
 
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
-	flags := flag(r.Shown, isShown) | flag(r.held != 0 || r.referenced != 0, hasGenerations)
+	flags := flag(r.Shown, isShown) | flag(r.held != 0 || r.referenced != 0, hasGenerations) | flag(r.anchored != 0, hasAnchors)
 	b = append(b, byte(flags))
 	if flags&hasGenerations != 0 {
 		b = codec.AppendInt(codec.AppendInt(b, r.held), r.referenced)
 	}
 	b = appendStamp(b, r.last, Stamp{})
-	b = binary.AppendVarint(b, r.latest-r.last.Time)
+	b = binary.AppendVarint(b, r.ceiling-r.last.Time)
+	if flags&hasAnchors != 0 {
+		b = codec.AppendInt(b, r.anchored)
+	}
 	b = codec.AppendInt(codec.AppendInt(b, r.chunk), len(r.slots))
 	base := r.last
 	for i := range r.slots {
@@ -101,7 +105,10 @@ func (r *Row) Decode(encoded []byte) error {
 		r.referenced = in.Uvarint()
 	}
 	r.last = readStamp(&in, Stamp{})
-	r.latest = r.last.Time + in.Varint()
+	r.ceiling = r.last.Time + in.Varint()
+	if flags&hasAnchors != 0 {
+		r.anchored = int64(in.AtMost(limit.Time, "time"))
+	}
 	r.chunk = Chunk(in.Uvarint())
 	base := r.last
 	for i := range in.Count(maxSlots, 1, "the number of slots") {

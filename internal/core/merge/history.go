@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -12,8 +13,8 @@ import (
 
 // A row's history is a list of entries, one a write, in the order of recording:
 //
-//	entry = stamp (relative to the entry before)  count  {lane [amount] [cause]}
-//	chunk = the row's previous chunk  count  {lane trail}  {entry}
+//	entry = stamp (relative to the entry before)  2 * count + anchored  [anchors]  {lane [amount] [cause]}
+//	chunk = the row's previous chunk  ceiling  count  {lane trail}  {entry}
 //
 // A lane is the items of one slot that have one effect. Sets do not carry their
 // value, since a winner's can be read from the log. Only raises carry a cause.
@@ -47,7 +48,7 @@ func (e Effect) hasAmount() bool { return e == Add || e == Raise }
 // A trail leads to the newest chunk with entries of a lane.
 type trail struct {
 	chunk Chunk
-	// top is the greatest rank in that chunk and all before it. It holds the
+	// top is the greatest rank that a write can have in that chunk and all before it. It holds the
 	// depth too, because one clock set far ahead gives all later writes one time.
 	top rank
 }
@@ -63,13 +64,18 @@ type Archive interface {
 	Get(Chunk) ([]byte, error)
 }
 
-// Record adds a write to the history, whether or not it is live.
-func (r *Row) Record(write Stamp, items []Item) {
+// Record adds a write to the history, whether or not it is live. Its stamp has its signed time.
+func (r *Row) Record(write Stamp, anchors []op.Anchor, items []Item) {
 	base := r.last
 	if len(r.tail) == 0 {
 		base = Stamp{}
 	}
-	b := codec.AppendInt(appendStamp(r.tail, write, base), len(items))
+	ceiling := (&entry{write, anchors}).ceiling()
+	r.ceiling, r.index = max(r.ceiling, ceiling), nil
+	b := codec.AppendInt(appendStamp(r.tail, write, base), uint64(len(items))<<1|flag(len(anchors) > 0, 1))
+	if len(anchors) > 0 {
+		b, r.anchored = op.AppendAnchors(b, anchors), max(r.anchored, ceiling)
+	}
 	for _, it := range items {
 		b = codec.AppendInt(b, laneOf(it.Slot, it.Effect))
 		if it.Effect.hasAmount() {
@@ -94,21 +100,22 @@ func (r *Row) Spill(a Archive) error {
 	var lanes []lane
 	var links []byte
 	const pending = ^Chunk(0)
-	err := scan(r.tail, func(write Stamp, it Item) {
+	var top rank
+	err := scanEntries(r.tail, func(e *entry) { top = rank{e.ceiling(), e.Depth} }, func(it Item) {
 		l := laneOf(it.Slot, it.Effect)
 		t := r.trail(l)
 		if t.chunk != pending {
 			lanes, links = append(lanes, l), appendTrail(codec.AppendInt(links, l), *t)
 			t.chunk = pending
 		}
-		if write.rank().compare(t.top) > 0 {
-			t.top = write.rank()
+		if top.compare(t.top) > 0 {
+			t.top = top
 		}
 	})
 	if err != nil {
 		return err
 	}
-	head := codec.AppendInt(codec.AppendInt(nil, r.chunk), len(lanes))
+	head := codec.AppendInt(codec.AppendInt(codec.AppendInt(nil, r.chunk), r.ceiling), len(lanes))
 	r.chunk, err = a.Put(slices.Concat(head, links, r.tail))
 	for _, l := range lanes {
 		r.trail(l).chunk = r.chunk
@@ -117,52 +124,82 @@ func (r *Row) Spill(a Archive) error {
 	return err
 }
 
-// readChunk returns a chunk's entries, and where the row's history and one
-// lane's trail go on.
-func readChunk(a Archive, c Chunk, want lane) (entries []byte, previous Chunk, next trail, err error) {
-	b, err := a.Get(c)
+// A decodedChunk is a chunk's entries, and where the row's history and one lane's trail go on.
+type decodedChunk struct {
+	entries  []byte
+	ceiling  int64 // the greatest in this chunk and all before it
+	previous Chunk
+	next     trail
+}
+
+func readChunk(a Archive, name Chunk, want lane) (c decodedChunk, err error) {
+	b, err := a.Get(name)
 	if err != nil {
-		return nil, 0, trail{}, err
+		return c, err
 	}
 	r := codec.NewReader(b)
-	previous = Chunk(r.AtMost(uint64(c-1), "the previous chunk"))
+	c.previous = Chunk(r.AtMost(uint64(name-1), "the previous chunk"))
+	c.ceiling = int64(r.AtMost(limit.Time, "time"))
 	for range r.Count(maxLane, 2, "the number of lanes") {
 		if l, t := readLane(&r), readTrail(&r); l == want {
-			next = t
+			c.next = t
 		}
 	}
-	if next.chunk >= c {
+	if c.next.chunk >= name {
 		r.Failf("a trail leads forwards")
 	}
-	return r.Take(r.Len()), previous, next, r.Err()
+	c.entries = r.Take(r.Len())
+	return c, r.Err()
 }
 
 // walk visits at least those entries of a lane that do not precede *floor, which
-// visit may raise.
-func (r *Row) walk(a Archive, want lane, floor *Stamp, visit func(Stamp, Item)) error {
-	entries, next := r.tail, *r.trail(want)
+// visit may raise. Their stamps have the times that the present verdicts give them.
+func (r *Row) walk(a Archive, log Log, want lane, floor *Stamp, visit func(Stamp, Item)) error {
+	c := decodedChunk{entries: r.tail, next: *r.trail(want)}
 	for {
-		err := scan(entries, func(write Stamp, it Item) {
-			if laneOf(it.Slot, it.Effect) == want {
+		var current *entry
+		var failure error
+		earliest := floor.Time
+		err := scanEntries(c.entries, func(e *entry) { current = e }, func(it Item) {
+			if laneOf(it.Slot, it.Effect) != want || failure != nil || current.ceiling() < earliest {
+				return
+			}
+			var write Stamp
+			if write, failure = r.place(current, a, log); failure == nil {
 				visit(write, it)
 			}
 		})
-		if err != nil || next.chunk == 0 || next.top.compare(floor.rank()) < 0 {
+		if err = cmp.Or(err, failure); err != nil || c.next.chunk == 0 || c.next.top.compare(floor.rank()) < 0 {
 			return err
 		}
-		if entries, _, next, err = readChunk(a, next.chunk, want); err != nil {
+		if c, err = r.readLastingChunk(a, c.next.chunk, want); err != nil {
 			return err
 		}
 	}
 }
 
-// scan visits each item of each entry, oldest first.
-func scan(entries []byte, visit func(Stamp, Item)) error {
-	var write Stamp
+// readLastingChunk is readChunk for a caller that places the entries, which reads other chunks.
+func (r *Row) readLastingChunk(a Archive, name Chunk, want lane) (decodedChunk, error) {
+	c, err := readChunk(a, name, want)
+	if r.anchored != 0 {
+		c.entries = slices.Clone(c.entries)
+	}
+	return c, err
+}
+
+// scanEntries visits each entry, oldest first, and then each of its items unless visitItem is nil.
+// An entry is good only until the next.
+func scanEntries(entries []byte, visit func(*entry), visitItem func(Item)) error {
+	var e entry
 	r := codec.NewReader(entries)
 	for r.Len() > 0 {
-		write = readStamp(&r, write)
-		for range r.Count(maxLane, 1, "the number of items") {
+		e.Stamp, e.anchors = readStamp(&r, e.Stamp), e.anchors[:0]
+		head := r.AtMost(2*maxLane+1, "the number of items")
+		if head&1 != 0 {
+			e.anchors = op.ReadAnchors(&r, e.anchors)
+		}
+		visit(&e)
+		for range min(int(head>>1), r.Len()+1) {
 			l := readLane(&r)
 			it := Item{Slot: l.slot(), Effect: l.effect()}
 			if it.Effect.hasAmount() {
@@ -171,7 +208,9 @@ func scan(entries []byte, visit func(Stamp, Item)) error {
 			if it.Effect == Raise {
 				it.Cause = Cause(r.Take(r.Count(maxCauseBytes, 1, "the length of a cause")))
 			}
-			visit(write, it)
+			if visitItem != nil {
+				visitItem(it)
+			}
 		}
 	}
 	return r.Err()
@@ -185,9 +224,9 @@ type Entry struct {
 
 // Entries returns the wanted writes that had an effect on a slot, in no order. If there are
 // over most, it may leave out those that were recorded first.
-func (r *Row) Entries(a Archive, slot int, e Effect, most int, isWanted func(Stamp) bool) (entries []Entry, err error) {
+func (r *Row) Entries(a Archive, log Log, slot int, e Effect, most int, isWanted func(Stamp) bool) (entries []Entry, err error) {
 	var floor Stamp
-	err = r.walk(a, laneOf(slot, e), &floor, func(write Stamp, it Item) {
+	err = r.walk(a, log, laneOf(slot, e), &floor, func(write Stamp, it Item) {
 		if isWanted(write) {
 			entries = append(entries, Entry{write, it})
 		}
@@ -210,28 +249,28 @@ func (r *Row) LastLive(a Archive, log Log) (last Stamp, err error) {
 	}
 	for i := 0; i < len(r.slots) && err == nil; i++ {
 		if r.slots[i].counted {
-			err = r.walk(a, laneOf(i, Add), &last, consider)
+			err = r.walk(a, log, laneOf(i, Add), &last, consider)
 		}
 	}
 	return last, err
 }
 
 // History returns the last most writes that were recorded, newest first.
-func (r *Row) History(a Archive, most int) ([]Stamp, error) {
+func (r *Row) History(a Archive, log Log, most int) ([]Stamp, error) {
 	var writes []Stamp
-	entries, previous := r.tail, r.chunk
+	c := decodedChunk{entries: r.tail, previous: r.chunk}
 	for {
 		from := len(writes)
-		err := scan(entries, func(write Stamp, _ Item) {
-			if len(writes) == from || writes[len(writes)-1] != write {
-				writes = append(writes, write)
-			}
-		})
+		var failure error
+		err := scanEntries(c.entries, func(e *entry) {
+			write, err := r.place(e, a, log)
+			writes, failure = append(writes, write), cmp.Or(failure, err)
+		}, nil)
 		slices.Reverse(writes[from:])
-		if err != nil || previous == 0 || len(writes) >= most {
+		if err = cmp.Or(err, failure); err != nil || c.previous == 0 || len(writes) >= most {
 			return writes[:min(most, len(writes))], err
 		}
-		if entries, previous, _, err = readChunk(a, previous, 0); err != nil {
+		if c, err = r.readLastingChunk(a, c.previous, 0); err != nil {
 			return nil, err
 		}
 	}

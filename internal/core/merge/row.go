@@ -9,7 +9,8 @@
 // and the foreign keys inside the primary key, are max registers.
 //
 // reference.go has the rules by which foreign keys hide rows, counter.go those by which a
-// counter starts afresh, and edit.go those by which a writer stamps its changes.
+// counter starts afresh, anchor.go those by which verdicts move a write in the order,
+// and edit.go those by which a writer stamps its changes.
 //
 // A Row remembers every write, live or not, in about ten bytes: the newest in
 // the Row itself and the rest in immutable chunks (see history.go). Nothing here
@@ -144,13 +145,17 @@ type Row struct {
 
 	slots []slot
 
+	// These are explained in anchor.go.
+	ceiling  int64 // the greatest of any write, live or not
+	anchored int64 // the greatest ceiling of a write that has anchors, or 0
+	index    *anchorIndex
+
 	// These are as in Known.
-	latest     int64
 	held       uint32
 	referenced uint64
 
 	// These are set between a change and Resolve.
-	latestLost   bool // a write at the latest time was cancelled
+	reordered    bool // the times of writes that have anchors may have changed
 	endingsMoved bool // the writes that count for the plain generation may have changed
 
 	tail  []byte // the newest history entries
@@ -218,10 +223,10 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 	return v
 }
 
-// Apply gives effect to a recorded write, new or revived. Call Resolve before
+// Apply gives effect to a recorded write, new or revived, which has its signed time. Call Resolve before
 // reading or encoding the row.
 func (r *Row) Apply(write Stamp, items []Item, log Log) {
-	r.latest = max(r.latest, write.Time)
+	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
 	for _, it := range items {
 		s := r.slot(it.Slot)
 		switch {
@@ -240,7 +245,7 @@ func (r *Row) Apply(write Stamp, items []Item, log Log) {
 
 // Cancel undoes Apply. Call Resolve before reading or encoding the row.
 func (r *Row) Cancel(write Stamp, items []Item, log Log) {
-	r.latestLost = r.latestLost || write.Time == r.latest && write.Time != 0
+	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
 	for _, it := range items {
 		s := r.slot(it.Slot)
 		switch {
@@ -274,6 +279,9 @@ func (s *slot) raise(write Stamp, it Item, log Log) {
 // counters whose recount changed. It reads only the history of those slots, and
 // only back to their winners.
 func (r *Row) Resolve(a Archive, log Log) error {
+	if r.reordered {
+		r.reorder()
+	}
 	for i := range r.slots {
 		s := &r.slots[i]
 		if s.lost {
@@ -294,30 +302,30 @@ func (r *Row) Resolve(a Archive, log Log) error {
 		s.lost, s.moved, s.opened, s.birthLost = false, false, false, false
 	}
 	r.endingsMoved = false
-	if !r.latestLost {
-		return nil
-	}
-	last, err := r.LastLive(a, log)
-	r.latest, r.latestLost = last.Time, false
-	return err
+	return nil
 }
 
 func (r *Row) elect(slot int, a Archive, log Log) error {
 	s := &r.slots[slot]
+	former, formerValue := s.winner, s.value
 	s.winner, s.value = Stamp{}, op.Value{}
 	if s.raised {
-		return r.walk(a, laneOf(slot, Raise), &Stamp{}, func(write Stamp, it Item) {
+		return r.walk(a, log, laneOf(slot, Raise), &Stamp{}, func(write Stamp, it Item) {
 			if log.Live(write.Pos) {
 				s.raise(write, it, log)
 			}
 		})
 	}
-	err := r.walk(a, laneOf(slot, Set), &s.winner, func(write Stamp, _ Item) {
+	err := r.walk(a, log, laneOf(slot, Set), &s.winner, func(write Stamp, _ Item) {
 		if log.Live(write.Pos) && write.After(s.winner, log) {
 			s.winner = write
 		}
 	})
-	if err == nil && s.winner.Pos != 0 {
+	switch {
+	case err != nil || s.winner.Pos == 0:
+	case s.winner.isSame(former):
+		s.value = formerValue
+	default:
 		s.value, err = log.Value(s.winner, slot)
 	}
 	return err

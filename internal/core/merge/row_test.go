@@ -67,7 +67,7 @@ func (w *world) Get(c Chunk) ([]byte, error) {
 
 func (w *world) write(r *Row, s Stamp, items ...Item) {
 	w.writes = append(w.writes, write{s, items})
-	r.Record(s, items)
+	r.Record(s, nil, items)
 	if w.Live(s.Pos) {
 		r.Apply(s, items, w)
 	}
@@ -146,7 +146,7 @@ func TestAgreesWithReplay(t *testing.T) {
 				}
 			}
 		}
-		history, err := r.History(w, math.MaxInt)
+		history, err := r.History(w, w, math.MaxInt)
 		must(t, err)
 		slices.Reverse(history)
 		if !slices.EqualFunc(history, w.writes, func(s Stamp, w write) bool { return s == w.Stamp }) {
@@ -195,7 +195,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		r.Cancel(r.Winner(1), []Item{{Slot: 1}}, w)
 		_ = r.Resolve(w, w)
-		_, _ = r.History(w, 100)
+		_, _ = r.History(w, w, 100)
 		_ = r.Spill(w)
 	})
 }

@@ -237,7 +237,7 @@ func (d *decoder) rows(time int64) Rows {
 	var spare []Set // of a change that was left out
 	for range count {
 		raw := d.changeOpening(time)
-		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Generation: raw.Generation, References: raw.References}
+		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors, Generation: raw.Generation, References: raw.References}
 		c.Cause = d.cause(raw.Cause)
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {

@@ -64,10 +64,10 @@ func (c *Change) appendOpening(b []byte, parents []ID) []byte {
 	}
 	head := c.Table<<tableShift | int(c.Verb)
 	if c.Generation == 0 && len(c.Cause) == 0 && len(references) == 0 {
-		return codec.AppendInt(codec.AppendInt(b, head), c.Lift)
+		return c.appendLift(codec.AppendInt(b, head))
 	}
 	b = codec.AppendInt(b, head|flagGenerations)
-	b = codec.AppendInt(b, c.Lift)
+	b = c.appendLift(b)
 	b = codec.AppendInt(b, c.Generation)
 	b = c.Cause.appendTo(b, parents)
 	b = codec.AppendInt(b, len(references))
@@ -124,7 +124,7 @@ func (d *decoder) cause(raw [][]RawTerm) (cause Cause) {
 func (d *decoder) changeOpening(time int64) RawChange {
 	head := d.AtMost(limit.Tables<<tableShift-1, "a change's header")
 	c := RawChange{Table: int(head >> tableShift), Verb: Verb(head & verbMask)}
-	c.Lift = int64(d.AtMost(uint64(limit.Time-time), "a change's lift"))
+	c.Lift, c.Anchors = d.lift(time)
 	if head&flagGenerations == 0 {
 		return c
 	}

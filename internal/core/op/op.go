@@ -252,11 +252,12 @@ func (v Verb) String() string { return [...]string{"insert", "update", "delete"}
 type Change struct {
 	Table int
 	Verb  Verb
-	// Lift raises this change's time above the operation's, to reach the
-	// greatest time of a live write to the row.
-	Lift int64
-	Key  []Value // in the primary key's order
-	Sets []Set   // by ascending column; none in a Delete, some in an Update
+	// Lift raises this change's time above the operation's, and Anchors may raise it
+	// further. Together they have it follow the writes to the row that its author held.
+	Lift    int64
+	Anchors []Anchor
+	Key     []Value // in the primary key's order
+	Sets    []Set   // by ascending column; none in a Delete, some in an Update
 
 	// Generation, in an Insert or a Delete, ends the references to the row that
 	// name a lower one. So a key that is used again inherits no children.

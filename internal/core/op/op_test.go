@@ -52,6 +52,10 @@ var reusedKey = Rows{
 	{Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Generation: 300, Cause: Cause{{{Op: early}, {Op: late, Cancelled: true}}, {}}, References: []uint32{0, 2}},
 }
 
+var anchored = Rows{
+	{Verb: Delete, Lift: 3, Key: []Value{Text("")}, Sets: []Set{}, Anchors: []Anchor{{5000, early, 5000}, {6000, late, limit.Time}}},
+}
+
 // forks is some of alice's headers in the group north, all with one prev.
 func forks(seq uint32, count int) (headers []SignedHeader) {
 	for i := range count {
@@ -142,6 +146,7 @@ func goodSamples() []sample {
 		{"a merge in a group", must(alice.Sign(inGroup)).Op().Encode()},
 		{"a proof with five first operations", proof(forks(1, 5)...).Encode()},
 		{"a proof with four forks of two", proof(slices.Concat(forks(1, 2), forks(2, 2), forks(3, 2), forks(4, 2))...).Encode()},
+		{"a delete with two anchors", signed(anchored).Encode()},
 	}
 }
 
@@ -260,6 +265,10 @@ func malformedSamples() []sample {
 		{"a column set twice", byHand{body: "\x01\x01\x01\x00\x01\x03\x02\x02\x00\x03\x00"}},
 		{"a change with no key", byHand{body: "\x01\x01\x00\x00\x00\x01\x02\x00"}},
 		{"a lift beyond the greatest time", byHand{body: "\x01\x01\x02" + strings.Repeat("\xff", 8) + "\x7f\x01\x03\x00"}},
+		{"an empty list of anchors", byHand{body: "\x01\x01\x02" + strings.Repeat("\x80", 9) + "\x01\x00\x01\x03\x00"}},
+		{"an anchor beyond the greatest time", byHand{
+			body: "\x01\x01\x02" + strings.Repeat("\x80", 9) + "\x01\x01\x01" + string(early[:]) + strings.Repeat("\xff", 8) + "\x7f\x01\x03\x00",
+		}},
 		{"generations that are all empty", byHand{body: "\x01\x01\x06\x00\x00\x00\x00\x01\x03\x00"}},
 		{"references that end with 0", byHand{body: "\x01\x01\x04\x00\x01\x00\x02\x01\x00\x01\x03\x00"}},
 		{"an update with a generation", byHand{body: "\x01\x01\x05\x00\x01\x00\x00\x01\x03\x01\x02\x00"}},
@@ -376,7 +385,7 @@ func TestCosigningKeepsTheID(t *testing.T) {
 func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
 	time, changes, _ := SplitRows(seq, rest)
 	for _, raw := range changes {
-		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Sets: slices.Collect(raw.Sets.All())}
+		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors, Sets: slices.Collect(raw.Sets.All())}
 		c.Generation, c.References = raw.Generation, raw.References
 		c.Cause = new(decoder).cause(raw.Cause)
 		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {

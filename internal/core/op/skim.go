@@ -62,5 +62,6 @@ const changeBytes = int(unsafe.Sizeof(Change{}))
 
 func (c *Change) footprint() int {
 	causeBytes := len(c.Cause) * limit.CauseTerms * int(unsafe.Sizeof(Term{})) // at most
-	return changeBytes + causeBytes + 4*len(c.References) + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
+	anchorBytes := cap(c.Anchors) * int(unsafe.Sizeof(Anchor{}))
+	return changeBytes + anchorBytes + causeBytes + 4*len(c.References) + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
 }

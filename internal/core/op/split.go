@@ -15,6 +15,8 @@ type RawChange struct {
 	Key   []byte // as AppendValue writes each of its values
 	Sets  RawSets
 
+	Anchors []Anchor
+
 	Generation uint32
 	Cause      [][]RawTerm
 	References []uint32

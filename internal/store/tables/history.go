@@ -58,7 +58,7 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 
 func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	row := f.own.decode(f.rows.peek(string(t.layout.appendKey(nil, key))))
-	stamps, err := row.History(&f.own.archive, most+1)
+	stamps, err := row.History(&f.own.archive, f.own, most+1)
 	f.db.ok(asDamage(err))
 	h := RowHistory{Exists: row.Exists(), Shown: row.Shown, More: len(stamps) > most}
 	stamps = slices.DeleteFunc(stamps[:min(most, len(stamps))], func(s merge.Stamp) bool { return s.Pos >= firstProvisional })

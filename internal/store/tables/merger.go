@@ -86,6 +86,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	for n := o.first; n != 0; n = edits[n-1].next {
 		m.edit(o, row, &edits[n-1])
 	}
+	o.links = o.links || row.IsReordered() // Then any of its writes may have come to prevail.
 	if o.reconsider {
 		row.Reconsider()
 	}
@@ -140,7 +141,7 @@ func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
 	o.links = o.links || links
-	e.action.do(row, e.write, m.items, m)
+	e.action.do(row, e.write, e.anchors, m.items, m)
 }
 
 func (m *merger) ID(p Pos) op.ID {
@@ -152,6 +153,15 @@ func (m *merger) ID(p Pos) op.ID {
 	}
 	return op.ID{} // it is cancelled for ever, so its place in the order does not matter
 }
+
+func (m *merger) Author(p Pos) uint32 {
+	if p >= firstProvisional {
+		return 0
+	}
+	return uint32(m.fold.log.Entry(p).Author) + 1
+}
+
+func (m *merger) IsLeftover(p Pos) bool { return m.fold.view.Leftover.Has(p) }
 
 func (m *merger) Live(p Pos) bool {
 	if p >= firstProvisional {
@@ -170,6 +180,9 @@ const directPlaces = 2
 
 // itemsOf reports false for a write that has to be fetched first.
 func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
+	if s := m.fold.provisional; s != nil && s.pos == write.Pos {
+		return m.bindItems(nil, &s.rowsOp, write.Place), true
+	}
 	if write.Place >= directPlaces {
 		m.wanted = append(m.wanted, write)
 		items, ok := m.fold.fetched[write]
@@ -178,12 +191,17 @@ func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
 	if write != m.read {
 		m.read, m.readItems = write, m.readItems[:0]
 		if o, err := read(m.fold.log, m.fold.view, write.Pos); m.db.ok(err) && write.Place < len(o.rows) {
-			c := &o.rows[write.Place]
-			b := bind(o.catalog.TableByNumber(c.Table), m.layout.knownSlot)
-			m.readItems, _ = b.appendItems(m.readItems, c, "")
+			m.readItems = m.bindItems(m.readItems, &o, write.Place)
 		}
 	}
 	return m.readItems, true
+}
+
+// bindItems appends what one of an operation's changes does to the row.
+func (m *merger) bindItems(items []merge.Item, o *rowsOp, place int) []merge.Item {
+	c := &o.rows[place]
+	items, _ = bind(o.catalog.TableByNumber(c.Table), m.layout.knownSlot).appendItems(items, c, "")
+	return items
 }
 
 func (m *merger) Value(write merge.Stamp, slot int) (op.Value, error) {

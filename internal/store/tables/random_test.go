@@ -89,6 +89,7 @@ func randomHistory(rng *rand.Rand, size int) history {
 		n.catalog = h.catalog(n.past)
 		rows := randomRows(rng, n.catalog, d.Time)
 		addGenerations(rng, rows, n.depth, append(d.Parents, db))
+		h.addAnchors(rows)
 		d.Body = rows
 		if rng.IntN(15) == 0 {
 			d.Body = op.Schema{Text: pick(rng, randomMigrations...)}
@@ -129,6 +130,23 @@ func randomRows(rng *rand.Rand, c *schema.Catalog, time int64) (rows op.Rows) {
 		rows = append(rows, change)
 	}
 	return rows
+}
+
+// addAnchors has some changes follow earlier writes with the same key, whether or not those are in their past.
+func (h history) addAnchors(rows op.Rows) {
+	rng := rand.New(rand.NewChaCha8(h[len(h)-1].Op().ID))
+	for i := range rows {
+		for _, n := range h {
+			others, _ := n.Op().Body.(op.Rows)
+			for _, other := range others {
+				if slices.Equal(other.Key, rows[i].Key) && rng.IntN(len(h)) < 2 {
+					time := n.Op().Time + other.Lift
+					to := max(time, int64(len(h)/10+rng.IntN(12)))
+					rows[i].Anchors = append(rows[i].Anchors, op.Anchor{Time: time, Op: n.Op().ID, To: to})
+				}
+			}
+		}
+	}
 }
 
 // addGenerations draws on few numbers, so that references come and go.
@@ -191,8 +209,27 @@ func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTable
 			}
 		}
 	}
+	type name struct {
+		op    op.ID
+		time  int64
+		table schema.TableID
+		key   string
+	}
+	isWritten := map[name]bool{}
+	for _, w := range writes {
+		isWritten[name{w.Op().ID, w.Op().Time + w.Lift, w.catalog.Tables[w.Table].ID, spell(w.Key)}] = true
+	}
+	timeOf := func(w write) int64 {
+		time := w.Op().Time + w.Lift
+		for _, a := range w.Anchors {
+			if isWritten[name{a.Op, a.Time, w.catalog.Tables[w.Table].ID, spell(w.Key)}] {
+				time = max(time, a.To)
+			}
+		}
+		return time
+	}
 	slices.SortFunc(writes, func(a, b write) int {
-		return cmp.Or(cmp.Compare(a.Op().Time+a.Lift, b.Op().Time+b.Lift), cmp.Compare(a.depth, b.depth),
+		return cmp.Or(cmp.Compare(timeOf(a), timeOf(b)), cmp.Compare(a.depth, b.depth),
 			a.Op().ID.Compare(b.Op().ID), cmp.Compare(a.place, b.place))
 	})
 	tables := naiveTables{}

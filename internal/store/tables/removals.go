@@ -649,7 +649,7 @@ func (r *removals) entries(row *loadedRow, slot int, effect merge.Effect) []merg
 		return slices.Clone(entries)
 	}
 	search := func(isWanted func(merge.Stamp) bool) []merge.Entry {
-		entries, err := row.Entries(&r.fold.own.archive, slot, effect, mostEntries, isWanted)
+		entries, err := row.Entries(&r.fold.own.archive, r.fold.own, slot, effect, mostEntries, isWanted)
 		r.fold.db.ok(asDamage(err))
 		return entries
 	}

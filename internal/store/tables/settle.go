@@ -24,9 +24,9 @@ const (
 	cancel
 )
 
-func (a action) do(row *merge.Row, write merge.Stamp, items []merge.Item, log merge.Log) {
+func (a action) do(row *merge.Row, write merge.Stamp, anchors []op.Anchor, items []merge.Item, log merge.Log) {
 	if a&record != 0 {
-		row.Record(write, items)
+		row.Record(write, anchors, items)
 	}
 	if a&apply != 0 {
 		row.Apply(write, items, log)
@@ -46,6 +46,7 @@ type edit struct {
 	generation uint32
 	cause      merge.Cause
 	references []uint32
+	anchors    []op.Anchor
 
 	action action
 	next   int32 // the row's next edit
@@ -75,7 +76,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		cause := f.causeOf(o, c)
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
-			generation: c.Generation, cause: merge.MakeCause(cause), references: c.References, action: a,
+			generation: c.Generation, cause: merge.MakeCause(cause), references: c.References, anchors: c.Anchors, action: a,
 		})
 		n, t := int32(len(f.edits)), b.table
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)

@@ -92,9 +92,10 @@ func (t *Tables) MayRevive() bool { return t.mayRevive }
 // A stagedRow is a row as of this device's changes that the tables do not show yet.
 type stagedRow struct {
 	merge.Known
-	written bool // one of those changes is to this row
-	deleted bool // the last of them is a delete
-	ended   bool // one of them ends the references to it, whatever else is cancelled
+	timing  merge.Timing // of the last of those changes to this row
+	written bool         // one of those changes is to this row
+	deleted bool         // the last of them is a delete
+	ended   bool         // one of them ends the references to it, whatever else is cancelled
 }
 
 // A stamper stamps one transaction.
@@ -103,6 +104,7 @@ type stamper struct {
 	tx        Transaction
 	stamped   map[stampKey]stagedRow // the rows that it has looked at, with its own changes
 	removals  *removals
+	anchors   int    // how many its changes have so far
 	depth     uint32 // see Stamped
 	mayRevive bool   // see Tables.MayRevive
 }
@@ -156,7 +158,9 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 	if hidden != nil && !cause.holdsNow() && s.removals.lacksOnlyInsert(hidden) {
 		s.mayRevive = true
 	}
-	known.Stamp(&e, s.tx.TimeMs)
+	known.Stamp(&e)
+	timing := s.timing(k, known)
+	e.Lift, e.Anchors = timing.Time-s.tx.TimeMs, timing.Anchors
 	if len(cause) > 0 && hidden != nil && !hasUnseenChildren(s.tx.Catalog, table) {
 		// Concurrent inserts after one cascade end one another unless they take the same generation.
 		if live, isEnough := s.removals.liveGeneration(hidden); isEnough {
@@ -171,9 +175,27 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 		}
 	}
 	s.stamped[k] = stagedRow{
-		Known: known.After(&e.Change, s.tx.TimeMs), written: true, deleted: e.Verb == op.Delete, ended: known.ended || ends,
+		Known: known.After(&e.Change), timing: timing, written: true, deleted: e.Verb == op.Delete, ended: known.ended || ends,
 	}
 	return e.Change
+}
+
+// mostAnchors is how many anchors a transaction may have. They take a fifth of an operation's room.
+const mostAnchors = 4096
+
+// timing has a change follow the writes to its row.
+func (s *stamper) timing(k stampKey, known stagedRow) merge.Timing {
+	f := s.tables.fold
+	l := f.layoutOf(k.table)
+	if known.written || l == nil {
+		return known.timing.NotBefore(s.tx.TimeMs)
+	}
+	row := f.own.decode(f.rows.peek(string(l.appendKey(nil, nil)) + k.key))
+	share := max(1, mostAnchors/len(s.tx.Edits))
+	timing, err := row.Follow(s.tx.TimeMs, min(limit.Anchors, share, mostAnchors-s.anchors), &f.own.archive, f.own)
+	s.anchors += len(timing.Anchors)
+	f.db.ok(asDamage(err))
+	return timing
 }
 
 // causeOfAbsence is the cause for an insert of a row that did not show when the transaction began.

@@ -88,9 +88,9 @@ func TestTheftAndItsUndoing(t *testing.T) {
 		lines = append(lines, fmt.Sprint(last-w.Pos, w.Verb, w.Live, w.Won, w.Sets))
 	}
 	if want := []string{
+		`4 update false false [{n true 5000 false} {note false "gone" false}]`, // The others have their own times back.
 		`1 update true false [{n true -3 true}]`,
 		`2 update true false [{n false 40 true}]`,
-		`4 update false false [{n true 5000 false} {note false "gone" false}]`,
 		`6 insert true true [{n true 40 false} {note false "dry" true}]`,
 	}; !slices.Equal(lines, want) || !h.Shown || h.More {
 		t.Errorf("history: %+v\n%s", h, strings.Join(lines, "\n"))

@@ -76,7 +76,7 @@ func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
 	claim := f.own.decode(state)
 	before := ownerOf(claim)
 	for _, e := range edits {
-		e.action.do(claim, e.write, []merge.Item{{Slot: ownerSlot, Value: blobOf(e.row)}}, log)
+		e.action.do(claim, e.write, nil, []merge.Item{{Slot: ownerSlot, Value: blobOf(e.row)}}, log)
 	}
 	wanted := len(log.wanted)
 	f.db.ok(asDamage(claim.Resolve(&f.own.archive, log)))

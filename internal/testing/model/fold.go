@@ -14,15 +14,36 @@ type write struct {
 	*op.Change
 	by    *node
 	place int
+	time  int64 // see liftByAnchors
 }
 
 // compareWrites is the one order in which writes take effect.
 func compareWrites(a, b write) int {
 	return cmp.Or(
-		cmp.Compare(a.by.Time+a.Lift, b.by.Time+b.Lift),
+		cmp.Compare(a.time, b.time),
 		cmp.Compare(a.by.depth, b.by.depth),
 		a.by.ID.Compare(b.by.ID),
 		cmp.Compare(a.place, b.place))
+}
+
+// liftByAnchors raises the time of each live write that has an anchor on another in its row.
+func liftByAnchors(writes []write) {
+	rowOf := func(w write) (schema.TableID, string) { return w.by.catalog.TableByNumber(w.Table).ID, spell(w.Key) }
+	for i, w := range writes {
+		for _, anchor := range w.Anchors {
+			table, key := rowOf(w)
+			isNamed := func(other write) bool {
+				if other.by.Time+other.Lift != anchor.Time || other.by.ID != anchor.Op {
+					return false
+				}
+				otherTable, otherKey := rowOf(other)
+				return otherTable == table && otherKey == key
+			}
+			if slices.ContainsFunc(writes, isNamed) {
+				writes[i].time = max(writes[i].time, anchor.To)
+			}
+		}
+	}
 }
 
 // A row outlasts its deletion: only exists is cleared.
@@ -66,9 +87,10 @@ func fold(catalog *schema.Catalog, live, cancelled []*node, isLive map[op.ID]boo
 	for _, n := range live {
 		rows, _ := n.Body.(op.Rows)
 		for i := range rows {
-			writes = append(writes, write{&rows[i], n, i})
+			writes = append(writes, write{&rows[i], n, i, n.Time + rows[i].Lift})
 		}
 	}
+	liftByAnchors(writes)
 	slices.SortFunc(writes, compareWrites)
 
 	db := database{catalog, map[schema.TableID]map[string]*row{}, isLive, map[claim]claimant{}}

@@ -192,6 +192,7 @@ func (t *turn) sign(body op.Body) (op.Verified, bool) {
 	if rows, ok := body.(op.Rows); ok {
 		for i := range rows {
 			rows[i].Lift = min(pick[int64](t.rng, 0, 0, 0, 0, 0, 0, 1, 2, 900), math.MaxInt64-d.Time)
+			rows[i].Anchors = t.anchors(rows[i])
 		}
 	}
 	d = ledgertest.Place(d)
@@ -216,6 +217,22 @@ func (t *turn) sign(body op.Body) (op.Verified, bool) {
 		}
 	}
 	return v, true
+}
+
+// anchors names some writes, mostly to rows with the change's key, and sometimes wrongly.
+func (t *turn) anchors(c op.Change) (anchors []op.Anchor) {
+	for _, o := range t.past {
+		rows, _ := o.Body.(op.Rows)
+		for _, other := range rows {
+			if len(anchors) < 3 && slices.Equal(other.Key, c.Key) && t.rng.IntN(8) == 0 {
+				time := o.Time + other.Lift
+				anchor := op.Anchor{Time: time, Op: o.ID, To: pick(t.rng, time, max(time, t.clock+500), math.MaxInt64)}
+				anchor.Op[0] ^= pick[byte](t.rng, 0, 0, 0, 0, 1)
+				anchors = append(anchors, anchor)
+			}
+		}
+	}
+	return anchors
 }
 
 func (t *turn) time() int64 {
@@ -309,7 +326,7 @@ func (t *turn) twin(o *op.Op) {
 	d, others := o.Draft, make(op.Rows, len(rows))
 	for i, c := range rows {
 		others[i] = t.changeOf(t.catalog.Tables[c.Table])
-		others[i].Key, others[i].Lift = c.Key, c.Lift
+		others[i].Key, others[i].Lift, others[i].Anchors = c.Key, c.Lift, c.Anchors
 	}
 	d.Body = others
 	if t.try(t.actor, must(ledgertest.Sign(t.Signer, d)), false) {

@@ -1,0 +1,33 @@
+package tidewatch_test
+
+import (
+	"math"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// More keys write one row at the greatest time than an honest change can have anchors.
+func TestBugTheClocksOfManyThievesOutlastThem(t *testing.T) {
+	knownbug.Expect(t, "many-keys-clock-lasts")
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	vera := w.enrol("volunteer")
+	var thieves []tidewatch.Key
+	for range limit.Anchors + 1 {
+		thief := w.forger("volunteer", "north")
+		thief.Time = math.MaxInt64 - 1
+		w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
+		thieves = append(thieves, thief.Key())
+	}
+	w.exec(w.hq, countIn, 1)
+	for _, thief := range thieves {
+		w.revoke(thief)
+	}
+	w.carry(w.hq, vera)
+	w.recountThenAdd(vera)
+}

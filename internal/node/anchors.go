@@ -1,0 +1,66 @@
+package node
+
+import (
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// An anchorFinder works out from the log alone whether an anchor holds.
+type anchorFinder struct {
+	find func(op.ID) oplog.Pos
+
+	// writes has what some operations wrote, so that a large one is not read for each anchor on it.
+	writes map[oplog.Pos]map[signedWrite]bool
+	size   int
+}
+
+// A signedWrite is a row, and the time of a change to it without its anchors.
+type signedWrite struct {
+	table  schema.TableID
+	key    string
+	timeMs int64
+}
+
+// positionOf is the position of an operation, or 0.
+func (n *Node) positionOf(id op.ID) oplog.Pos {
+	p, _ := locked(n, func() (oplog.Pos, error) { return n.replica.Log.Find(id), nil })
+	return p
+}
+
+// holds reports whether an anchor of a change to a row names a live write.
+func (f *anchorFinder) holds(log *oplog.Reader, view *ledger.View, anchor op.Anchor, table schema.TableID, key []byte) bool {
+	p := f.find(anchor.Op)
+	isLive := p != 0 && p <= view.Len && !view.Cancelled.Has(p)
+	return isLive && f.writesOf(log, view, p)[signedWrite{table, string(key), anchor.Time}]
+}
+
+// writesOf is empty if the log cannot be read, and the reader then keeps the error.
+func (f *anchorFinder) writesOf(log *oplog.Reader, view *ledger.View, p oplog.Pos) map[signedWrite]bool {
+	if writes, found := f.writes[p]; found || log.Entry(p).Kind != op.KindRows {
+		return writes
+	}
+	record, err := log.Read(p)
+	if err != nil {
+		return nil
+	}
+	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
+	if err != nil {
+		return nil
+	}
+	catalog, err := view.CatalogOf(log, p)
+	if err != nil {
+		return nil
+	}
+	writes := make(map[signedWrite]bool, len(changes))
+	for _, c := range changes {
+		writes[signedWrite{catalog.TableByNumber(c.Table).ID, string(c.Key), timeMs + c.Lift}] = true
+	}
+	if f.writes == nil || f.size > limit.Changes {
+		f.writes, f.size = map[oplog.Pos]map[signedWrite]bool{}, 0
+	}
+	f.writes[p], f.size = writes, f.size+len(writes)
+	return writes
+}
