@@ -10,7 +10,7 @@ of them. So it did with cuts within cuts, and with branches that withdrawn revoc
 **Fix.** A member's link is not held to the quota where a key that can grant has signed for the exemption: the ancestor is itself a grant or a revocation, or is in the cut of a
 well-signed revocation by such a key, or fits a mark of a barrier that is held. A volunteer or an observer can forge none of these.
 Any other quota of a member's that stays full for two minutes is raised by as much again, then after four minutes, and so on, so none refuses for ever.
-One case is left to that slow way, and misses 30 s: [late-marks](late-marks.md).
+One case was left to that slow way, and has been fixed since: [late-marks](late-marks.md).
 A cancelled parent that uses the founders' grant beside another now counts as exempt too, as the parent rule says. That was found by reading, and has no test.
 
 **Test.** `TestARevocationOfGrantsOnManyBranchesArrives`, `TestCutsWithinCutsArrive` and `TestBranchesThatWithdrawnRevocationsMarkArrive` in internal/testing/liar/exempt_test.go.

@@ -1,18 +1,18 @@
-# late-marks: hundreds of branches that only cancelled revocations mark take minutes to cross a lone link
+# late-marks: hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A stolen lead's key signed 80 revocations that mark 320 branches of one key in a group, and was revoked. A live write names them all. A replica with one peer had 266 of the 410
-operations after 30 s. The quota is raised by 256 after two minutes, again after four more, and so on, so thousands of such branches would take days.
+**How it showed.** A stolen lead's key signed 80 revocations that mark 320 branches of one key in a group, and was revoked. A live write named them all. A replica with one peer had 266 of the 410
+operations after 30 s, and thousands of such branches would have taken days.
 
-**Cause.** This is what is left of [exempt-loans-stall](exempt-loans-stall.md). The marks that exempt the branches may be anywhere in the write's past, so the reader may meet them last.
-Until then it cannot tell the branches from a flood.
+**Cause.** This was what was left of [exempt-loans-stall](exempt-loans-stall.md). The marks that exempt the branches could be anywhere in the write's past, so the reader could meet them last.
+Until then it could not tell the branches from a flood.
 
-**Fix.** None. Visiting the root's parents first was thought through: it does not help if the revocation lies behind another parent in the group. It would, if the parent rule counted only the marks
-in the past of an operation's prev and of its parents in the root, where honest writers have them. That changes validity, and was not built.
+**Fix.** The parent rule counts only the marks behind an operation's prev and its parents in the root, where an honest writer has them. The backward fetch takes a parent that is on a forked chain in a group after all the others (`Walk.postpone`).
 
-**Test.** `TestBugBranchesThatCancelledRevocationsMarkComeSlowly` in internal/testing/liar/bug_late_marks_test.go is expected to fail.
+**Test.** `TestBranchesThatCancelledRevocationsMarkArrive` in internal/testing/liar/exempt_test.go is the first reproduction. It fails without the fix with "after 30 s the reader holds 266 operations of 410".
+`TestAMarkCountsOnlyBehindThePrevOrTheRoot` in internal/core/ledger/lineage_test.go holds the rule.
 
-**Cost.** None.
+**Cost.** Validity has changed. A postponed parent is fetched twice if the reader has no room to keep it meanwhile.
 
 **Attempts to break it.** None yet.

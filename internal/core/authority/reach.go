@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -199,6 +200,29 @@ func (s *State) Kept(g GrantID, c Chain) []Pos {
 	tips := s.spared(endings, c, s.log.Partition(c)).tips
 	slices.Sort(tips[:])
 	return slices.DeleteFunc(slices.Compact(tips[:]), func(tip Pos) bool { return tip == 0 })
+}
+
+// Keepers yields the standing revocations of an operation's first grant that keep it. With each
+// comes the marked operation by which it does so, or zero if it does so by its cut.
+func (s *State) Keepers(o Op) iter.Seq2[Pos, Pos] {
+	return func(yield func(revocation, marked Pos) bool) {
+		partition := s.log.Partition(o.Chain)
+		follows := func(tip Pos) bool { return tip >= o.Pos && s.log.Ancestor(tip, o.Seq) == o.Pos }
+		for e := range s.endings.get(o.Uses[0]).values {
+			tips := s.sparedBy(e, partition).tips
+			at := slices.IndexFunc(tips[:], follows)
+			if at < 0 {
+				continue
+			}
+			marked := tips[at]
+			if e.partition == partition {
+				marked = 0
+			}
+			if !yield(e.by, marked) {
+				return
+			}
+		}
+	}
 }
 
 // WouldAllow reports whether a grant would leave live an operation with that seq that is

@@ -35,6 +35,7 @@ type Valid struct {
 	past      versionSet
 	spent     uint64 // at least what its chain has spent under its grant, if that is one and limited
 	uses      []authority.GrantID
+	suspects  []Pos // the flagged part of its lineage
 
 	op       op.Verified
 	parents  []Pos
@@ -105,9 +106,9 @@ type Era struct {
 func (l *Ledger) Era() Era { return Era{len(l.source.schemas.all), l.forks.opened, l.aborts} }
 
 // IsOrdinary reports whether an operation that has just passed CheckAhead is in the root, has
-// seen every version of the schema, and is on a chain that the parent rule leaves alone.
+// seen every version of the schema, and has a chain and a lineage that the parent rule leaves alone.
 func (l *Ledger) IsOrdinary(v *Valid) bool {
-	return v.partition == schema.Root && l.source.schemas.hasAll(v.past) && !l.forks.isFlagged(v.chain)
+	return v.partition == schema.Root && l.source.schemas.hasAll(v.past) && !l.forks.isFlagged(v.chain) && len(v.suspects) == 0
 }
 
 // CheckFully is Check for a caller that has nothing else to do meanwhile.
@@ -184,15 +185,14 @@ func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	if err := l.checkAllowance(v, grants, prev, prevAhead); err != nil {
 		return err
 	}
-	switch {
-	case s.stale || len(s.flagged) > 0 && len(ahead) > 0:
+	if s.stale {
 		return ErrNeedsLog
-	case len(s.flagged) > 0 && len(v.parents) < o.ParentCount():
-		return ErrNeedsAllParents
-	case len(s.flagged) > 0:
-		return l.checkParents(v, s.flagged)
 	}
-	return nil
+	if l.forks.flagged.Len() == 0 {
+		return nil
+	}
+	v.suspects = l.flaggedLineage(v.uses)
+	return l.checkParents(v, ahead, prev, prevAhead)
 }
 
 // A summary is what validation needs to know of an operation's parents.
@@ -200,9 +200,8 @@ type summary struct {
 	depth     uint32 // the greatest
 	rootDepth uint32 // the greatest of a root operation among them and their pasts
 	versions  versionSet
-	foreign   bool  // one is neither in the root nor in the operation's partition
-	flagged   []Pos // those whose chains have too many branches
-	stale     bool  // a branch has been opened since one that is ahead of the log was checked
+	foreign   bool // one is neither in the root nor in the operation's partition
+	stale     bool // a branch has been opened since one that is ahead of the log was checked
 }
 
 // summarize leaves the Briefs of the parents that are in the log in l.briefs.
@@ -215,13 +214,6 @@ func (l *Ledger) summarize(partition string, parents []Pos, ahead []*Valid) (s s
 			s.versions.first = max(s.versions.first, f.number())
 		} else {
 			s.versions = s.versions.union(l.source.versions(b.Mark))
-		}
-	}
-	if l.forks.flagged.Len() > 0 {
-		for i := range l.briefs {
-			if l.forks.isFlagged(l.briefs[i].Author) {
-				s.flagged = append(s.flagged, parents[i])
-			}
 		}
 	}
 	if l.source.schemas.partitioned() {

@@ -35,7 +35,7 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 	}
 	d.Uses = []op.GrantRef{{Op: l.DB()}}
 	heads := l.HeadsIn(schema.Root, d.Partition)
-	if room := limit.Parents - len(d.AllParents()); len(heads) > room { // The key cannot write merges.
+	if room := limit.Parents - len(d.AllParents()); len(l.withKeepers(heads)) > room { // The key cannot write merges.
 		if body.Kind() == op.KindSchema {
 			return op.Verified{}, fmt.Errorf("%w: %w; have any member write something, which merges them, and propose again", op.ErrTooLarge, ErrTooManyHeads)
 		}
@@ -56,7 +56,7 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 // It takes the schema's versions, which the body may need, and then the latest heads. It leaves
 // out those that would break the parent rule unless some other were named too.
 func (l *Ledger) someHeads(heads []Pos, room int) []Pos {
-	heads = slices.DeleteFunc(heads, func(p Pos) bool { return l.forks.isFlagged(l.log.Entry(p).Author) })
+	heads = slices.DeleteFunc(heads, func(p Pos) bool { return len(l.suspectsAt(p)) > 0 })
 	for _, change := range l.source.schemas.all {
 		if !slices.Contains(l.source.schemas.unknown, change.pos) {
 			heads = append(heads, change.pos)

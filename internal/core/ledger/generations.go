@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -149,9 +148,4 @@ func (l *Ledger) mayBeParent(id op.ID, partition string) bool {
 		return false
 	}
 	return l.keepsParentRule(p) && slices.Contains([]string{schema.Root, partition}, l.source.partitionAt(p))
-}
-
-// keepsParentRule reports whether any operation may have the one at p as a parent, whatever else is in its past.
-func (l *Ledger) keepsParentRule(p Pos) bool {
-	return !l.forks.isFlagged(l.log.Entry(p).Author) || slices.Contains(l.source.Op(p).Uses, authority.Founders)
 }

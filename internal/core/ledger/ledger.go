@@ -58,9 +58,10 @@ type Ledger struct {
 	barriers barrierIndex // of what is saved, so Abort leaves it alone
 
 	// These are caches, which Abort empties since they hold positions.
-	acts     actCache
-	spending branchSpending
-	searches searches
+	acts      actCache
+	spending  branchSpending
+	searches  searches
+	cachedOps map[Pos]authority.Op
 
 	// These are scratch space, which no call leaves anything in.
 	briefs []oplog.Brief
@@ -450,6 +451,7 @@ func (l *Ledger) Abort() {
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
+	l.cachedOps = nil
 }
 
 // through is the part of an ascending list that is at or before p.

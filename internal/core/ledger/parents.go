@@ -15,8 +15,9 @@ import (
 )
 
 // This file has the parent rule: an operation is invalid if its past holds five branches of
-// a parent's author. It concerns only parents whose chains have five branches in the whole
-// log, and those are flagged, so that an ordinary operation pays one test for each parent.
+// the author of a parent, or of an operation in a parent's lineage (lineage.go). It concerns only
+// chains that have five branches in the whole log. Those are flagged, and a parent or a part
+// of its lineage that is on one is a suspect.
 //
 // For a flagged chain, a search goes through the operation's past. A liar can make that as
 // long as the log. So it first goes back only to a little before the proof of the fork, and further
@@ -27,43 +28,111 @@ import (
 // worked out, so the caller should do other things, and then ask again.
 var ErrUnfinished = errors.New("the operation has not been judged yet")
 
-// checkParents applies the parent rule, given the parents whose chains are flagged.
-func (l *Ledger) checkParents(v *Valid, flagged []Pos) error {
+// A doubt is a suspect that no standing revocation clears, with the parent that it is held against.
+type doubt struct{ parent, suspect Pos }
+
+// checkParents applies the parent rule. The operation's prev is in the log, or ahead of it, or neither.
+func (l *Ledger) checkParents(v *Valid, ahead []*Valid, prev Pos, prevAhead *Valid) error {
+	kept := map[Pos]bool{}
+	isInDoubt := func(suspect Pos) bool {
+		if _, known := kept[suspect]; !known {
+			kept[suspect] = l.hasStandingKeeper(suspect, v.parents)
+		}
+		return !kept[suspect]
+	}
+	var doubts []doubt
+	for _, p := range v.parents {
+		for _, suspect := range l.suspectsAt(p) {
+			isPrevsLineage := p == prev && suspect != p
+			if !isPrevsLineage && !v.names(p) && isInDoubt(suspect) {
+				doubts = append(doubts, doubt{p, suspect})
+			}
+		}
+	}
+	hasDoubts := func(parent *Valid) bool {
+		return parent != prevAhead && slices.ContainsFunc(parent.suspects, isInDoubt)
+	}
+	switch {
+	case len(doubts) > 0 && len(ahead) > 0 || slices.ContainsFunc(ahead, hasDoubts):
+		return ErrNeedsLog
+	case len(doubts) == 0:
+		return nil
+	case len(v.parents) < v.Op().ParentCount():
+		return ErrNeedsAllParents
+	}
+	return l.searchParents(v, prev, doubts)
+}
+
+// searchParents settles some doubts by the operation's past.
+func (l *Ledger) searchParents(v *Valid, prev Pos, doubts []doubt) error {
 	id := v.Op().ID
-	q := query{l: l, parents: v.parents, budget: limit.SearchReads, progress: l.searches.resume(id, l.log.Len())}
-	for _, p := range flagged {
-		if q.passed[p] {
+	q := query{l: l, prev: prev, budget: limit.SearchReads, progress: l.searches.resume(id, l.log.Len(), doubts)}
+	q.parents = slices.Sorted(slices.Values(v.parents))
+	for _, d := range q.doubts {
+		if q.passed[d] {
 			continue
 		}
-		broken := q.breaksRule(v, p)
+		broken := q.breaksRule(d)
 		if q.budget <= 0 {
 			l.searches.suspend(id, q.progress)
 			return ErrUnfinished
 		}
 		if broken {
-			return fmt.Errorf("%w: its parent %s is by key %s, which has more than %d branches in its past",
-				schema.ErrForbidden, l.log.ID(p).Short(), l.log.KeyOf(l.log.Entry(p).Author).Short(), limit.KeyBranches)
+			return l.errBranches(d)
 		}
-		q.passed[p] = true
+		q.passed[d] = true
 	}
 	return nil
 }
 
-// breaksRule reports whether the parent at p makes the operation invalid.
-func (q *query) breaksRule(v *Valid, p Pos) bool {
-	parent := q.l.source.Op(p)
-	if p == authority.Founders.Pos() || slices.Contains(parent.Uses, authority.Founders) || v.names(p) {
-		return false
+func (l *Ledger) errBranches(d doubt) error {
+	relation := "is by"
+	if d.suspect != d.parent {
+		relation = "rests on a grant by"
 	}
-	return q.hasTooManyBranches(oplog.Author(parent.Chain)) && !q.hasMarkOf(p)
+	return fmt.Errorf("%w: its parent %s %s key %s, which has more than %d branches in its past",
+		schema.ErrForbidden, l.log.ID(d.parent).Short(), relation, l.authorAt(d.suspect).Short(), limit.KeyBranches)
 }
 
-// names reports whether the operation needs the parent at p for a grant, or for its body.
+// breaksRule reports whether a doubt makes the operation invalid.
+func (q *query) breaksRule(d doubt) bool {
+	return q.hasTooManyBranches(q.l.log.Entry(d.suspect).Author) && !q.isKept(d.suspect) && !q.hasMarkOf(d.parent)
+}
+
+// isKept reports whether a revocation among the parents, live or not, clears a suspect.
+func (q *query) isKept(suspect Pos) bool {
+	for _, p := range q.parents {
+		if q.kept[suspect] || q.budget <= 0 {
+			break
+		}
+		if p > q.lastKeeper && q.l.log.Entry(p).Kind == op.KindRevocation {
+			q.noteKept(p)
+		}
+	}
+	return q.kept[suspect]
+}
+
+// noteKept notes all the suspects that the revocation at p clears, so that it is read only once.
+func (q *query) noteKept(p Pos) {
+	const perRead = 16
+	revocation := q.l.source.act(p)
+	isEnded := map[authority.GrantID]bool{}
+	for _, g := range revokedBy(revocation) {
+		isEnded[g] = true
+	}
+	for _, d := range q.doubts {
+		o := q.l.cachedOp(d.suspect)
+		if mayBeKept(o.Kind) && isEnded[o.Uses[0]] && q.l.keeps(revocation, o, q.parents) {
+			q.kept[d.suspect] = true
+		}
+	}
+	q.lastKeeper = p
+	q.budget -= 1 + (len(isEnded)+len(revocation.Marks)+len(q.doubts))/perRead
+}
+
+// names reports whether the operation's body needs the parent at p.
 func (v *Valid) names(p Pos) bool {
 	madeThere := func(g authority.GrantID) bool { return g.Pos() == p }
-	if slices.ContainsFunc(v.uses, madeThere) {
-		return true
-	}
 	if v.act == nil {
 		return false
 	}
@@ -78,7 +147,8 @@ func (v *Valid) names(p Pos) bool {
 // A query asks about one operation's past. Once its budget is spent, its answers mean nothing.
 type query struct {
 	l       *Ledger
-	parents []Pos
+	parents []Pos // ascending
+	prev    Pos
 	budget  int // of records to read
 	*progress
 }
@@ -86,15 +156,18 @@ type query struct {
 // A progress is what has been worked out about one operation. It does not depend on the cache of
 // searches, so an operation that keeps its progress is judged after finitely many calls.
 type progress struct {
-	end     Pos                    // the log's length at the first call
-	passed  map[Pos]bool           // the parents that keep to the rule
-	results map[searchKey]branches // of the searches that have finished
-	doubted map[searchKey]bool     // those of them that did not reach back far enough
-	search  *search                // the one that is under way, which the cache may have dropped
-	stack   []Pos                  // where that one is
-	markOf  Pos                    // the parent for which a mark is being looked for
-	unread  Pos                    // no barrier after this position has that mark and is in the past
-	askedAt uint64                 // searches.calls when the operation was last asked about
+	end        Pos                    // the log's length at the first call
+	doubts     []doubt                // as they were at the first call, since other revocations may stand by the next
+	passed     map[doubt]bool         // those that have proved harmless
+	results    map[searchKey]branches // of the searches that have finished
+	doubted    map[searchKey]bool     // those of them that did not reach back far enough
+	search     *search                // the one that is under way, which the cache may have dropped
+	stack      []Pos                  // where that one is
+	markOf     Pos                    // the parent for which a mark is being looked for
+	unread     Pos                    // no barrier after this position has that mark and is in the past
+	kept       map[Pos]bool           // the suspects that a parent is known to clear
+	lastKeeper Pos                    // the last of the revocations among the parents that has been read
+	askedAt    uint64                 // searches.calls when the operation was last asked about
 }
 
 // find is the branches that a search finds in the operation's past. It also returns the search, or
@@ -135,7 +208,15 @@ func (q *query) hasTooManyBranches(chain oplog.Author) bool {
 	return false
 }
 
-// hasMarkOf reports whether a barrier in the past, live or not, has a mark that p fits.
+// markBearers is the parents whose pasts count for marks: the prev, and those in the root. A reader
+// fetches these first, and so holds a mark before it meets the operation that fits it.
+func (q *query) markBearers() []Pos {
+	return slices.DeleteFunc(slices.Clone(q.parents), func(p Pos) bool {
+		return p != q.prev && q.l.source.partitionAt(p) != schema.Root
+	})
+}
+
+// hasMarkOf reports whether a barrier among the markBearers and their pasts, live or not, has a mark that p fits.
 func (q *query) hasMarkOf(p Pos) bool {
 	l := q.l
 	mark := l.markAt(p)
@@ -203,12 +284,12 @@ type searches struct {
 }
 
 // resume takes out an operation's progress, or begins it.
-func (ss *searches) resume(id op.ID, end Pos) *progress {
+func (ss *searches) resume(id op.ID, end Pos, doubts []doubt) *progress {
 	if kept := ss.unfinished[id]; kept != nil {
 		delete(ss.unfinished, id)
 		return kept
 	}
-	return &progress{end: end, passed: map[Pos]bool{}, results: map[searchKey]branches{}, doubted: map[searchKey]bool{}}
+	return &progress{end: end, doubts: doubts, passed: map[doubt]bool{}, kept: map[Pos]bool{}, results: map[searchKey]branches{}, doubted: map[searchKey]bool{}}
 }
 
 // suspend keeps an operation's progress if there is room. An operation holds its place for as
@@ -273,11 +354,14 @@ func (s *search) setAnswer(p Pos, b branches) {
 
 // run is the branches after the base in the past of a query's operation. It goes depth first.
 func (s *search) run(q *query) branches {
-	stack := q.stack
+	stack, parents := q.stack, q.parents
 	q.stack = nil
+	if s.only != 0 {
+		parents = q.markBearers()
+	}
 	for q.budget > 0 && s.source.failure() == nil {
 		if len(stack) == 0 {
-			all, unknown := s.joinAll(q.parents)
+			all, unknown := s.joinAll(parents)
 			if unknown == 0 {
 				return all
 			}

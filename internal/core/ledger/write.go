@@ -82,7 +82,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, me
 		if d.Partition == schema.Root {
 			heads = l.deepened(heads, depth)
 		}
-		d.Uses, err = l.cite(s.Key(), &d, need, len(heads))
+		d.Uses, err = l.cite(s.Key(), &d, need, len(l.withKeepers(heads)))
 	}
 	if err := cmp.Or(l.failure(), err); err != nil {
 		return 0, err
@@ -183,16 +183,17 @@ func (l *Ledger) partitionOfGrants(grants op.Grants) (partition string, err erro
 
 // narrow writes merges until d can name every head, and returns the heads that are left.
 func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
-	mentioned := len(d.AllParents())
+	mentioned := len(l.mentionedBy(&d))
 	room := limit.Parents - mentioned - 1 // One is for prev.
 	if room < 0 {
 		return nil, fmt.Errorf("%w: the operation mentions %d others, and may mention %d", op.ErrTooLarge, mentioned, limit.Parents-1)
 	}
-	if len(heads) <= room {
+	fit := l.fitting(heads, room)
+	if fit == len(heads) {
 		return heads, nil
 	}
 	// A trial at full size, so that a refusal comes before any merge.
-	trial, _ := l.place(s.Key(), d, heads[:room])
+	trial, _ := l.place(s.Key(), d, heads[:fit])
 	if _, err := s.Prepare(trial); err != nil {
 		return nil, err
 	}
@@ -200,8 +201,13 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
 	heads = slices.Clone(heads)
 	slices.SortStableFunc(heads, func(a, b Pos) int { return cmp.Compare(l.source.partitionAt(a), l.source.partitionAt(b)) })
 	d.Body = op.Merge{}
-	for len(heads) > room {
-		count := min(len(heads), limit.Parents-len(d.Uses)-1)
+	for l.fitting(heads, room) < len(heads) {
+		count := l.fitting(heads, limit.Parents-len(l.mentionedBy(&d))-1)
+		if count == 0 {
+			// Only a thief above some ten ranks can make a head that needs so many keepers. It must not stop the write.
+			heads = heads[1:]
+			continue
+		}
 		merge, parents := l.place(s.Key(), d, heads[:count])
 		if _, err := l.stage(s, merge, parents, nil); err != nil {
 			return nil, err
@@ -231,17 +237,14 @@ func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 
 // place makes d the next on k's chain, after heads, and finds all its parents.
 func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
-	parents := slices.Clone(heads)
 	d.Seq, d.Prev, d.Parents = 1, op.ID{}, nil
-	for _, id := range d.AllParents() {
-		parents = append(parents, l.find(id))
-	}
+	parents := slices.Concat(l.withKeepers(heads), l.mentionedBy(&d))
 	if prev := l.ownTip(k, d.Partition); prev != 0 {
 		e := l.log.Entry(prev)
 		d.Seq, d.Prev = e.Seq+1, e.ID
 		parents = append(parents, prev)
 	} else if opener := l.openerFor(&d, parents); opener != 0 {
-		parents = append(parents, opener)
+		parents = append(parents, l.withKeepers([]Pos{opener})...)
 	}
 	slices.Sort(parents)
 	parents = slices.Compact(parents)

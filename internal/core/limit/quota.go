@@ -97,9 +97,11 @@ var (
 
 // The ledger's caches. A miss costs time, and changes no answer.
 const (
-	CachedCatalogs = 32 // merged from sets of schema changes other than the latest
-	CachedBranches = 64 // branches of forked keys whose spending is remembered
-	Searches       = 32 // searches of pasts for a forked key's branches, at up to 4 bytes an operation
+	CachedCatalogs = 32      // merged from sets of schema changes other than the latest
+	CachedBranches = 64      // branches of forked keys whose spending is remembered
+	CachedLineages = 1 << 16 // grants operations and revocations whose own grants are remembered, for the parent rule
+	TriedKeepers   = 8       // standing revocations that are looked for among an operation's parents, before its past is searched
+	Searches       = 32      // searches of pasts for a forked key's branches, at up to 4 bytes an operation
 
 	// UnfinishedChecks is how many operations keep their own progress in those searches. Others wait their turn.
 	UnfinishedChecks = 8

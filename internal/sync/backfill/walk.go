@@ -120,6 +120,8 @@ type parent struct {
 	named bool
 	// isKept is set if it is in the child's cut.
 	isKept bool
+	// keepsPlace is set if it is the child's prev, or has been postponed already.
+	keepsPlace bool
 }
 
 // New starts the walk for a wanted operation.
@@ -207,6 +209,9 @@ func (w *Walk) descend(most int) error {
 		if top.level > 0 && !w.isAtHand(top.id) {
 			return nil
 		}
+		if w.postpone() {
+			continue
+		}
 		if top.left == nil {
 			if err := w.listParents(top); err != nil {
 				return err
@@ -218,7 +223,7 @@ func (w *Walk) descend(most int) error {
 		if top.level > 0 {
 			next := Ancestor{Child: top.child, isKept: top.isKept, walk: w}
 			next.Copy, next.WasAside = w.copyOf(top)
-			next.MayBeExempt = top.named || top.isGroups || isFoundersInPart(next.Op)
+			next.MayBeExempt = top.named || top.isGroups || isFoundersInPart(next.Op) || mayHaveKeeper(next.Op)
 			w.ready, w.isReady[top.id] = append(w.ready, next), true
 			w.taken++
 			most -= 1 + next.Op.Bulk()
@@ -226,6 +231,30 @@ func (w *Walk) descend(most int) error {
 		w.pop()
 	}
 	return nil
+}
+
+// postpone moves the top step behind its child's other parents, if it is on a forked chain in a group,
+// and reports whether it has. The marks that exempt such a parent from the parent rule lie behind the
+// child's prev and its parents in the root, and only a copy shows which partition a parent is in.
+func (w *Walk) postpone() bool {
+	top := w.top()
+	if top.level == 0 || top.visited || top.keepsPlace {
+		return false
+	}
+	child := &w.path[len(w.path)-2]
+	if child.id != top.child || len(child.left) < 2 {
+		return false
+	}
+	c, _ := w.copyOf(top)
+	chain, known := w.History.AuthorIn(c.Op.Author, c.Op.Partition)
+	if c.Op.Partition == "" || !known || !w.History.Forked(chain) {
+		return false
+	}
+	copy(child.left[1:], child.left)
+	child.left[0] = top.parent
+	child.left[0].keepsPlace = true
+	w.pop()
+	return true
 }
 
 func (w *Walk) top() *step { return &w.path[len(w.path)-1] }
@@ -252,8 +281,8 @@ func (w *Walk) copyOf(s *step) (c Copy, wasAside bool) {
 	return w.Aside(s.id), true
 }
 
-// listParents finds the order in which a step's parents are visited, which depends on nothing but
-// the operation. Prev comes first, so that nothing waits for a child while a long chain is fetched.
+// listParents finds the order in which a step's parents are visited, unless they are
+// postponed. Prev comes first, so that nothing waits for a child while a long chain is fetched.
 func (w *Walk) listParents(s *step) error {
 	c, _ := w.copyOf(s)
 	s.visited, s.isGroups = true, c.Op.Partition != ""
@@ -271,7 +300,7 @@ func (w *Walk) listParents(s *step) error {
 	s.left = make([]parent, len(c.Others))
 	for i, id := range c.Others {
 		_, isNamed := slices.BinarySearchFunc(named, id, op.ID.Compare)
-		s.left[i] = parent{id, isNamed, isNamed && slices.Contains(revocation.Cut, id)}
+		s.left[i] = parent{id: id, named: isNamed, isKept: isNamed && slices.Contains(revocation.Cut, id), keepsPlace: id == c.Op.Prev}
 	}
 	rank := func(p parent) int {
 		switch {
@@ -293,6 +322,12 @@ func (w *Walk) listParents(s *step) error {
 // parent rule, and also another, by which it can be cancelled.
 func isFoundersInPart(o *op.Op) bool {
 	return len(o.Uses) > 1 && slices.Contains(o.Uses, op.GrantRef{Op: o.DB})
+}
+
+// mayHaveKeeper reports whether an operation is of a kind that is exempt from the parent rule if a
+// revocation among its child's other parents keeps it.
+func mayHaveKeeper(o *op.Op) bool {
+	return o.Body.Kind() == op.KindGrants || o.Body.Kind() == op.KindRevocation
 }
 
 // namedBy lists the parents that an operation may name in spite of the parent rule, in order.

@@ -106,6 +106,48 @@ func TestBranchesThatWithdrawnRevocationsMarkArrive(t *testing.T) {
 	w.wantToCross(append(branches, carrier.Next(op.Merge{}, append(slices.Clone(branches), w.base[len(w.base)-1])...)))
 }
 
+// The revocations that mark the branches are cancelled, so the reader holds none of them. They lie
+// behind the parent with the least id, which it would take last if it went by ids alone.
+func TestBranchesThatCancelledRevocationsMarkArrive(t *testing.T) {
+	w, carrier, marker, branches, revocations := markedWorld(t)
+	w.base = append(w.base, w.founder.Revoke(marker))
+	tip := forkOf(marker).Next(op.Merge{})
+	for tip.Op().ID[0] != 0 {
+		tip = forkOf(marker).Next(op.Merge{})
+	}
+	parents := append(branches, tip)
+	w.wantToCross(slices.Concat(revocations, parents, []op.Verified{carrier.Next(op.Merge{}, parents...)}))
+}
+
+// Each branch of a revoked coordinator's key enrols a puppet, and descends from the last puppet's
+// write. One live write names the last, in order to carry them all in.
+func TestPuppetsCarryInFewBranchesOfTheirGranter(t *testing.T) {
+	const branches, fewBranches = 3000, 1000 // the second is the bar of bench equivocate with colluders
+	w := newWorld(t, 2)
+	carrier, thief := w.enrol("observer", "carrier"), w.enrol("coordinator", "thief")
+	w.base = append(w.base, w.founder.Revoke(thief))
+	victim := w.honest(0)
+	held := victim.Log().Len()
+	store := Store{}
+	for _, v := range w.base {
+		store.Add(v.Op())
+	}
+	var before []op.Verified
+	for i := range branches {
+		puppet, grant := forkOf(thief).Enrol(ledgertest.Signer("puppet", i), "observer", "g", before...)
+		before = []op.Verified{puppet.Next(op.Merge{})}
+		store.Add(grant.Op(), before[0].Op())
+	}
+	dealer := NewDealer(store, 0)
+	dealer.Deal(carrier.Next(op.Merge{}, before...).Op())
+	w.actors, w.keys = append(w.actors, dealer), append(w.keys, carrier.Key())
+	w.link(0, 1)
+	w.run(30 * time.Second)
+	if stored := victim.Log().Len() - held; stored > 2*fewBranches {
+		t.Errorf("the replica stores %d operations, half of them branches of one revoked key", stored)
+	}
+}
+
 // The carrier's operation is never judged. It claims to be a revocation, which an observer cannot make.
 func TestAForgedCutExcusesNothing(t *testing.T) {
 	w := newWorld(t, 1)

@@ -339,18 +339,68 @@ func (h *History) validSpending(n *node) error {
 // validParents is the parent rule.
 func (h *History) validParents(n *node) error {
 	for _, p := range n.parents {
-		if h.forks[chainOf(p)] < 4 || h.isExempt(n, p) {
-			continue
+		suspects := h.lineage(p)
+		if p.ID == n.Prev {
+			suspects = nil
 		}
-		if branches(h.chains[chainOf(p)], closure(n.parents)) > 4 {
-			return errors.New("its past holds five branches of a parent's author")
+		for _, s := range append(suspects, p) {
+			if h.forks[chainOf(s)] < 4 || h.isExempt(n, p) || h.isCleared(n, s) {
+				continue
+			}
+			if branches(h.chains[chainOf(s)], closure(n.parents)) > 4 {
+				return errors.New("its past holds five branches of a parent's author, or of one in its lineage")
+			}
 		}
 	}
 	return nil
 }
 
+// lineage is the operation that made n's first grant, or the grant that n suspends, and so on up.
+func (h *History) lineage(n *node) []*node {
+	grants := n.Uses
+	if proof, ok := n.Body.(op.Proof); ok {
+		grants = []op.GrantRef{proof.Grant}
+	}
+	if len(grants) == 0 || slices.Contains(grants, h.foundersGrant()) {
+		return nil
+	}
+	maker := h.byID[grants[0].Op]
+	if slices.Contains(maker.Uses, h.foundersGrant()) {
+		return nil
+	}
+	return append(h.lineage(maker), maker)
+}
+
+// isCleared holds if a parent of n revokes the first grant of s, and keeps s by way of parents alone.
+func (h *History) isCleared(n, s *node) bool {
+	if kind := s.Body.Kind(); kind != op.KindGrants && kind != op.KindRevocation {
+		return false
+	}
+	for _, p := range n.parents {
+		r, _ := p.Body.(op.Revocation)
+		if !slices.Contains(r.Grants, s.Uses[0]) {
+			continue
+		}
+		tips := slices.Clone(r.Cut)
+		for _, marked := range n.parents {
+			if slices.Contains(r.Marks, marked.Mark()) {
+				tips = append(tips, marked.ID)
+			}
+		}
+		for _, tip := range tips {
+			for at := h.byID[tip]; at != nil; at = h.byID[at.Prev] {
+				if at == s {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 func (h *History) isExempt(n, parent *node) bool {
-	grants, named := slices.Clone(n.Uses), []op.ID{h.nodes[0].ID}
+	var grants []op.GrantRef
+	named := []op.ID{h.nodes[0].ID}
 	switch body := n.Body.(type) {
 	case op.Revocation:
 		grants, named = append(grants, body.Grants...), append(named, body.Cut...)
@@ -362,7 +412,9 @@ func (h *History) isExempt(n, parent *node) bool {
 	for _, g := range grants {
 		named = append(named, g.Op)
 	}
-	marks := func(b *node) bool { return n.past.has(b) && slices.Contains(op.MarksOf(b.Body), parent.Mark()) }
+	bearers := slices.DeleteFunc(slices.Clone(n.parents), func(p *node) bool { return p.ID != n.Prev && p.Partition != schema.Root })
+	past := closure(bearers)
+	marks := func(b *node) bool { return past[b.ID] && slices.Contains(op.MarksOf(b.Body), parent.Mark()) }
 	return slices.Contains(named, parent.ID) || slices.Contains(parent.Uses, h.foundersGrant()) ||
 		parent.Partition != schema.Root && slices.ContainsFunc(h.barriers, marks)
 }
