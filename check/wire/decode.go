@@ -29,6 +29,10 @@ func Decode(data []byte) (*Op, error) {
 	o.Time = r.Uint()
 	o.Uses = List(r, ref)
 	o.Kind = r.Byte()
+	if o.Kind >= HasTrace {
+		o.Kind -= HasTrace
+		copy(o.Follows[:], r.Take(16))
+	}
 	switch o.Kind {
 	case Rows:
 		o.Changes = List(r, func() Change { return r.change(parentAt) })

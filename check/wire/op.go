@@ -43,6 +43,9 @@ const (
 	Proof
 )
 
+// HasTrace is added to the kind of an operation that has a trace.
+const HasTrace = 128
+
 // KeyBranches is how many branches a key may have. One more suspends it.
 const KeyBranches = 4
 
@@ -167,6 +170,7 @@ type Op struct {
 	Time    uint64
 	Uses    []Ref
 	Kind    byte
+	Follows [16]byte // the trace of an operation in another partition, or zeros
 
 	Changes   []Change
 	Grants    []Grant
@@ -249,7 +253,12 @@ func (o *Op) Parts() Parts {
 		b = b.Count(o.place(o.Prev))
 	}
 	b = o.refs(b.Uint(o.Time), o.Uses)
-	return Parts{Header: o.Header.Bytes(), Parents: o.Parents, Unsealed: o.body(append(b, o.Kind))}
+	if o.Follows == [16]byte{} {
+		b = append(b, o.Kind)
+	} else {
+		b = append(append(b, o.Kind+HasTrace), o.Follows[:]...)
+	}
+	return Parts{Header: o.Header.Bytes(), Parents: o.Parents, Unsealed: o.body(b)}
 }
 
 // ID is the operation's id.

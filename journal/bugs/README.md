@@ -17,7 +17,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
-- [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` goes by arrival, which may not be the order of writing
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK shows, though it fails the present one
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
@@ -292,6 +291,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice †
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
+- [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing †
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark †
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link †

@@ -6,7 +6,11 @@
 
 **Cause.** A policy change bars the forbidden writes that are concurrent with it, however late it comes. `submit` checks for that, but a peer need not use `submit`.
 
-**Fix.** None. A replica cannot tell this from a change that was submitted at once on a device that then stayed offline, which must take effect. An expiry would make validity depend on clocks, and split replicas. The harm is limited to writes that the signed text forbids. Founders can avoid it by letting a device that they trust sign last and submit.
+**Fix.** None, beyond the checks of `submit` and of the dry run. The harm is limited to writes that the signed text forbids, and `/v1/changes` reports each as cancelled. Founders can avoid it by letting a device that they trust sign last and submit.
+
+**Why no fix is possible.** Take two histories. In the first, the thief signs last, waits while a volunteer writes, and then sends the change. In the second, the third founder is honest, and signs and submits at once on a device that stays offline until the volunteer has written. Every replica ends with the same operations in both, byte for byte, and gets them in the same order and at the same times. The tables are a function of that set. The second history must cancel the write: [the guarantees](../../docs/guarantees.md#concurrent-writes) promise it, and otherwise any thief would escape a new policy for good by leaving it out of its past. So the first cancels it too.
+
+No other way of signing helps. A further round, such as a last signature by the drafter, has a last party too, who may be the thief, and no replica knows which founder is honest. An expiry by the replicas' clocks would split those that get the change before it from those that get it after, and one by the operations' own times or depths would spare the thief's writes, which claim what they like.
 
 **Test.** `TestBugAProposalThatIsHeldBackCancelsNoMoreThanItsSignersSaw` in bug_held_back_proposal_test.go, which is expected to fail.
 

@@ -1,15 +1,15 @@
-# keep-through-by-arrival: in a group with no named operation, `keep_through` goes by arrival, which may not be the order of writing
+# keep-through-by-arrival: in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A steward wrote in the north and then in the root. The revoker's replica got the two in the other order. Keeping through the second cancelled the first. A thief who holds the named operation back gets its own work kept in the same way.
 
-**Cause.** Nothing that is signed orders a group's operation before one in the root or in another group.
+**Cause.** Nothing that was signed ordered a group's operation before one in the root or in another group.
 
-**Fix.** None; three were worked through on paper. The author's clock is the thief's to choose. A refusal lets a thief block this kind of cut, by writing in a group that has no honest operation to name. Having each operation name its author's last one in every other partition would settle it, but tells each group about the others. The answer warns, naming an operation in each group is exact, and a withdrawal brings the work back.
+**Fix.** A writer that moves to another partition signs a 16-byte hash of its last operation, which is called a trace (`ledger/traces.go`). The cut keeps what prev links and traces lead to from the named operations. A thief can add nothing to that, whatever it holds back or back-dates. A trace is no parent and bears on no verdict, and means nothing to those who lack the operation. If one leads to an operation that has not arrived, or if a cancelled operation claims to be earlier, the answer warns of just that. The second can be honest: a device that drops a group forgets its last work there. The author's clock was rejected as the thief's to choose, and a refusal since a thief could bring it about.
 
-**Test.** `TestBugKeepingThroughAnOperationKeepsEarlierWorkThatArrivedLater` in internal/core/ledger/bug_keep_through_by_arrival_test.go, which is expected to fail.
+**Test.** `TestKeepingThroughAnOperationGoesByTheOrderOfWritingAndNotOfArrival` in internal/core/ledger/revoke_test.go. Without the fix it cancels the honest work that came late, and keeps the thief's that came early. The first reproduction signed the steward's operations by hand, with no trace, which is now just what a thief who back-dates would do. So its history is written here by an honest device.
 
-**Cost.** None known.
+**Cost.** The format of operations changes: one that follows its author's last into another partition has 16 more bytes, which no allowance counts. Members of a group can tell that an author has written elsewhere in between. Such a cut reads all of the key's operations.
 
 **Attempts to break it.** None yet.

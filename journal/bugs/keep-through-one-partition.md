@@ -10,6 +10,6 @@
 
 **Test.** `TestKeepingThroughOneOperationKeepsWhatCameBeforeInEveryPartition` and `TestKeepingThroughAGroupsOperationKeepsOnlyItsAncestorsInTheRoot` in internal/core/ledger/revoke_test.go. The first fails without the fix with "cancelled: [5 7 9 10 11], want [9 10 11]". Both first reproductions now pass.
 
-**Cost.** The order of arrival can mislead: see [keep-through-by-arrival](keep-through-by-arrival.md).
+**Cost.** The order of arrival could mislead, and no longer counts: see [keep-through-by-arrival](keep-through-by-arrival.md).
 
-**Attempts to break it.** A reviewer who did not write the fix ran a replica that had fetched the root before the group. Earlier honest work in the group was cancelled, with only a warning. That part is open as keep-through-by-arrival. The rule for the root, which goes by ancestry, was read and no fault was found.
+**Attempts to break it.** A reviewer who did not write the fix ran a replica that had fetched the root before the group. Earlier honest work in the group was cancelled, with only a warning. That part was fixed as keep-through-by-arrival. The rule for the root, which goes by ancestry, was read and no fault was found.

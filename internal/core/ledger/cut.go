@@ -21,7 +21,7 @@ import (
 // With none, all that is here stays, except what a suspension has cancelled.
 type Keep struct {
 	// Through keeps these operations, and the key's earlier ones. In a partition that has none
-	// of them, those are their ancestors if it is the root, and otherwise what arrived before them.
+	// of them, those are their ancestors if it is the root, and otherwise what their traces lead to.
 	Through []Pos
 	None    bool   // nothing
 	SinceMs *int64 // what this replica had received by then, on its own clock
@@ -188,18 +188,43 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	case p.named[partition] != nil:
 		return p.named[partition]
 	}
+	if partition != schema.Root {
+		return p.tracedOn(chain)
+	}
 	last := slices.Max(p.keep.Through)
 	tips := l.tipsThrough(chain, last)
-	if partition != schema.Root {
-		// No operation descends from one in another group, so only their arrival orders the two.
-		p.warn("in the groups in which no operation is named, the work of key %s is kept if it reached this replica before the last one that is; "+
-			"to choose for a group, name an operation there too", p.target.Short())
-		return tips
-	}
 	tips = slices.DeleteFunc(tips, func(tip Pos) bool { return tip == 0 })
 	unseen, err := span{log: l.source.log, last: last, heads: tips}.outside(context.Background(), p.keep.Through)
 	l.source.fail(last, err)
 	return l.tipsBefore(tips, unseen.Has)
+}
+
+// tracedOn is the last operations of a chain that the key had written before one of those that are named.
+// The order of arrival says nothing of that, and a thief chooses the times that its operations claim.
+func (p *planner) tracedOn(chain oplog.Author) []Pos {
+	l := p.l
+	if p.traced == nil {
+		var isWhole bool
+		if p.traced, isWhole = l.writtenThrough(p.target, p.keep.Through); !isWhole {
+			p.warn("key %s wrote something before the operations that are named which has not reached this replica, so earlier work may be cancelled too; "+
+				"sync first, or name an operation in each group", p.target.Short())
+		}
+	}
+	var namedTime int64
+	for _, named := range p.keep.Through {
+		namedTime = max(namedTime, l.timeAt(named))
+	}
+	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
+		if p.traced.has(at) {
+			return false
+		}
+		if !p.doubted && l.timeAt(at) < namedTime {
+			p.doubted = true
+			p.warn("operations such as %s, in %s, claim to be earlier than those that are named, and are cancelled, since none of those follows them; "+
+				"if they are honest, name them too", l.log.ID(at).Short(), describePartition(l.log.PartitionOf(chain)))
+		}
+		return true
+	})
 }
 
 // tipsThrough is the last operation at or before a position on each of a chain's branches, or zero.

@@ -63,6 +63,8 @@ type Ledger struct {
 	searches  searches
 	cachedOps map[Pos]authority.Op
 
+	keyChains keyChains
+
 	// These are scratch space, which no call leaves anything in.
 	briefs []oplog.Brief
 	held   []schema.Held
@@ -448,6 +450,7 @@ func (l *Ledger) Abort() {
 	l.view.changes = l.authority.Changes()
 	l.policy = newPolicyState(saved.bars, &s.schemas)
 	l.forks.rollback(l.log)
+	l.keyChains.rollback(l.log)
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}

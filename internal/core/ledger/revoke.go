@@ -77,6 +77,9 @@ type planner struct {
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 
+	traced  denseSet // what the key had written by the time of the named operations; nil until it is needed
+	doubted bool     // it has warned of an operation that claims to be among those, and is not
+
 	revocations []op.Revocation
 	warnings    []string
 	remaining   int

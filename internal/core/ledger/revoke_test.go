@@ -160,6 +160,54 @@ func TestKeepingThroughOneOperationKeepsWhatCameBeforeInEveryPartition(t *testin
 	}
 }
 
+// A steward writes in the north, in the south, and then in the root. A thief then writes in both
+// groups, and claims an earlier time.
+func TestKeepingThroughAnOperationGoesByTheOrderOfWritingAndNotOfArrival(t *testing.T) {
+	g := newPartitioned()
+	g.enrol(g.founder, "other", "lead", "south")
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	device := g.replica(t)
+	north := device.Do(steward.Signer, grant("newcomer", "volunteer", "north"))
+	south := device.Do(steward.Signer, grant("newcomer", "volunteer", "south"))
+	device.Now += 60_000
+	last := device.Do(steward.Signer, op.Merge{})
+	backdated := func(prev op.Verified) op.Verified {
+		ledgertest.Know(prev.Op())
+		thief := in(prev.Op().Partition, steward)
+		thief.Seq, thief.Prev = prev.Op().Seq, prev.Op().ID
+		return thief.Next(op.Merge{})
+	}
+	stolen := []op.Verified{backdated(north), backdated(south)}
+
+	for name, c := range map[string]struct {
+		arrivals, cancelled []op.Verified
+		warning             string
+	}{
+		"the earlier work arrives later":    {[]op.Verified{last, south, north}, nil, ""},
+		"the thief holds the last one back": {[]op.Verified{north, south, stolen[0], stolen[1], last}, stolen, "claim to be earlier"},
+		"a link has not arrived":            {[]op.Verified{north, last}, []op.Verified{north}, "has not reached this replica"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := ledgertest.New(t, slices.Concat(g.ops, c.arrivals)...)
+			keep := ledger.Keep{Through: positions(r, last)}
+			warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), keep)).Warning
+			revoke(t, r, g.founder.Signer, steward.Key(), keep)
+			wantCancelled(t, r, c.cancelled...)
+			if !strings.Contains(warning, c.warning) || c.warning == "" && warning != "" {
+				t.Errorf("it warns %q", warning)
+			}
+		})
+	}
+
+	t.Run("the device is restored, and fetches its own work in another order", func(t *testing.T) {
+		r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{last, south, north})...)
+		r.Now = device.Now + 1
+		next := r.Do(steward.Signer, grant("latecomer", "volunteer", "north"))
+		revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, next)})
+		wantCancelled(t, r)
+	})
+}
+
 func TestKeepingThroughAGroupsOperationKeepsOnlyItsAncestorsInTheRoot(t *testing.T) {
 	g := newPartitioned()
 	last := in("north", g.lead).Next(op.Merge{}, g.add(g.lead.Next(op.Merge{})))

@@ -238,6 +238,7 @@ func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 // place makes d the next on k's chain, after heads, and finds all its parents.
 func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 	d.Seq, d.Prev, d.Parents = 1, op.ID{}, nil
+	d.Follows = l.traceFor(k, d.Partition)
 	parents := slices.Concat(l.withKeepers(heads), l.mentionedBy(&d))
 	if prev := l.ownTip(k, d.Partition); prev != 0 {
 		e := l.log.Entry(prev)

@@ -142,7 +142,8 @@ func (d *decoder) tail(o *Draft) {
 	}
 	o.Time = int64(d.AtMost(limit.Time, "time"))
 	o.Uses = d.grantRefs(limit.Uses)
-	kind := Kind(d.Byte())
+	kind, follows := d.kind()
+	o.Follows = follows
 	before := d.Len()
 	switch kind {
 	case KindMerge:

@@ -50,7 +50,7 @@ func (d *Draft) appendTail(b []byte) []byte {
 	}
 	b = codec.AppendInt(b, d.Time)
 	b = appendGrantRefs(b, d.Uses, d.Parents)
-	return d.Body.appendTo(append(b, byte(d.Body.Kind())), d.Parents)
+	return d.Body.appendTo(d.appendKind(b), d.Parents)
 }
 
 func appendSeal(b []byte, sig Signature, cosigs []Cosignature) []byte {

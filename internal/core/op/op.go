@@ -109,6 +109,7 @@ type Draft struct {
 	Parents []ID
 	Time    int64 // Unix milliseconds by the author's clock
 	Uses    []GrantRef
+	Follows Trace // its author's last operation, if that is in another partition
 	Body    Body
 }
 

@@ -129,6 +129,8 @@ func goodSamples() []sample {
 	marks := []Mark{{"south", bob.Key(), 1, early}, {"north", bob.Key(), 200, late}}
 	inGroup := draft(Merge{})
 	inGroup.Partition = "north"
+	traced := draft(everyValue)
+	traced.Follows = early.Trace()
 	return []sample{
 		{"a genesis", genesis.Op().Encode()},
 		{"the same genesis with two co-signatures", must(bob.Cosign(must(carol.Cosign(genesis)))).Op().Encode()},
@@ -144,6 +146,7 @@ func goodSamples() []sample {
 		{"a raise with marks", signed(Schema{Text: "RULES 2", Marks: marks}).Encode()},
 		{"a revocation with marks", signed(Revocation{Grants: []GrantRef{{early, 0}}, Marks: marks}).Encode()},
 		{"a merge in a group", must(alice.Sign(inGroup)).Op().Encode()},
+		{"row changes with a trace", must(alice.Sign(traced)).Op().Encode()},
 		{"a proof with five first operations", proof(forks(1, 5)...).Encode()},
 		{"a proof with four forks of two", proof(slices.Concat(forks(1, 2), forks(2, 2), forks(3, 2), forks(4, 2))...).Encode()},
 		{"a delete with two anchors", signed(anchored).Encode()},
@@ -236,6 +239,7 @@ func malformedSamples() []sample {
 		{"the partition *", byHand{partition: "\x01*"}},
 		{"a partition that is not UTF-8", byHand{partition: "\x01\xff"}},
 		{"a partition of 129 bytes", byHand{partition: "\x81\x01" + strings.Repeat("p", 129)}},
+		{"a trace of zeros", byHand{body: "\x80" + strings.Repeat("\x00", 16)}},
 		{"depth 0", byHand{depth: "\x00"}},
 		{"a header with another prev than the rest", byHand{prevID: raw(early)}},
 		{"a first operation with a prev", byHand{seq: "\x01", prev: "none"}},

@@ -28,14 +28,8 @@ type RawSets []byte
 // SplitRows is ReadRows, but decodes no value. The changes alias rest.
 func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err error) {
 	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
-	if seq > 1 {
-		d.parent()
-	}
-	time = int64(d.AtMost(limit.Time, "time"))
-	for range 2 * d.Count(limit.Uses, 2, "the number of grants named") {
-		d.Uvarint()
-	}
-	if Kind(d.Byte()) != KindRows {
+	time, kind, _ := d.opening(seq)
+	if kind != KindRows {
 		return time, nil, d.Err()
 	}
 	changes = make([]RawChange, d.some(limit.Changes, 5, "the number of changes"))
