@@ -116,7 +116,7 @@ func TestACheckOutlivesAColumnThatItNoLongerReads(t *testing.T) {
 	play(t, phone, "UPDATE t SET capacity = -1 => !CHECK\nSELECT * FROM t => [[1 5]]")
 }
 
-// Rows that passed the first wording need not hold JSON, even when only the second is left.
+// Rows that passed the first wording need not hold JSON, even when only the second is left. They are hidden, and can come back.
 func TestARewordedCheckDoesNotVouchForJSON(t *testing.T) {
 	db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, data TEXT, raw INTEGER, CHECK (raw OR json_valid(data)))`)
 	phone := volunteerOf(t, db)
@@ -125,7 +125,11 @@ func TestARewordedCheckDoesNotVouchForJSON(t *testing.T) {
 		ALTER TABLE t ALTER CHECK (raw OR json_valid(data)) TO (json_valid(data))
 		ALTER TABLE t DROP COLUMN raw`)
 	exchange(t, db, phone)
-	play(t, db, `CREATE INDEX by_kind ON t (data ->> 'kind') => !malformed JSON`)
+	play(t, db, `SELECT count(*) FROM t => [[0]]
+		CREATE INDEX by_kind ON t (data ->> 'kind')
+		ALTER TABLE t ALTER CHECK (json_valid(data)) TO (data IS NOT NULL)
+		SELECT data FROM t => [["not JSON"]]
+		CREATE INDEX by_size ON t (data ->> 'size') => !malformed JSON`)
 }
 
 func TestACheckIsNotTightenedOverARowThatFailsIt(t *testing.T) {

@@ -1,17 +1,19 @@
-# late-write-fails-check: a row that passed an older wording of a CHECK shows, though it fails the present one
+# late-write-fails-check: a row that passed an older wording of a CHECK showed, though it failed the present one
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A founder changes `CHECK (cots >= 0)` to `CHECK (cots BETWEEN 0 AND 100)`. A device that has not heard of that, or a liar, writes 500, and
-the row shows. docs/schema.md says so, but docs/guarantees.md promises that every read satisfies each `CHECK`.
+**How it showed.** A founder changed `CHECK (cots >= 0)` to `CHECK (cots BETWEEN 0 AND 100)`. A device that had not heard of that, or a liar, wrote 500, and
+the row showed. So did a row that was hidden when the `CHECK` was tightened, once a revocation brought it back.
 
-**Cause.** A value is valid if it passes any wording, since its writer may not have heard of the last.
+**Cause.** A value is valid if it passes any wording, since its writer may not have heard of the last. Nothing else looked at it.
 
-**What was tried.** Rows that the founder holds now stop the change: [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md). The rest was
-only reasoned about. To hide or cancel such rows would lose honest work. To refuse every tightening needs a proof that one condition implies another, and would
-refuse most honest loosenings too.
+**Fix.** The fold hides a row that fails the last wording, as it does one that has lost a `UNIQUE` value. `tidewatch_hidden` lists it with that reason. It comes back, with its children and counts, if the `CHECK` is
+loosened or dropped, or the write is cancelled. Cancelling the write, as a new policy does, was only reasoned about: it would lose the rest of the transaction, and do nothing for a row that the change had seen.
 
-A row that is hidden when the `CHECK` is tightened is not tried, and can come back with a revocation. To try such rows would let one that a cascade removed long
-ago stop the change.
+**Test.** `TestARowThatFailsATightenedCheckIsHidden`, `TestARevocationRevealsNoRowThatFailsACheck` and `TestARowThatACheckHidesIsNotLost` in checks_test.go. The first two have the cases of the first reproductions, and fail without the fix, since the row shows.
+The search of full contents now rewords `CHECK`s.
 
-**Test.** `TestBugLateWriteFailsCheck` and `TestBugRevealedRowFailsCheck` in bug_late_write_fails_check_test.go are expected to fail.
+**Cost.** The rule for which rows show. `ALTER CHECK` has every replica decide afresh which rows of that table, and of those below it, show. Whoever may write such a column can now hide the row and its children, until it is revoked,
+and that is not foreseen as a costly operation, any more than taking a `UNIQUE` value is. To insert the row again makes a new one, without the old one's children.
+
+**Attempts to break it.** None yet.

@@ -1,13 +1,16 @@
-# merged-budget-breaks-not-null: concurrent founders can add more generated NOT NULL columns than fit their budget, and one then reads NULL
+# merged-budget-breaks-not-null: concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Two founders who were apart each added such a column that could take 13 MiB for one row, to a table that had one. A row with a text of 400 KB
-then read NULL in the first. All replicas agree.
+then read NULL in the first.
 
 **Cause.** Together they pass 32 MiB, so each gets a bound on its inputs. Only a founder's own device refuses that.
 
-**What was tried.** [bounded-not-null](bounded-not-null.md) cured the cases that one founder can reach. To compute them all would let a row stop the fold, and
-to hide the row would lose it.
+**Fix.** A row with a value beyond that bound is hidden, as in [late-write-fails-check](late-write-fails-check.md). `tidewatch_hidden` gives the bound, and the row comes back when one of the columns is dropped.
 
-**Test.** `TestBugMergedBudgetBreaksNotNull` in bug_merged_budget_breaks_not_null_test.go is expected to fail.
+**Test.** `TestARowIsHiddenIfAMergedBudgetLeavesANotNullColumnUncomputed` in checks_test.go, which is the first reproduction with more asserted. Without the fix the row shows, with NULL.
+
+**Cost.** The bounds now decide which rows show, in such a table alone.
+
+**Attempts to break it.** None yet.

@@ -272,9 +272,11 @@ type Wording struct {
 }
 
 // Admits reports whether a row passes. The row is by column, and only Columns are read.
-func (w *Wording) Admits(row []op.Value) bool {
-	e := evaluator{row: row, places: w.rule.places}
-	v := e.eval(w.rule.root)
+func (w *Wording) Admits(row []op.Value) bool { return w.rule.admits(row) }
+
+func (r *rule) admits(row []op.Value) bool {
+	e := evaluator{row: row, places: r.places}
+	v := e.eval(r.root)
 	return !e.failed && (isTrue(v) || isNull(v))
 }
 

@@ -90,6 +90,7 @@ type Table struct {
 	ForeignKeys []ForeignKey
 	Indexes     []Index
 	Uniques     []Unique
+	Filters     []Filter
 	Policies    []*Policy
 
 	// GeneratesKey says that the key is one INTEGER, which the writer picks if an insert leaves it out.

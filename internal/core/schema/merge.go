@@ -131,6 +131,7 @@ func (t *Table) lay() {
 	t.layIndexes()
 	t.layCells()
 	t.boundSizes()
+	t.layFilters()
 }
 
 // layCells groups the columns outside the key that a constraint ties together. Only

@@ -11,7 +11,7 @@ import (
 // SQLite holds in memory, all at once, every value that it computes for a row's generated columns and
 // indexes. A few nested calls of replace, or many copies of one long text, would exhaust it. So the
 // most that each expression can take is worked out from the schema alone, and held within a budget.
-// Few schemas come near one. Nothing here decides what is valid or which rows show.
+// Few schemas come near one. Nothing here decides what is valid, and only a Filter makes it bear on which rows show.
 
 const (
 	// smallValue is more than the text of any number.

@@ -78,7 +78,7 @@ func (h *hiddenCursor) Filter(_ int, _ string, names ...sqlite3.Value) error {
 	}
 	tables := slices.DeleteFunc(slices.Clone(c.catalog.Tables), func(t *schema.Table) bool {
 		isWanted := len(names) == 0 || strings.EqualFold(names[0].Text(), t.Name)
-		return !isWanted || len(t.ForeignKeys)+len(t.Uniques) == 0
+		return !isWanted || !t.MayHideRows()
 	})
 	_ = h.Close()
 	h.next, h.stop = iter.Pull2(hiddenRows(c.stop.Context, c.device, c.catalog, tables))
@@ -119,6 +119,11 @@ func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict
 			if u.ID == id {
 				reasons = append(reasons, "another row has taken its UNIQUE ("+joinColumns(t, u.Columns, "", ", ")+")")
 			}
+		}
+	}
+	for _, filter := range t.Filters {
+		if !filter.Admits(c.Values) {
+			reasons = append(reasons, t.Explain(&filter))
 		}
 	}
 	row := map[string]op.Value{}

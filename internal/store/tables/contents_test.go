@@ -138,7 +138,7 @@ func (r *run) contents(tables *Tables) map[string][]string {
 				read(fmt.Sprintf("SELECT *, rank FROM %s('a OR 0 OR 111 OR now')", sandbox.Quote(f.Name)))
 			}
 		}
-		if hidden := "the hidden rows of " + t.Name; len(t.ForeignKeys)+len(t.Uniques) > 0 {
+		if hidden := "the hidden rows of " + t.Name; t.MayHideRows() {
 			all[hidden] = nil
 			check(r.t, Conflicts(r.t.Context(), s, r.log(), t.ID, func(c merge.Conflict) bool {
 				all[hidden] = append(all[hidden], fmt.Sprint(c))

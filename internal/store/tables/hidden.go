@@ -12,7 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// Conflicts visits each row of a table that exists, and breaks a foreign key or has lost
+// Conflicts visits each row of a table that exists, and breaks a foreign key, fails a filter or has lost
 // a UNIQUE value, until visit returns false. It reads the merge state of every row. S must
 // come from Flush. It is safe on any goroutine.
 func Conflicts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, visit func(merge.Conflict) bool) error {

@@ -42,6 +42,9 @@ func (f *fold) describe(c *schema.Catalog) {
 			f.parents[parent.ID] = parent
 		}
 		t.describeUniques()
+		for _, filter := range t.Filters {
+			t.noteHiding(filter.Columns)
+		}
 	}
 	f.strata, f.dropped = nil, map[schema.TableID]*table{}
 	for _, found := range merge.Strata(c) {

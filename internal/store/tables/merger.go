@@ -137,7 +137,7 @@ func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Generation: e.generation, References: e.references}
 	var links bool
 	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
-	if slots := e.binding.table.uniqueSlots; len(slots) > 0 && !links {
+	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
 	o.links = o.links || links

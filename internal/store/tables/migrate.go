@@ -26,7 +26,7 @@ const (
 // Adding and renaming rewrite no rows. But a column can be dropped, a concurrent schema
 // change can put one in the middle, and a past view has other columns. Such a table is
 // filled again from the merge state, which keeps all that was ever written. If a table's
-// foreign keys or UNIQUE constraints differ, so may the rows that show, there and below.
+// foreign keys, UNIQUE constraints or filters differ, so may the rows that show, there and below.
 func (f *fold) adopt(c *schema.Catalog, d direction) {
 	if f.catalog != nil && f.catalog.Hash() == c.Hash() {
 		return
@@ -144,6 +144,9 @@ func constraintIDs(t *schema.Table) (ids [][16]byte) {
 	}
 	for _, u := range t.Uniques {
 		ids = append(ids, u.ID)
+	}
+	for _, filter := range t.Filters {
+		ids = append(ids, filter.ID)
 	}
 	return ids
 }

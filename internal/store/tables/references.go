@@ -69,7 +69,7 @@ func (f *fold) drain(s *stratum) {
 // relink decides whether a row shows and which of its references read NULL, and
 // changes the row to say so. Its values are in o.values, with nothing nulled.
 func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
-	if !row.Exists() {
+	if !row.Exists() || !t.Admits(o.values) {
 		row.Shown = false
 		return
 	}

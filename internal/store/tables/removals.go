@@ -221,7 +221,7 @@ func (r *removals) outlivedDelete(row *loadedRow) (c condition) {
 	return whileLive(last.Pos).and(c.or(r.anyLive(children)))
 }
 
-// hidden holds while a reference or a UNIQUE value keeps a row from showing. Held gives the
+// hidden holds while a reference, a UNIQUE value or a filter keeps a row from showing. Held gives the
 // condition that the row has anything to inherit, if all but its first write are cancelled.
 func (r *removals) hidden(row *loadedRow, held func(*loadedRow) condition) (c condition) {
 	values := row.values()
@@ -239,13 +239,24 @@ func (r *removals) hidden(row *loadedRow, held func(*loadedRow) condition) (c co
 		if takenBy != 0 {
 			clash = whileLive(takenBy)
 		}
-		for _, column := range u.Columns {
-			if row.table.Columns[column].Cell >= 0 {
-				slot := row.table.slots[column]
-				clash = clash.and(r.stillSet(row, slot)).and(r.notOvertaken(row, slot, pointer{by: row.Winner(slot)}))
-			}
+		c = c.or(clash.and(r.keepsValues(row, u.Columns)))
+	}
+	for _, filter := range row.table.Filters {
+		if row.Exists() && !filter.Admits(values) {
+			c = c.or(r.keepsValues(row, filter.Columns))
 		}
-		c = c.or(clash)
+	}
+	return c
+}
+
+// keepsValues holds while some columns of a row have the values that they have now.
+func (r *removals) keepsValues(row *loadedRow, columns []int) condition {
+	c := always
+	for _, column := range columns {
+		if row.table.Columns[column].Cell >= 0 {
+			slot := row.table.slots[column]
+			c = c.and(r.stillSet(row, slot)).and(r.notOvertaken(row, slot, pointer{by: row.Winner(slot)}))
+		}
 	}
 	return c
 }

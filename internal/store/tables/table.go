@@ -22,7 +22,7 @@ type table struct {
 	parents     []*foreignKey // its own
 	children    []*foreignKey // those that point at it
 	uniques     []unique
-	uniqueSlots []int // of their columns
+	hidingSlots []int // of their columns, and of those that its filters read
 	stratum     *stratum
 	dropped     bool // see fold.droppedTable
 

@@ -212,10 +212,15 @@ func (t *table) describeUniques() {
 			}
 		}
 		t.uniques = append(t.uniques, u)
-		for _, c := range u.Columns {
-			if t.Columns[c].Cell >= 0 {
-				t.uniqueSlots = append(t.uniqueSlots, t.slots[c])
-			}
+		t.noteHiding(u.Columns)
+	}
+}
+
+// noteHiding records that a write to one of some columns may hide its row, or show it.
+func (t *table) noteHiding(columns []int) {
+	for _, c := range columns {
+		if t.Columns[c].Cell >= 0 {
+			t.hidingSlots = append(t.hidingSlots, t.slots[c])
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -158,6 +159,19 @@ func (g wild) statement(c *schema.Catalog) string {
 	return g.of("CREATE VIEW "+tables[0]+" AS SELECT "+column+" FROM "+t.Name, "CREATE TRIGGER "+index+" AFTER INSERT ON "+t.Name+" BEGIN DELETE FROM "+t.Name+"; END")
 }
 
+// reword gives a statement that rewords a CHECK, which may not be valid. It draws from
+// a generator of its own, and so disturbs no other choice.
+func reword(c *schema.Catalog, salt int) string {
+	g := wild{rand.New(rand.NewPCG(uint64(salt), binary.LittleEndian.Uint64(new(c.Hash())[:])))}
+	if len(c.Tables) == 0 {
+		return ""
+	}
+	t := pick(g.Rand, c.Tables...)
+	column := pick(g.Rand, t.Columns...).Name
+	wordings := []string{"json_valid(" + column + ")", column + " IS NOT 'a'", column + " < 1"}
+	return "ALTER TABLE " + t.Name + " ALTER CHECK (" + g.of(wordings[0], g.of(wordings...)) + ") TO (" + g.of(append(wordings, g.expression([]string{column}, 1))...) + ")"
+}
+
 // script adds valid statements to a text, which follows past, or is a genesis if that is nil.
 func (g wild) script(past *schema.Catalog, text string, statements int) string {
 	compile := func(text string) (*schema.Catalog, error) {
@@ -175,6 +189,12 @@ func (g wild) script(past *schema.Catalog, text string, statements int) string {
 		longer := text + g.statement(c) + ";\n"
 		if next, err := compile(longer); err == nil {
 			c, text, statements = next, longer, statements-1
+		}
+	}
+	for try := range 6 {
+		longer := text + reword(c, try) + ";\n"
+		if _, err := compile(longer); err == nil && past != nil {
+			return longer
 		}
 	}
 	return text

@@ -233,12 +233,17 @@ func newRow(t *schema.Table, key []op.Value) *row {
 	return r
 }
 
-// decideWhatShows starts from the rows that exist, and takes away those with a
+// decideWhatShows starts from the rows that exist and pass their filters, and takes away those with a
 // reference that does not hold, or a value that they have lost, until there is none.
 func (db database) decideWhatShows() {
 	for _, rows := range db.rows {
 		for _, r := range rows {
 			r.shows = r.exists
+		}
+	}
+	for _, t := range db.catalog.Tables {
+		for _, r := range db.rows[t.ID] {
+			r.shows = r.shows && t.Admits(r.values)
 		}
 	}
 	for again := true; again; {

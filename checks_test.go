@@ -1,0 +1,89 @@
+package tidewatch_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+const selectHidden = `SELECT table_name, key, reason FROM tidewatch_hidden ORDER BY 1, 2`
+
+// tightenedOverALateWrite has a founder tighten a CHECK, while a phone that has not heard of that writes what fails it.
+func tightenedOverALateWrite(t *testing.T) (founder, phone *tidewatch.DB) {
+	founder = found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, cots INTEGER CHECK (cots >= 0), guests COUNTER);
+		CREATE TABLE rooms (id INTEGER PRIMARY KEY, shelter INTEGER REFERENCES t ON DELETE CASCADE)`)
+	play(t, founder, "INSERT INTO t VALUES (2, 20, 7), (3, 30, 0)\nINSERT INTO rooms VALUES (1, 2)")
+	phone = volunteerOf(t, founder)
+	play(t, phone, "INSERT INTO t VALUES (1, 500, 0)\nUPDATE t SET cots = 200 WHERE id = 2\nUPDATE t SET cots = 40 WHERE id = 3")
+	play(t, founder, `ALTER TABLE t ALTER CHECK (cots >= 0) TO (cots BETWEEN 0 AND 100)`)
+	exchange(t, founder, phone)
+	return founder, phone
+}
+
+func TestARowThatFailsATightenedCheckIsHidden(t *testing.T) {
+	founder, phone := tightenedOverALateWrite(t)
+	const reason = "it fails CHECK (cots BETWEEN 0 AND 100)"
+	for _, db := range []*tidewatch.DB{founder, phone} {
+		play(t, db, `SELECT id, cots FROM t => [[3 40]]
+			SELECT count(*) FROM rooms => [[0]]
+			`+selectHidden+` => [["rooms" "[1]" "the row of t that it points at has gone"] ["t" "[1]" "`+reason+`"] ["t" "[2]" "`+reason+`"]]`)
+	}
+}
+
+func TestARowThatACheckHidesIsNotLost(t *testing.T) {
+	const selectAll = `SELECT id, cots, guests, (SELECT count(*) FROM rooms WHERE shelter = t.id) FROM t ORDER BY id => `
+	for change, want := range map[string]string{
+		`ALTER TABLE t ALTER CHECK (cots BETWEEN 0 AND 100) TO (cots BETWEEN 0 AND 200)`: `[[2 200 7 1] [3 40 0 0]]`,
+		`ALTER TABLE t DROP CHECK (cots BETWEEN 0 AND 100)`:                              `[[1 500 0 0] [2 200 7 1] [3 40 0 0]]`,
+		`INSERT INTO t VALUES (2, 100, 7)`:                                               `[[2 100 7 0] [3 40 0 0]]`,
+	} {
+		t.Run(change, func(t *testing.T) {
+			founder, phone := tightenedOverALateWrite(t)
+			play(t, founder, change+"\n"+selectAll+want)
+			exchange(t, founder, phone)
+			play(t, phone, selectAll+want)
+		})
+	}
+	t.Run("a revocation", func(t *testing.T) {
+		founder, phone := tightenedOverALateWrite(t)
+		must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepNone: true}))
+		play(t, founder, selectAll+`[[2 20 7 1] [3 30 0 0]]`)
+	})
+}
+
+// The founder holds the row, but a thief has hidden it while the CHECK is tightened.
+func TestARevocationRevealsNoRowThatFailsACheck(t *testing.T) {
+	founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY);
+		CREATE TABLE rooms (id INTEGER PRIMARY KEY, shelter INTEGER REFERENCES t ON DELETE CASCADE, cots INTEGER CHECK (cots < 100))`)
+	play(t, founder, "INSERT INTO t VALUES (1)\nINSERT INTO rooms VALUES (1, 1, 50), (2, 1, 5)")
+	thief := volunteerOf(t, founder)
+	play(t, thief, `DELETE FROM t`)
+	exchange(t, founder, thief)
+	play(t, founder, `ALTER TABLE rooms ALTER CHECK (cots < 100) TO (cots < 10)`)
+	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	play(t, founder, `SELECT id FROM rooms => [[2]]
+		`+selectHidden+` => [["rooms" "[1]" "it fails CHECK (cots < 10)"]]`)
+}
+
+func TestARowIsHiddenIfAMergedBudgetLeavesANotNullColumnUncomputed(t *testing.T) {
+	// Each column could take 13 MiB, so two fit a table's budget, and three do not.
+	column := func(name string) string {
+		return fmt.Sprintf(`%s TEXT DEFAULT '', wide_%[1]s AS (replace(%[1]s, 'a', 'aaaaaaaaaaaaa')) STORED NOT NULL`, name)
+	}
+	a, b := twoFounders(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, `+column("x")+`)`)
+	foldFile(t, a, forgedInsert(t, a, 1, op.Text(strings.Repeat("b", 400<<10))))
+	add := func(name string) string {
+		return "ALTER TABLE t ADD " + strings.Replace(column(name), ", wide", "; ALTER TABLE t ADD wide", 1)
+	}
+	must(a.Do(t.Context(), tidewatch.Action{Schema: add("y")}))
+	must(b.Do(t.Context(), tidewatch.Action{Schema: add("z")}))
+	exchange(t, a, b)
+	play(t, a, `INSERT INTO t (id, x) VALUES (2, 'b')
+		SELECT id, wide_x FROM t => [[2 "b"]]
+		`+selectHidden+` => [["t" "[1]" "each value that wide_x is computed from may have 262144 bytes"]]
+		ALTER TABLE t DROP COLUMN wide_z
+		SELECT id, length(wide_x) FROM t ORDER BY id => [[1 409600] [2 1]]`)
+}

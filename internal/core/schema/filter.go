@@ -1,0 +1,71 @@
+package schema
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Filter is a test that a valid write can fail, because its author had not heard of a schema
+// change, or says so. A row that fails one is hidden, since every read must satisfy the schema.
+// A table has one for the last wording of each CHECK that has been reworded, and one for each
+// generated column that a CHECK rests on and that has a bound on its inputs.
+type Filter struct {
+	// ID differs between any two filters that could hide different rows.
+	ID      [16]byte
+	Columns []int // It reads these.
+
+	wording rule    // It has either this,
+	bounded *Column // or this.
+}
+
+func (t *Table) layFilters() {
+	t.Filters = nil
+	for _, each := range t.checks {
+		if last := each.latest(); each.reworded {
+			t.Filters = append(t.Filters, Filter{ID: filterID(each.id, last.meaning()), Columns: t.numbers(last.columns), wording: last})
+		}
+	}
+	for _, c := range t.checkedColumns() {
+		if c.inputBytes != 0 {
+			t.Filters = append(t.Filters, Filter{ID: filterID(c.ID, c.inputBytes), Columns: t.numbers(c.generated.expr.columns), bounded: c})
+		}
+	}
+}
+
+func filterID(of [16]byte, version any) [16]byte {
+	sum := sha256.Sum256(fmt.Append(of[:], version))
+	return [16]byte(sum[:])
+}
+
+// Admits reports whether a row passes. The row is by column, and only Columns are read.
+func (f *Filter) Admits(row []op.Value) bool {
+	if f.bounded == nil {
+		return f.wording.admits(row)
+	}
+	isTooLong := func(n int) bool { return len(toText(row[n])) > f.bounded.inputBytes }
+	return f.bounded.inputBytes != noInput && !slices.ContainsFunc(f.Columns, isTooLong)
+}
+
+// Admits reports whether a row, by column, passes all the table's filters.
+func (t *Table) Admits(row []op.Value) bool {
+	for i := range t.Filters {
+		if !t.Filters[i].Admits(row) {
+			return false
+		}
+	}
+	return true
+}
+
+// Explain says why one of the table's filters hides a row.
+func (t *Table) Explain(f *Filter) string {
+	if f.bounded == nil {
+		return "it fails CHECK (" + speller{table: t}.expr(f.wording.expr) + ")"
+	}
+	return fmt.Sprintf("each value that %s is computed from may have %d bytes", f.bounded.Name, max(f.bounded.inputBytes, 0))
+}
+
+// MayHideRows reports whether a row of the table can exist, and not show as it was written.
+func (t *Table) MayHideRows() bool { return len(t.ForeignKeys)+len(t.Uniques)+len(t.Filters) > 0 }
