@@ -49,6 +49,9 @@ const (
 	tagProbe
 	tagStanding
 	tagSigned
+	tagHeard
+	tagNotice
+	tagVoid
 )
 
 // The protocol's limits.
@@ -104,6 +107,9 @@ var layouts = map[byte]string{
 	tagProbe:         "u",
 	tagStanding:      "uu",
 	tagSigned:        "iii",
+	tagHeard:         "[88]",
+	tagNotice:        "[b]",
+	tagVoid:          "[i]",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

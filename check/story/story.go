@@ -29,7 +29,6 @@ var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStor
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{
 	"a key that only a thief had used is used again": "reused-key-inherits-children",
-	"a revoked member reads no more of the root":     "revoked-reads-root",
 }
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.

@@ -18,7 +18,12 @@ func (h *History) DB() op.ID { return h.ledger.DB() }
 func (h *History) Nonce() [16]byte { return h.ledger.Nonce() }
 
 // Generation changes whenever Follows or Access may have.
-func (h *History) Generation() uint64 { return h.ledger.Generation() + h.lingerings }
+func (h *History) Generation() uint64 {
+	return h.ledger.Generation() + h.lingerings + h.notices.Changes()
+}
+
+// Notices is what is known of the revocations in groups, which Access heeds. The sync engine keeps it up to date.
+func (h *History) Notices() *ledger.Notices { return h.notices }
 
 // Linger is the ledger's, for a caller whose sync engine may be running.
 func (h *History) Linger(groups []string) {
@@ -92,6 +97,8 @@ type Access struct {
 	// not a member and has no Until may read nothing.
 	Until  Index
 	Reason string // why it may not read, or not to the end
+	// Noticed is set if it may read nothing because of a revocation in a group that is not followed here.
+	Noticed bool
 	// Lost has each other group in which a grant of the key's was ended, and what ended it.
 	Lost map[string]Index
 }
@@ -115,8 +122,8 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	if h.Len() == 0 {
 		return Access{Reason: ReasonEmpty}
 	}
-	a := h.ledger.AccessBy(peer, credentials)
-	access := Access{Member: a.Member, Groups: a.Groups, All: a.All, Until: h.IndexOf(a.Until), Reason: a.Reason}
+	a, isNoticed := h.notices.AccessBy(peer, credentials)
+	access := Access{Member: a.Member, Groups: a.Groups, All: a.All, Until: h.IndexOf(a.Until), Reason: a.Reason, Noticed: isNoticed}
 	if !a.Member && a.Until != 0 {
 		// A former member may read the root, and the group in which it was revoked.
 		group := h.log.PartitionOf(h.log.Entry(a.Until).Author)

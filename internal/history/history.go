@@ -37,6 +37,8 @@ type History struct {
 	log    *oplog.Log
 	own    op.Key
 
+	notices *ledger.Notices
+
 	order   *order
 	locator locator
 	latest  latest
@@ -77,6 +79,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 		ShowEvery: limit.ShowEvery,
 
 		ledger: l, log: log, own: own, mostHeads: limit.ShownHeads,
+		notices: ledger.NewNotices(l),
 		order:   newOrder(folder, log.Len()),
 		locator: locator{first: Index(log.Len()) + 1},
 		latest:  newLatest(Index(log.Len())),

@@ -127,6 +127,7 @@ type Node struct {
 	peers   peerWatch
 	saves   saveCounts
 	groups  groupWatch
+	notices noticeKeeper
 	// warnedOfOlderPeer is when the log last said that a peer runs an older build. Anyone can cause that warning.
 	warnedOfOlderPeer time.Time
 
@@ -210,6 +211,7 @@ func (n *Node) begin() error {
 		return err
 	}
 	n.logger.Info("opened", "db", n.replica.Ledger.DB(), "key", n.key, "position", log.Len())
+	n.recallNotices()
 	n.watchPeers(repair != nil && !repair.loss.Mended)
 	if !n.config.Offline {
 		if err := n.Resume(); err != nil {

@@ -17,13 +17,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
-- [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK shows, though it fails the present one
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-grants](many-grants.md): with 1.8 million grants a write waits 7 s, and a start takes 6
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation in a row that more keys wrote than a change has anchors
-- [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders can add more generated NOT NULL columns than fit their budget, and one then reads NULL
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
@@ -35,7 +33,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [reused-key-inherits-children](reused-key-inherits-children.md): a key whose only insert was cancelled inherits its children and counts when it is used again
 - [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
-- [revoked-reads-root](revoked-reads-root.md): a revoked volunteer reads new rows of the root through any device of another group
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
@@ -164,6 +161,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [proof-restaged](proof-restaged.md): a failed save of a proof wedged the window, and then logged operations twice
 - [proposal-saved-twice](proposal-saved-twice.md): a revocation that was submitted at two replicas was logged twice at one
 - [restored-peer-vouches](restored-peer-vouches.md): a peer that was still catching up counted as level
+- [revoked-reads-root](revoked-reads-root.md): a revoked volunteer read new rows of the root through any device of another group †
 - [second-group-credentials](second-group-credentials.md): two linked members of two groups never traded the second
 - [stale-synced](stale-synced.md): synced stayed true after the only peer had refused the device †
 - [strangers-open-the-gate](strangers-open-the-gate.md): 256 strangers ended a restored replica's wait in the middle of its backlog
@@ -295,12 +293,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark †
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link †
+- [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one †
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation †
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged †
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out †
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget †
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
+- [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL †
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †

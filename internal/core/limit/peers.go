@@ -95,3 +95,11 @@ var (
 	// Openings is how often a reader asks for the list of one link.
 	Openings = Rate{4, 0.5}
 )
+
+// Notices of revocations in groups.
+const (
+	NoticeBytes      = 8 << 20 // in all
+	Notices          = 16_384  // in all, since each counts as at least NoticeBytes / Notices
+	NoticeChainBytes = 1 << 20 // by one author in one group
+	NoticeOps        = 64      // operations in one
+)

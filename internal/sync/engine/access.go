@@ -20,16 +20,17 @@ import (
 
 // A permit is what a peer may read here.
 type permit struct {
-	member bool
-	scope  wire.Scope // within what this replica follows
-	until  dag.Index  // the last operation, or zero if there is no last
-	reason string     // why it may not read, or not all
+	member  bool
+	scope   wire.Scope // within what this replica follows
+	until   dag.Index  // the last operation, or zero if there is no last
+	reason  string     // why it may not read, or not all
+	noticed bool       // see history.Access
 }
 
 func (p permit) allowed() bool { return p.member || p.until != 0 }
 
 func (p permit) sameAs(other permit) bool {
-	return p.member == other.member && p.until == other.until && p.scope.Equal(other.scope)
+	return p.member == other.member && p.until == other.until && p.noticed == other.noticed && p.scope.Equal(other.scope)
 }
 
 func followed(h History) wire.Scope {
@@ -71,7 +72,7 @@ func (e *Engine) reviewAccess() {
 }
 
 func (e *Engine) permitFor(access history.Access) permit {
-	return permit{access.Member, scopeOf(access.Groups, access.All).Intersect(e.follows), access.Until, access.Reason}
+	return permit{access.Member, scopeOf(access.Groups, access.All).Intersect(e.follows), access.Until, access.Reason, access.Noticed}
 }
 
 // judge decides what the peer may read, and how far its link is trusted.
@@ -120,7 +121,7 @@ func (l *link) onCredentials(m *wire.Credentials) error {
 	if len(all) == len(l.credentials) || !canKeep(all) {
 		return nil
 	}
-	if access := e.history.Access(l.peer.Key, l.hello.Rules, all); access.Member || access.Until != 0 {
+	if access := e.history.Access(l.peer.Key, l.hello.Rules, all); access.Member || access.Until != 0 || access.Noticed {
 		l.credentials = all
 		l.judge()
 	}

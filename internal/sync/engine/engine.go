@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -53,6 +54,8 @@ type History interface {
 	Expect(credentials []op.Verified)
 	// Nonce is that of the genesis.
 	Nonce() [16]byte
+	// Notices is what is known of the revocations in groups, or nil if the history keeps no such list.
+	Notices() *ledger.Notices
 }
 
 // Config is an Engine's fixed setting.
@@ -84,6 +87,7 @@ var ErrMisbehaved = errors.New("peer misbehaved")
 type Engine struct {
 	config  Config
 	history History
+	notices *ledger.Notices
 	random  *rand.Rand
 	decoder wire.Decoder
 
@@ -128,10 +132,12 @@ type Engine struct {
 func New(config Config, h History) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
-		config: config, history: h, random: rand.New(rand.NewChaCha8(config.Seed)),
+		config: config, history: h, notices: h.Notices(), random: rand.New(rand.NewChaCha8(config.Seed)),
 		directory: names.NewDirectory(h), table: missing.NewTable(), byID: map[LinkID]*link{},
-		observed: h.Len(), generation: h.Generation(), revivals: h.Revivals(),
+		observed: h.Len(), revivals: h.Revivals(),
 	}
+	e.updateNotices()
+	e.generation = h.Generation()
 	e.reviewAccess()
 	e.feeds = feed.Source{History: h, Young: &e.young, Horizon: h.Len()}
 	e.reader = fetch.Reader{History: h, Table: e.table, OnListed: e.onListed, OnChecked: e.young.Confirm}
@@ -245,8 +251,9 @@ func (e *Engine) wakeBy(t time.Time) {
 func (e *Engine) observe(now time.Time) {
 	e.directory.Update()
 	e.observeOwn(now, e.history.Len())
-	if generation := e.history.Generation(); generation != e.generation {
-		e.generation = generation
+	if e.history.Generation() != e.generation {
+		e.updateNotices()
+		e.generation = e.history.Generation()
 		e.reviewAccess()
 	}
 	if revivals := e.history.Revivals(); revivals != e.revivals {

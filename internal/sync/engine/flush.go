@@ -132,6 +132,7 @@ func (l *link) fill(now time.Time, queued int) {
 	asReader, asSender := l.inDebt(now)
 	l.sendRequests(now, asSender)
 	if l.greeted() && !asReader {
+		l.sendNotices(now, queued)
 		l.serve(now, queued)
 	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))

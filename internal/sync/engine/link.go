@@ -27,6 +27,7 @@ type link struct {
 	sending // in which the peer is the reader
 	reading // in which it is the sender
 	questioning
+	noticing
 
 	out         outbox
 	share       *uplink.Link
@@ -74,6 +75,12 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.fromReader(now, m)
 	case *wire.WantLost, *wire.Lost, *wire.Confirm, *wire.Confirmed:
 		return l.onQuestion(m)
+	case *wire.Heard:
+		l.onHeard(now, m)
+	case *wire.Notice:
+		return l.onNotice(m)
+	case *wire.Void:
+		l.onVoid(m)
 	default:
 		return l.fromSender(now, m)
 	}

@@ -277,6 +277,7 @@ const tipsBytesPerWaste = 32
 func (l *link) sendRequests(now time.Time, inDebt bool) {
 	out := &l.out
 	l.showCredentials()
+	l.askForNotices(now)
 	l.sendProbe()
 	out.set(l.list.AppendPulls(out.bytes))
 	if inDebt || !l.engine.history.Accepting() {

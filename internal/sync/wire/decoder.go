@@ -88,6 +88,9 @@ var makers = [tagLimit]func() Message{
 	tagProbe:         fresh[Probe],
 	tagStanding:      fresh[Standing],
 	tagSigned:        fresh[Signed],
+	tagHeard:         fresh[Heard],
+	tagNotice:        fresh[Notice],
+	tagVoid:          fresh[Void],
 }
 
 func fresh[T any, M interface {

@@ -87,6 +87,9 @@ const (
 	tagProbe
 	tagStanding
 	tagSigned
+	tagHeard
+	tagNotice
+	tagVoid
 	tagLimit
 )
 

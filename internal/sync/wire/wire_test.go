@@ -32,6 +32,7 @@ func everyMessage() []Message {
 		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{true, [][]byte{{1}}}, &Quiet{8},
 		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.ID{{1}}}, &Confirmed{true}, &Insider{[32]byte{1}},
 		&Probe{3}, &Standing{3, MaxRounds}, &Signed{op.ID{1}, op.Signature{2}},
+		&Heard{[]ChainSum{{1, 2}, {3, 0}}}, &Notice{[][]byte{{1}, {2, 3}}}, &Void{[]op.ID{{1}}},
 	}
 }
 

@@ -329,3 +329,6 @@ func (h *History) Keeps(group string) bool {
 	groups, all := h.Follows()
 	return all || slices.Contains(groups, group)
 }
+
+// Notices is nil, since this history has no revocations in groups.
+func (h *History) Notices() *ledger.Notices { return nil }

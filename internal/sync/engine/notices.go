@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file spreads notices, by which devices hear of the revocations in groups that they do not
+// follow: see ledger.Notices. A reader sums up those that it has, chain by chain. The sender sends
+// the chains that differ, and from then on each new notice, ahead of the entries that follow it.
+
+// noticing is a link's part in that.
+type noticing struct {
+	// These are the sender's.
+	heard     map[uint64]toldChain // by tag; nil until the peer has asked
+	noticedAt uint64               // the list's count of changes when the peer had been sent all, plus one
+
+	// These are the reader's.
+	askedAt  time.Time     // when it last sent Heard
+	askGap   time.Duration // the least time until the next
+	missed   bool          // it has put off a notice since then,
+	missedIn uint64        // in this generation
+}
+
+// A toldChain is what a peer has of one chain's notices.
+type toldChain struct {
+	sum    uint64 // as it has said
+	isFull bool
+	serial uint64 // of the last that it has been sent since
+}
+
+const (
+	// A reader that has put off a notice asks again after a wait that doubles between these.
+	firstAskGap, lastAskGap = 250 * time.Millisecond, 30 * time.Second
+	// noticeQueueBytes is how much may be queued on a link before notices wait.
+	noticeQueueBytes = 32 << 10
+)
+
+// updateNotices takes in the revocations that have been saved, and tells the peers of any notice that those make void.
+func (e *Engine) updateNotices() {
+	if e.notices == nil {
+		return
+	}
+	for void := range slices.Chunk(e.notices.Update(), wire.MaxWanted) {
+		for _, l := range e.links {
+			if l.heard != nil && l.permit.member {
+				l.out.add(&wire.Void{IDs: void})
+			}
+		}
+	}
+}
+
+// askForNotices sends Heard once the peer is known as a member, and again if what was put off may be wanted by now.
+func (l *link) askForNotices(now time.Time) {
+	e := l.engine
+	if e.notices == nil || !e.notices.InUse() || !l.permit.member {
+		return
+	}
+	if !l.askedAt.IsZero() && (!l.missed || l.missedIn == e.history.Generation()) {
+		return
+	}
+	if due := l.askedAt.Add(l.askGap); due.After(now) {
+		e.wakeBy(due)
+		return
+	}
+	l.askedAt, l.askGap = now, min(max(2*l.askGap, firstAskGap), lastAskGap)
+	l.missed, l.missedIn = false, e.history.Generation()
+	var m wire.Heard
+	for _, chain := range e.notices.Chains() {
+		sum := chain.Sum
+		if chain.Full {
+			sum, l.missed = 0, true
+		}
+		m.Chains = append(m.Chains, wire.ChainSum{Tag: chain.Tag, Sum: sum})
+	}
+	l.out.add(&m)
+}
+
+func (l *link) onHeard(now time.Time, m *wire.Heard) {
+	l.spendReads(now, openingReads+len(m.Chains))
+	l.heard, l.noticedAt = make(map[uint64]toldChain, len(m.Chains)), 0
+	for _, chain := range m.Chains {
+		l.heard[chain.Tag] = toldChain{sum: chain.Sum, isFull: chain.Sum == 0}
+	}
+}
+
+// sendNotices sends a member the notices that it may lack, as far as its link has room.
+func (l *link) sendNotices(now time.Time, queued int) {
+	const bytesPerRead = 16
+	e := l.engine
+	if e.notices == nil || l.heard == nil || !l.permit.member || l.noticedAt == e.notices.Changes()+1 {
+		return
+	}
+	for _, chain := range e.notices.Chains() {
+		told := l.heard[chain.Tag]
+		if told.isFull || told.sum == chain.Sum {
+			continue
+		}
+		first, _ := slices.BinarySearchFunc(chain.Notices, told.serial+1, func(n *ledger.Notice, serial uint64) int {
+			return cmp.Compare(n.Serial, serial)
+		})
+		for _, n := range chain.Notices[first:] {
+			before := l.out.size()
+			if queued+before > noticeQueueBytes {
+				e.wakeBy(now.Add(tick))
+				return
+			}
+			l.out.add(&wire.Notice{Ops: n.Ops})
+			l.spendReads(now, (l.out.size()-before)/bytesPerRead)
+			told.serial = n.Serial
+			l.heard[chain.Tag] = told
+		}
+	}
+	l.noticedAt = e.notices.Changes() + 1
+}
+
+func (l *link) onNotice(m *wire.Notice) error {
+	e := l.engine
+	if l.askedAt.IsZero() {
+		return errors.New("a notice that was not asked for")
+	}
+	revocation, err := op.Skim(m.Ops[len(m.Ops)-1])
+	if err != nil {
+		return fmt.Errorf("a notice: %w", err)
+	}
+	vouched := e.notices.SpeaksFor(l.peer.Key, revocation.Partition)
+	if e.notices.Has(revocation.ID) {
+		l.source.Waste++
+		if vouched {
+			e.notices.Affirm(revocation.ID)
+		}
+		return nil
+	}
+	l.source.Waste += len(m.Ops)
+	verified, err := e.verifyCredentials(m.Ops)
+	if err != nil {
+		return err
+	}
+	switch err := e.notices.Take(verified, vouched); {
+	case errors.Is(err, ledger.ErrNoticeVoid):
+		if l.permit.member {
+			l.out.add(&wire.Void{IDs: []op.ID{revocation.ID}})
+		}
+	case errors.Is(err, ledger.ErrNoticePutOff) && !l.missed:
+		l.missed, l.missedIn = true, e.history.Generation()
+	}
+	return nil
+}
+
+func (l *link) onVoid(m *wire.Void) {
+	notices := l.engine.notices
+	l.source.Waste += len(m.IDs)
+	for _, id := range m.IDs {
+		if notices != nil && notices.SpeaksFor(l.peer.Key, notices.GroupOf(id)) {
+			notices.Deny(id)
+		}
+	}
+}
+
+// EncodeNotices returns all the notices, for RestoreNotices in a later run.
+func (e *Engine) EncodeNotices() (encoded []byte) {
+	for _, chain := range e.notices.Chains() {
+		for _, n := range chain.Notices {
+			encoded = (&wire.Notice{Ops: n.Ops}).Append(encoded)
+		}
+	}
+	return encoded
+}
+
+// RestoreNotices takes in what EncodeNotices returned. It leaves out what is damaged, which peers will send again.
+func (e *Engine) RestoreNotices(encoded []byte) (damage error) {
+	for m, err := range e.decoder.Messages(encoded) {
+		notice, isNotice := m.(*wire.Notice)
+		if !isNotice {
+			return cmp.Or(err, errors.New("it holds something other than notices"))
+		}
+		verified, err := e.verifyCredentials(notice.Ops)
+		if err != nil {
+			damage = err
+			continue
+		}
+		_ = e.notices.Take(verified, true) // One that no longer counts is rightly left out.
+	}
+	return damage
+}

@@ -1,0 +1,76 @@
+package tidewatch_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// A volunteer of the south is revoked. Its phone, which is kept from hearing of that, then dials a device of
+// the north that is in sync with the hub. That one does not follow the south, where the revocation is.
+// In the control the key is a coordinator's, whose revocation is in the root.
+func TestARevokedMemberReadsNoMoreOfTheRootInAnotherGroup(t *testing.T) {
+	for _, role := range []string{"coordinator", "volunteer"} {
+		t.Run(role, func(t *testing.T) {
+			c := newCounty(t)
+			north, _ := c.enrol("volunteer", "north")
+			stolen, dir := c.enrol(role, "south")
+			key := stolen.Key()
+			must(0, stolen.DropPeer(c.hub.Key()))
+			must(0, stolen.Close())
+
+			must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: key}))
+			later := must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'secret', 'Secret', 50, 1, 100, 'open')`))
+			must(north.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
+			must(0, c.hub.Close())
+
+			stolen = c.open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+			query := tidewatch.Query{SQL: `SELECT name FROM shelters WHERE id = 'secret'`, Stale: true}
+			for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				if rows, err := stolen.Read(t.Context(), query); err == nil && len(rows.Rows) > 0 {
+					t.Fatal("the revoked key has read a row that was written after its revocation: " + fmt.Sprint(rows.Rows))
+				}
+			}
+		})
+	}
+}
+
+// The device of the north hears of the revocation only through another, and is restarted with no peer in reach.
+func TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn(t *testing.T) {
+	c := newCounty(t)
+	relay, _ := c.enrol("volunteer", "north")
+	north, northDir := c.enrol("volunteer", "north")
+	south, southDir := c.enrol("volunteer", "south")
+	key := south.Key()
+	for _, db := range []*tidewatch.DB{north, south} {
+		must(0, db.DropPeer(c.hub.Key()))
+		must(0, db.Close())
+	}
+	awaitRow := func(db *tidewatch.DB, id string) {
+		written := must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', ?, 'Hall', 50, 1, 100, 'open')`, id))
+		must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*written.Op}}))
+	}
+	revocation := must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: key}))
+	awaitRow(relay, "first")
+	north = c.open(northDir, tidewatch.Options{Peers: must(relay.Status()).Addrs})
+	awaitRow(north, "second")
+	must(0, north.Close())
+
+	north = c.open(northDir, tidewatch.Options{})
+	south = c.open(southDir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	eventually(t, "the revoked device is told why it may not read", func() bool {
+		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return strings.Contains(p.Refusal, "revoked") })
+	})
+
+	must(c.hub.Do(t.Context(), tidewatch.Action{Withdraw: revocation.Op}))
+	must(0, south.AddPeer(must(c.hub.Status()).Addrs[0]))
+	awaitRow(south, "third")
+	must(0, c.hub.Close())
+	eventually(t, "the reinstated device is let in", func() bool {
+		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return p.Key == north.Key() && p.Refusal == "" })
+	})
+}
