@@ -10,6 +10,9 @@ type Status struct {
 	DB   ID     `json:"db"`
 	Key  Key    `json:"key"`
 	Name string `json:"name,omitempty"`
+	// Home is the scope that this device was enrolled for, whatever grants a thief has added: that of its last
+	// ticket, or else of its first write, or else of a grant from the founders. It is empty if there is none of these.
+	Home string `json:"home,omitempty"`
 
 	// Ready says that it answers reads and writes.
 	Ready bool `json:"ready"`
@@ -143,7 +146,7 @@ func (db *DB) Status() (Status, error) {
 
 func statusOf(s node.Status) Status {
 	status := Status{
-		DB: s.DB, Key: s.Key, Ready: s.Ready, Synced: s.Synced, Reason: s.Reason,
+		DB: s.DB, Key: s.Key, Home: s.Home, Ready: s.Ready, Synced: s.Synced, Reason: s.Reason,
 		Position: s.Position, Cancelled: s.Cancelled, Waiting: s.Waiting, Orphans: s.Orphans, Heads: s.Heads, StateHash: s.StateHash,
 		Behind: s.Behind, SecondsLeft: s.SecondsLeft, LimitedBy: string(s.LimitedBy), LagMs: s.LagMs,
 		Unacknowledged: s.Unacknowledged, LastSyncMs: s.LastSyncMs, Rules: s.Rules, UpgradeNeeded: s.UpgradeNeeded,

@@ -1168,6 +1168,7 @@ components:
       properties:
         rules: {type: integer}
         upgrade_needed: {type: boolean}
+        home: {type: string}
         allowance: {type: object, nullable: true, properties: {left: {type: integer, format: int64}, each: {type: integer, format: int64}}}
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
         writers: {type: array, items: {$ref: "#/components/schemas/Writer"}}

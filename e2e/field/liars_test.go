@@ -41,6 +41,44 @@ func TestTheAppKeepsToItsOwnersGroup(t *testing.T) {
 	phone.See("volunteer · south")
 }
 
+// A volunteer of the north fetches the database afresh, and a grant that the south's thief made for her arrives before her own.
+func TestTheAppPassesOverAPlantedGrantThatArrivesFirst(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	thief, _ := w.enrol(w.hq, "coordinator", "south", "Theo")
+	dir := t.TempDir()
+	vera := w.open(dir)
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "north", Name: "Vera Lind"}))
+	must(thief.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south", Name: "A"}))
+	w.carry(thief, vera)
+	w.carry(w.hq, vera)
+	phone := w.pickUp(b, vera, dir)
+	phone.See("volunteer · ")
+	if phone.Shows("volunteer · south") {
+		t.Error("her app works for the thief's group, and she was not asked")
+	}
+}
+
+// Two coordinators have granted her a role, and nothing says which is the thief.
+func TestTheAppAsksWhichOfTwoGrantsIsMeant(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	dir := t.TempDir()
+	vera := w.open(dir)
+	for _, group := range []string{"south", "north"} {
+		coordinator, _ := w.enrol(w.hq, "coordinator", group, "Cora of the "+group)
+		must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: group, Name: "Vera Lind"}))
+		w.carry(coordinator, vera)
+	}
+	phone := w.pickUp(b, vera, dir)
+	phone.See("Choose a group")
+	if phone.Shows("volunteer · ") {
+		t.Error("her app works for a group, and she was not asked")
+	}
+	phone.Choose("Group", "north")
+	phone.See("volunteer · north")
+}
+
 // The thief's shelter comes first by name, which must not decide whom a founder's app works for.
 func TestTheAppAsksAFounderWhichGroup(t *testing.T) {
 	b := browser.New(t)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -237,21 +238,55 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket, name string) (invite.E
 		if e, err = t.ReadReply(time.Now(), reply); err != nil {
 			return e, err
 		}
-		return e, n.dialInviter(t)
+		return e, n.noteJoin(t, e)
 	})
 }
 
 // joinedFile lets a device that has joined start with no options, even if it was
-// stopped before anything had arrived.
+// stopped before anything had arrived. It also says which grants the device's owner asked for.
 const joinedFile = "joined.json"
 
 type joined struct {
 	DB      op.ID            `json:"db"`
 	Inviter []transport.Addr `json:"inviter"`
+	// Enrolments is what the device's tickets came to, the latest last.
+	Enrolments []invite.Enrolment `json:"enrolments"`
 }
 
-func (n *Node) dialInviter(t invite.Ticket) error {
-	j := joined{DB: t.DB}
+// readJoined returns the zero joined if the file is missing or damaged.
+func readJoined(folder disk.FS) joined {
+	var j joined
+	text, err := disk.ReadFile(folder, joinedFile)
+	if err != nil || json.Unmarshal(text, &j) != nil {
+		return joined{}
+	}
+	return j
+}
+
+// accept has the device prefer the grants that its tickets gave it. The caller holds n.mu, or the node has not begun.
+func (n *Node) accept(enrolments ...invite.Enrolment) {
+	for _, e := range enrolments {
+		if e.Key == n.key {
+			n.replica.Ledger.Accept(e.Op)
+			n.ticketScope = e.Scope
+		}
+	}
+}
+
+// home is the scope that the device's owner meant it to work in, or empty if that is not known. It needs n.mu.
+func (n *Node) home() string { return cmp.Or(n.ticketScope, n.replica.Ledger.Home(n.key)) }
+
+// noteJoin remembers what a ticket came to, and dials its inviter.
+func (n *Node) noteJoin(t invite.Ticket, e invite.Enrolment) error {
+	n.joining.Lock()
+	defer n.joining.Unlock()
+	j := joined{DB: t.DB, Enrolments: readJoined(n.folder).Enrolments}
+	if !slices.Contains(j.Enrolments, e) {
+		j.Enrolments = append(j.Enrolments, e)
+	}
+	n.mu.Lock()
+	n.accept(j.Enrolments[len(j.Enrolments)-1])
+	n.mu.Unlock()
 	for _, text := range t.Addrs {
 		if addr, err := transport.ParsePeer(text); err == nil {
 			addr.Key = t.Inviter
@@ -276,8 +311,7 @@ func HasJoined(folder disk.FS) bool {
 // recallJoin fills in what c leaves out. The file is only a hint: without it, a
 // folder that holds the database still starts, and one that does not says so.
 func (c *Config) recallJoin() {
-	var j joined
-	if text, err := disk.ReadFile(c.Folder, joinedFile); err == nil && json.Unmarshal(text, &j) == nil {
-		c.DB, c.inviter = cmp.Or(c.DB, j.DB), j.Inviter
+	if j := readJoined(c.Folder); j.DB != (op.ID{}) {
+		c.DB, c.inviter, c.enrolments = cmp.Or(c.DB, j.DB), j.Inviter, j.Enrolments
 	}
 }

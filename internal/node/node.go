@@ -88,6 +88,7 @@ type Config struct {
 	rebuildTables bool
 	leaf          bool // as SetLeaf last said
 	inviter       []transport.Addr
+	enrolments    []invite.Enrolment
 	answered      map[transport.Addr]op.Key // at each of Peers, in earlier meshes
 }
 
@@ -128,6 +129,8 @@ type Node struct {
 	saves   saveCounts
 	groups  groupWatch
 	notices noticeKeeper
+	// ticketScope is the scope of the last ticket that this device spent, if any.
+	ticketScope string
 	// warnedOfOlderPeer is when the log last said that a peer runs an older build. Anyone can cause that warning.
 	warnedOfOlderPeer time.Time
 
@@ -148,6 +151,7 @@ type Node struct {
 	alertCache  alertCache
 	streams     atomic.Int64
 	verifying   sync.Mutex
+	joining     sync.Mutex // orders changes to joinedFile, and comes before mu
 
 	// networkMu orders changes to the network, and guards config. It comes before both.
 	networkMu sync.Mutex
@@ -195,6 +199,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.engine.SetLeaf(c.leaf)
 	n.restoreLoans()
 	n.members.update(r.Ledger)
+	n.accept(c.enrolments...)
 	n.following.Store(&following{})
 	n.groups.everSynced = map[string]bool{}
 	n.noteGroups(r.Ledger, nil)

@@ -17,6 +17,7 @@ import (
 type Status struct {
 	DB     op.ID
 	Key    op.Key
+	Home   string // the scope that it was enrolled for, if that is known
 	Ready  bool
 	Synced bool
 	// Reason says why it is not ready, or that it lacks what was cut from a damaged log.
@@ -92,6 +93,7 @@ func (n *Node) Status() (Status, error) {
 		if n.peers.lastSyncMs != 0 {
 			s.LastSyncMs = new(n.peers.lastSyncMs)
 		}
+		s.Home = n.home()
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.engine.Orphans()
 		s.Peers, s.Behind = n.describePeers(peers), n.lacking(now, peers)
 		lag, why := n.overload(now, s.Behind)

@@ -26,8 +26,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
-- [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app works for a thief's group if the thief's grant reaches the device first
-- [planted-grant-chosen](planted-grant-chosen.md): a device can still take a thief's grant for the honest one
+- [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [proved-write-forgotten](proved-write-forgotten.md): a copy can answer though a peer that has gone had proved that it lacks a write of its own
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger can cease to fire, and a view can read the other's table
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
@@ -308,6 +307,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link †
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
+- [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first †
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding

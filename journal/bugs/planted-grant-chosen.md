@@ -1,15 +1,27 @@
-# planted-grant-chosen: a device can still take a thief's grant for the honest one
+# planted-grant-chosen: when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 
 **Status:** open.
 
-**How it showed.** In four cases. A volunteer uses a planted grant before a top-up from a coordinator who did not enrol her. She does so too if the thief has her enroller's key. A restored steward that fetches a lower planted grant first uses it. In each, the thief's revocation cancels honest work. And a renewer that fetched a back-dated planted grant first takes it for the enrolment, and renews it.
+**How it showed.** In four cases. (1) A volunteer uses a planted grant before a top-up from a coordinator who did not enrol her. (2) She does so too if the thief has her enroller's key. (3) A restored steward that fetched a lower planted grant first used it.
+In each, the thief's revocation cancels honest work. (4) A renewer that fetched a back-dated planted grant first took it for the enrolment, and renewed it.
 
-**Cause.** A grant says who made it, and not whether that key was stolen. In the first two cases the history is the same, with the names exchanged, as one in which the other granter is the thief. In the other two the grants are concurrent, so only their arrival orders them.
+**Cause.** A grant says who made it, and not whether that key was stolen. In the last two cases the device went by the order of arrival, which says nothing of concurrent grants.
 
-**Fix.** Preferring the enroller's line, and the grant that the chain began with, was built and cures the other cases. Using both grants is worse, since either can then cancel the write. Preferring the higher grant hands the device to a thief who plants a higher one. A cure needs a person to say which grant is meant, or a revocation that keeps the work done under a grant without keeping the grant. Neither was built.
+**Fix.** The last two cases are fixed, and a person can now settle the first two.
 
-**Test.** The four tests in internal/core/ledger/bug_planted_grant_chosen_test.go, which are expected to fail.
+- A restored device puts the grant that its key began with, in any partition, ahead of every grant that is not in the past of that first write (`ledger/home.go`). An honest write descends from all that its device held, so this recovers the order that the device first saw.
+- If two concurrent grants reached a renewer within an hour of each other, and one includes the other, it renews the lesser and warns of the greater (`ledger/renew.go`).
+- A grant that a device got by spending a ticket goes before any other, but for the one that it began with. So a top-up that is handed over as a ticket is used before whatever a thief has planted.
 
-**Cost.** None known.
+**Why no fix is possible.** This is for the first two cases, where nobody has said which grant is meant. Two keys, A and B, each give the volunteer a grant, and her first is spent. In one history A is stolen, and in the other B is.
+The operations are the same bytes in both, and arrive in the same order, since a thief can run the honest code. Her next write must use B's grant in the first and A's in the second. Using both lets either revocation cancel it.
+A rule by which a write lived while any one of its grants did would not help either, since a thief can plant more grants than a write can name. Refusing to write would let any coordinator of her group stop her in silence, by a grant alone, until someone with a ticket is within reach.
+
+The same holds in the fourth case where neither grant includes the other, or the thief's came more than an hour sooner: that is what a device looks like whom the thief enrolled. The dry run of the thief's revocation lists the work that would be cancelled.
+
+**Test.** The two tests in internal/core/ledger/bug_planted_grant_chosen_test.go are expected to fail. In planted_test.go beside it, `TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst` and `TestARenewalLeavesOutAPlantedGrantThatComesFirst`
+are the reproductions of the last two cases, and pass. `TestATicketsGrantIsUsedBeforeAPlantedOne` has the first two with a ticket, and `TestALaterGrantDoesNotLowerARenewal` the other side of the fourth.
+
+**Cost.** A thief can plant a lesser, back-dated grant on a coordinator. A renewer who did not enrol her, and who fetches both grants together, then gets a warning and must grant her role by name. That history is the fourth case with the thief exchanged.
 
 **Attempts to break it.** None yet.

@@ -244,6 +244,8 @@ export interface Status extends Required<Conditions> {
   db: Id;
   key: Key;
   name?: string;
+  /** The scope that this device was enrolled for, whatever grants a thief has added. Missing if that is not known. */
+  home?: string;
   paused: boolean;
   rules: number;
   /** The founders have moved to rules that this build lacks, so it shows nothing new. */

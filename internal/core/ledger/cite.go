@@ -79,7 +79,10 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 		return nil, l.refusal(k, fmt.Errorf("%w: %s", schema.ErrForbidden, l.whyNoGrant(k, d.Partition)))
 	}
 	if len(candidates) > 1 {
-		candidates = l.plantedLast(candidates, l.firstUsed(k, d.Partition))
+		ordered, began := l.beganFirst(k, d.Partition, candidates)
+		// The first grant decides whose top-ups are familiar, and then those must not pass an accepted one.
+		ordered = l.plantedLast(l.acceptedFirst(ordered, began))
+		candidates = l.acceptedFirst(ordered, began)
 	}
 	uses, err := earliestSufficient(candidates, allows)
 	if err != nil {
@@ -104,20 +107,9 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	return refs, nil
 }
 
-// firstUsed is the grant that k's chain in a partition began with, or zero.
-func (l *Ledger) firstUsed(k op.Key, partition string) authority.GrantID {
-	chain, known := l.log.AuthorIn(k, partition)
-	if !known {
-		return 0
-	}
-	return l.source.usualUses(chain)[0]
-}
-
 // plantedLast reorders some grants, which are in order of arrival, so that one which a thief has
-// planted goes neither before a later top-up, nor first at a restored device that fetched it first.
-// Began is the grant that the device's chain began with.
-func (l *Ledger) plantedLast(grants []authority.Grant, began authority.GrantID) []authority.Grant {
-	grants = beganFirst(l.catalog(), grants, began)
+// planted does not go before a later top-up.
+func (l *Ledger) plantedLast(grants []authority.Grant) []authority.Grant {
 	places := map[schema.Held][]int{}
 	for i, g := range grants {
 		places[g.Held] = append(places[g.Held], i)
@@ -144,18 +136,6 @@ func (l *Ledger) plantedLast(grants []authority.Grant, began authority.GrantID) 
 		return l.topUpsFirst(ordered)
 	}
 	return ordered
-}
-
-// beganFirst moves the grant that a chain began with ahead of every grant that includes it. The
-// device would have used one of those if it had held it then, so they are newer than they seem.
-func beganFirst(c *schema.Catalog, grants []authority.Grant, began authority.GrantID) []authority.Grant {
-	from := slices.IndexFunc(grants, func(g authority.Grant) bool { return g.ID == began })
-	for to := range max(from, 0) {
-		if includes(c, grants[to:to+1], grants[from]) {
-			return slices.Concat(grants[:to], grants[from:from+1], grants[to:from], grants[from+1:])
-		}
-	}
-	return grants
 }
 
 // topUpsFirst moves the top-ups of the first grant ahead of what strangers have granted, in any role or scope.

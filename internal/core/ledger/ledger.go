@@ -34,6 +34,7 @@ type Ledger struct {
 	log      *oplog.Log
 	wanted   op.ID     // the database, if it was named before its genesis arrived
 	follower *follower // nil unless SetFollower has been called
+	accepted []op.ID   // see Accept
 
 	// These include what is staged.
 	source    source
@@ -62,6 +63,7 @@ type Ledger struct {
 	spending  branchSpending
 	searches  searches
 	cachedOps map[Pos]authority.Op
+	ancestry  map[[2]Pos]bool // see precedes
 
 	keyChains keyChains
 
@@ -454,7 +456,7 @@ func (l *Ledger) Abort() {
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
-	l.cachedOps = nil
+	l.cachedOps, l.ancestry = nil, nil
 }
 
 // through is the part of an ascending list that is at or before p.

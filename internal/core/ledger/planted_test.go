@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -177,4 +178,85 @@ func TestARestoredDeviceKeepsToItsOwnGrantThoughAHigherOneComesFirst(t *testing.
 	own := g.last()
 	g.add(restored.Next(report("a", "1", 1)))
 	wantUses(t, g.replica(t).Do(restored.Signer, report("a", "1", 2)), own)
+}
+
+// A restored steward fetches a lead's planted grant before its own. The lead can then cancel the steward's work.
+func TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst(t *testing.T) {
+	g := newPartitioned()
+	g.enrol(g.lead, "steward", "coordinator", "north")
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	own := g.last()
+	g.add(steward.Next(op.Merge{}))
+	wantUses(t, g.replica(t).Do(steward.Signer, grant("recruit", "volunteer", "north")), own)
+}
+
+// The renewer's replica fetches a thief's back-dated grant before the one that enrolled the device.
+func TestARenewalLeavesOutAPlantedGrantThatComesFirst(t *testing.T) {
+	g := newGroup()
+	g.enrol(g.enrol(g.founder, "thief", "lead", "a"), "accomplice", "coordinator", "a")
+	accomplice := g.enrol(g.coordinator, "accomplice", "volunteer", "a")
+	r := g.replica(t)
+	renewal, _ := r.PlanRenewal(g.lead.Key(), accomplice.Key(), true)
+	for _, held := range renewal.Roles {
+		if role := r.Catalog().RoleName(held.Role); role != "volunteer" {
+			t.Errorf("a top-up renews the role %s", role)
+		}
+	}
+}
+
+// Only a grant that may have been made first can cast doubt on an enrolment.
+func TestALaterGrantDoesNotLowerARenewal(t *testing.T) {
+	for _, later := range []string{"descends from it", "comes long after"} {
+		g := newGroup()
+		enrolment, renewer := g.ops[2], g.enrol(g.founder, "renewer", "lead", "a")
+		thief := g.enrol(g.founder, "thief", "coordinator", "a")
+		r := g.replica(t)
+		var parents []op.Verified
+		if later == "descends from it" {
+			parents = append(parents, enrolment)
+		} else {
+			r.Now += 2 * limit.FetchedTogether.Milliseconds()
+		}
+		r.Add(thief.Next(grant("coordinator", "volunteer", "a"), parents...))
+		roles := must(r.PlanRenewal(renewer.Key(), g.coordinator.Key(), true)).Roles
+		if len(roles) != 1 || r.Catalog().RoleName(roles[0].Role) != "coordinator" {
+			t.Errorf("with a planted grant that %s, a top-up renews %v", later, roles)
+		}
+	}
+}
+
+// The thief is a stranger or her enroller, and the device has spent a ticket for the top-up.
+func TestATicketsGrantIsUsedBeforeAPlantedOne(t *testing.T) {
+	for _, thiefIsEnroller := range []bool{false, true} {
+		g := newGroup()
+		enrolment, thief := g.last(), g.coordinator
+		if !thiefIsEnroller {
+			thief = g.enrol(g.lead, "thief", "coordinator", "a")
+		}
+		g.add(g.volunteer.Next(report("a", "1", 1)))
+		g.enrol(thief, "volunteer", "volunteer", "a")
+		g.enrol(g.enrol(g.lead, "colleague", "coordinator", "a"), "volunteer", "volunteer", "a")
+		topUp, r := g.last(), g.replica(t)
+		r.Accept(topUp.Op().ID)
+		wantUses(t, r.Do(g.volunteer.Signer, report("a", "1", 1)), enrolment)
+		wantUses(t, spendOneAllowance(r, g.volunteer.Signer), topUp)
+	}
+}
+
+// In each case a thief's grant for the south has come first.
+func TestAHomeIsNotAThiefsChoice(t *testing.T) {
+	g := newPartitioned()
+	thief := g.enrol(g.founder, "thief", "lead", "south")
+	for _, name := range []string{"wrote", "founders'", "unknown"} {
+		g.enrol(thief, name, "volunteer", "south")
+	}
+	g.add(in("north", g.enrol(g.lead, "wrote", "volunteer", "north")).Next(op.Merge{}))
+	g.enrol(g.founder, "founders'", "volunteer", "north")
+	g.enrol(g.lead, "unknown", "volunteer", "north")
+	r := g.replica(t)
+	for name, want := range map[string]string{"wrote": "north", "founders'": "north", "unknown": ""} {
+		if home := r.Home(signer(name).Key()); home != want {
+			t.Errorf("%s: the home is %q, want %q", name, home, want)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -35,7 +36,7 @@ func (l *Ledger) PlanRenewal(by, target op.Key, limited bool) (Renewal, error) {
 	if l.isFounder(by) {
 		mine = []authority.Grant{foundersGrant}
 	}
-	c, enrolment := l.catalog(), l.enrolmentOf(target, by, theirs[0])
+	c, enrolment := l.catalog(), l.undisputed(l.enrolmentOf(target, by, theirs[0]), theirs)
 	var renewed, others []authority.Grant
 	for _, g := range theirs {
 		isSound := includes(c, enrolment, g) || l.isWordOf(by, g.ID.Pos())
@@ -75,6 +76,35 @@ func (l *Ledger) enrolmentOf(k, trusted op.Key, firstLive authority.Grant) []aut
 	return slices.DeleteFunc(l.source.act(first.Pos()).Makes, func(g authority.Grant) bool {
 		return g.Key != k || l.now.verdicts.IsRevoked(g.ID)
 	})
+}
+
+// undisputed lowers the grants that seem to be a key's enrolment to what they are sure to have given.
+// Of two concurrent grants that were fetched together, either may be the enrolment and the other a
+// thief's, dated back. If one includes the other, the key is sure to have been given the lesser.
+func (l *Ledger) undisputed(enrolment, theirs []authority.Grant) []authority.Grant {
+	if len(enrolment) == 0 {
+		return nil
+	}
+	c, first, searches := l.catalog(), enrolment[0].ID.Pos(), 0
+	if slices.Contains(l.cachedOp(first).Uses, authority.Founders) {
+		return enrolment
+	}
+	until := l.source.read(first).Received + limit.FetchedTogether.Milliseconds()
+	for _, rival := range theirs {
+		isAbove := func(g authority.Grant) bool { return g.Held != rival.Held && includes(c, []authority.Grant{g}, rival) }
+		if rival.ID.Pos() <= first || !slices.ContainsFunc(enrolment, isAbove) {
+			continue
+		}
+		if l.source.read(rival.ID.Pos()).Received > until {
+			break
+		}
+		// A thief can plant any number, so the later ones are taken to be concurrent.
+		searches++
+		if searches > limit.RivalGrants || !l.precedes(first, rival.ID.Pos()) {
+			enrolment = append(slices.DeleteFunc(enrolment, isAbove), rival)
+		}
+	}
+	return enrolment
 }
 
 // isWordOf reports whether the operation at p is k's or the founders'.
@@ -118,7 +148,7 @@ func (l *Ledger) describeLeftOut(grants []authority.Grant) string {
 	if len(grants) > 1 {
 		more = fmt.Sprintf(", and %d more of its grants", len(grants)-1)
 	}
-	return fmt.Sprintf("this leaves out the role %s in %q, which key %s gave the device%s. Only what it was enrolled with, or has from this device or the founders, "+
+	return fmt.Sprintf("this leaves out the role %s in %q, which key %s gave the device%s. Only what it was surely enrolled with, or has from this device or the founders, "+
 		"is renewed, and only by a device above that. If the rest is rightly its own, have someone who may do so grant it again",
 		l.catalog().RoleName(g.Role), g.Scope, l.authorAt(g.ID.Pos()).Short(), more)
 }

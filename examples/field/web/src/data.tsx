@@ -100,54 +100,38 @@ function useFounder({ db: genesis, key }: Status): boolean | undefined {
 }
 
 /**
- * The scope of the grant that reached this device first, or undefined until that is known. Any coordinator
- * can give a device a further grant, and chooses its name and its time. It cannot choose the order of arrival.
+ * The scope that this device was enrolled for, or undefined if its owner must say. Any coordinator can give
+ * a device a further grant, chooses its name and its time, and may see it arrive first.
  */
-function useFirstScope(key: string): string | undefined {
-  const db = useTidewatch();
-  const grants = useRows<{ op: string; scope: string }>("SELECT DISTINCT op, scope FROM tidewatch_grants WHERE key = ?", [key]);
+function homeOf({ home }: Status, grants: Person[]): string | undefined {
   const scopes = new Set(grants.map((grant) => grant.scope));
-  const [first, setFirst] = useState<string>();
-  useEffect(() => {
-    if (scopes.size < 2) return;
-    const stop = new AbortController();
-    (async () => {
-      let earliest = { position: Infinity, scope: "" };
-      for (const { op, scope } of grants) {
-        const { position } = await db.op(op, { signal: stop.signal });
-        if (position < earliest.position) earliest = { position, scope };
-      }
-      setFirst(earliest.scope);
-    })().catch(() => {}); // the owner can still choose
-    return () => stop.abort();
-  }, [db, grants]);
-  return scopes.size === 1 ? grants[0]!.scope : first;
+  return home ?? (scopes.size === 1 ? grants[0]!.scope : undefined);
 }
 
-/** The group that this device works for. The first suggestion is kept, and then only the owner changes it. */
+/** The group that this device works for. Only its owner's choice is kept, since a suggestion may rest on a thief's grant alone. */
 function useOrg({ db, key }: Status, suggested?: string): [org: string, choose: (org: string) => void] {
   const storageKey = `field.org.${db}.${key}`;
-  const [kept, setKept] = useState(() => localStorage.getItem(storageKey));
-  const org = kept ?? suggested ?? "";
-  useEffect(() => {
-    if (!org) return;
+  const [chosen, setChosen] = useState(() => localStorage.getItem(storageKey));
+  const choose = (org: string) => {
     localStorage.setItem(storageKey, org);
-    setKept(org);
-  }, [storageKey, org]);
-  return [org, setKept];
+    setChosen(org);
+  };
+  return [chosen ?? suggested ?? "", choose];
 }
 
 export function WorldProvider({ status, children }: { status: Status; children: ReactNode }) {
   const { key, allowance } = status;
   const listed = useQuery<Person>(peopleSql("key = ?"), [key], { stale: true });
   const shelters = useRows<Shelter>("SELECT * FROM shelters ORDER BY name");
-  const founder = useFounder(status), firstScope = useFirstScope(key);
+  const founder = useFounder(status);
   const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
   const grants = founder ? [{ ...nobody, role: "founder", scope: "*", live: 1 }] : listed.rows;
   const sheltering = [...new Set(shelters.map((s) => s.org))];
 
-  // A grant for every group says nothing of which to work for, unless there is only one.
-  const scope = founder ? "*" : firstScope, onlyGroup = sheltering.length === 1 ? sheltering[0] : undefined;
+  // A grant for every group says nothing of which to work for, unless there is only one. That stays when others come.
+  const scope = founder ? "*" : homeOf(status, grants);
+  const [onlyGroup, setOnlyGroup] = useState<string>();
+  if (onlyGroup === undefined && sheltering.length === 1) setOnlyGroup(sheltering[0]);
   const [org, chooseOrg] = useOrg(status, founder === undefined ? undefined : scope === "*" ? onlyGroup : scope);
   if (listed.loading || founder === undefined) return <p className="empty">Starting…</p>;
   if (grants.length === 0 && status.behind > 0) return <p className="empty">Fetching the database…</p>;
