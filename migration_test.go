@@ -335,3 +335,73 @@ func TestDroppingAForeignKeyLeavesAloneWhatOtherConstraintsDo(t *testing.T) {
 		})
 	}
 }
+
+// mergedTwins has two founders play one transcript apart, each with its own letter for "@", and gives a replica that has both.
+func mergedTwins(t *testing.T, transcript string) *tidewatch.DB {
+	t.Helper()
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (line TEXT)`)
+	play(t, a, strings.ReplaceAll(transcript, "@", "a"))
+	play(t, b, strings.ReplaceAll(transcript, "@", "b"))
+	exchange(t, a, b)
+	return a
+}
+
+// Each column is named for a word that the trigger also uses in another sense.
+func TestARespeltTriggerKeepsItsKeywords(t *testing.T) {
+	for column, statement := range map[string]string{
+		"end":       `INSERT INTO log VALUES (CASE WHEN 1 THEN new."end" END)`,
+		"End":       `INSERT INTO log SELECT CASE WHEN end > '' THEN end END FROM one`,
+		"desc":      `INSERT INTO log SELECT desc FROM one ORDER BY desc DESC`,
+		"like":      `INSERT INTO log SELECT like FROM one WHERE like LIKE like AND NOT like NOT LIKE '_'`,
+		"replace":   `INSERT OR REPLACE INTO log SELECT replace(replace, 'x', 'y') FROM one`,
+		"order":     `INSERT INTO log SELECT "order" FROM one ORDER BY 1`,
+		"null":      `INSERT INTO log SELECT coalesce(NULL, "null") FROM one WHERE typeof(NULL) = 'null'`,
+		"offset":    `INSERT INTO log SELECT offset FROM one LIMIT 1 OFFSET 0`,
+		"ignore":    `INSERT OR IGNORE INTO log SELECT iif(ignore = '', RAISE(IGNORE), ignore) FROM one`,
+		"rows":      `INSERT INTO log SELECT max(rows) OVER (ROWS UNBOUNDED PRECEDING) FROM one`,
+		"partition": `INSERT INTO log SELECT max(partition) OVER (PARTITION BY partition) FROM one`,
+		"row":       `INSERT INTO log SELECT max(row) OVER (ORDER BY row ROWS CURRENT ROW) FROM one`,
+		"nocase":    `INSERT INTO log SELECT nocase COLLATE NOCASE FROM one`,
+		"date":      `INSERT INTO log SELECT coalesce(date(date), date) FROM one`,
+	} {
+		t.Run(column, func(t *testing.T) {
+			t.Parallel()
+			db := mergedTwins(t, `ALTER TABLE one ADD "`+column+`" TEXT DEFAULT '@'
+				CREATE TRIGGER on_@ AFTER INSERT ON one FOR EACH ROW BEGIN `+statement+`; END`)
+			play(t, db, `INSERT INTO one (id) VALUES (1)
+				SELECT line FROM log ORDER BY line => [["a"] ["b"]]`)
+		})
+	}
+}
+
+func TestAViewKeepsWhatALaterChangeGivesItsNames(t *testing.T) {
+	for name, transcript := range map[string]string{
+		"a table": `CREATE VIEW of_@ AS SELECT line FROM due
+			CREATE TABLE due (line TEXT)
+			INSERT INTO due VALUES ('@')`,
+		"a view": `CREATE VIEW of_@ AS SELECT line FROM due
+			CREATE VIEW due AS SELECT '@' AS line`,
+		"a column": `CREATE VIEW of_@ AS SELECT DISTINCT tag FROM one
+			ALTER TABLE one ADD tag TEXT DEFAULT '@'
+			INSERT INTO one (id) VALUES (NULL)`,
+		"a trigger's table": `CREATE TABLE inbox_@ (line TEXT)
+			CREATE TRIGGER on_@ AFTER INSERT ON inbox_@ BEGIN INSERT INTO due VALUES (new.line); END
+			CREATE TABLE due (line TEXT)
+			CREATE VIEW of_@ AS SELECT line FROM due`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			db := mergedTwins(t, transcript)
+			if strings.Contains(transcript, "inbox") {
+				play(t, db, "INSERT INTO inbox_a VALUES ('a')\nINSERT INTO inbox_b VALUES ('b')")
+			}
+			playEverywhere(t, db, `SELECT * FROM of_a, of_b => [["a" "b"]]`)
+		})
+	}
+}
+
+func TestRespellingMayMakeAViewLongerThanASchemaChange(t *testing.T) {
+	db := mergedTwins(t, `ALTER TABLE one ADD n TEXT DEFAULT '@'
+		CREATE VIEW of_@ AS SELECT n FROM one WHERE n IN (n`+strings.Repeat(",n", 25_000)+`)`)
+	play(t, db, `ALTER TABLE one ADD other TEXT`)
+}

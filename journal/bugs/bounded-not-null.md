@@ -8,7 +8,7 @@ once other generated columns had shrunk its share of memory.
 **Cause.** The evaluator judged the `NOT NULL` by SQLite's functions, while the column is computed by the total forms, which give up sooner.
 
 **Fix.** Within a generated column the evaluator fails where those do. Columns that a `CHECK` or a `NOT NULL` rests on take their shares of memory first, and a
-founder's device refuses one that would need a bound. What remains is [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md).
+founder's device refuses one that would need a bound. What remained was [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md).
 
 **Test.** `TestNoBoundOnAGeneratedColumnBreaksItsNotNull` in fold_test.go. Without the fix it finds NULL in the column, and the schemas accepted.
 

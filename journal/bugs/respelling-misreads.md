@@ -1,15 +1,18 @@
-# respelling-misreads: after two founders used one name, a trigger can cease to fire, and a view can read the other's table
+# respelling-misreads: after two founders used one name, a trigger could cease to fire, and a view could read the other's table
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Two founders who were apart each added a column `end`, and a trigger that had both that column and a `CASE ... END`. After the merge, one of
 the triggers did not fire, and the write gave no error. And if each made a view first, and its table in a later change, both views read one table.
 
-**Cause.** The fix of [view-reads-twin-table](view-reads-twin-table.md) works on tokens. It takes the keyword for the column, SQLite cannot read the result, and
-a trigger that it cannot read is left out. A name that meant nothing when the view was made is not remembered.
+**Cause.** The fix of [view-reads-twin-table](view-reads-twin-table.md) took every word that matched for the column, so SQLite could not read the result, and
+did without the trigger. A name that meant nothing when the view was made was not remembered.
 
-**What was tried.** Three other cases were mended. These two were only reasoned about. To leave a bare keyword alone would read the other founder's column
-wherever it is a name, so the first needs a parser of SQLite's statements. The second needs a version that creates a name to respell the older views that use
-it.
+**Fix.** SQLite takes a keyword for a name only where the keyword could not stand. The respelling now makes that choice too, from whether an operand can begin there, and leaves the names of functions and collations alone (internal/core/schema/keyword.go).
+And a change that gives a meaning to a name in an older view or trigger respells that as well. If two founders each do so for a view that both had, it reads the thing that keeps the name.
 
-**Test.** `TestBugRespeltTriggerDoesNotFire` and `TestBugViewBeforeItsTableReadsTheTwin` in bug_respelling_misreads_test.go are expected to fail.
+**Test.** `TestARespeltTriggerKeepsItsKeywords` and `TestAViewKeepsWhatALaterChangeGivesItsNames` in migration_test.go. Their cases "end" and "a table" are the first reproductions. Without the fix one trigger writes nothing, and both views give the same row.
+
+**Cost.** Compiling a schema change reads the text of every view and trigger twice.
+
+**Attempts to break it.** None yet.

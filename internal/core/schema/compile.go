@@ -40,6 +40,8 @@ type compiler struct {
 	version *Version
 	catalog *Catalog
 	made    map[[16]byte]int // the ids of what this text declares, and where
+	// referents has what the names in each view and trigger meant when this text began, or declared it.
+	referents map[[16]byte][]referent
 }
 
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
@@ -74,6 +76,7 @@ func compileLeniently(text string) *compiler {
 // read compiles the statements of a text.
 func (c *compiler) read(text string) {
 	c.parser = parser{text: text, tokens: lex(text)}
+	c.referents = c.catalog.allReferents()
 	for c.peek().kind != tokenEnd {
 		if c.accept(";") {
 			continue
@@ -84,6 +87,7 @@ func (c *compiler) read(text string) {
 		}
 	}
 	c.flush()
+	c.respellOlder()
 	if !c.catalog.lenient {
 		c.requireWholeCells()
 	}

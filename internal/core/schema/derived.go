@@ -15,6 +15,8 @@ type View struct {
 	ID   [16]byte
 	Name string
 	Rest string // what follows the name in CREATE VIEW
+
+	late lateReferents
 }
 
 // A Trigger runs on the device that writes, and its effects are ordinary changes.
@@ -26,6 +28,7 @@ type Trigger struct {
 	Body  []string // its statements
 
 	target [16]byte // a table or a view
+	late   lateReferents
 }
 
 // A FullText is an FTS5 index of a table's columns, which every device keeps by itself.
@@ -105,14 +108,16 @@ func (p *parser) view(name token) viewDecl {
 
 func (c *compiler) view(d viewDecl) {
 	id := c.declareObject(d.name, "view", len(c.catalog.Views), limit.SchemaTables)
-	c.edit(func(c *Catalog) { c.Views = append(c.Views, &View{id, c.takeName(d.name.text, id), d.rest}) })
+	c.edit(func(c *Catalog) {
+		c.Views = append(c.Views, &View{ID: id, Name: c.takeName(d.name.text, id), Rest: d.rest})
+	})
 }
 
 // respellView comes after all the views of a run are declared, since one may read another that is further down.
 func (c *compiler) respellView(d viewDecl) {
-	id := c.catalog.View(d.name.text).ID
-	// A view cannot read itself, so its own name in its text is an alias.
-	referents := slices.DeleteFunc(c.catalog.referents("", d.rest), func(r referent) bool { return r.object == id })
+	declared := c.catalog.View(d.name.text)
+	id, referents := declared.ID, c.catalog.viewReferents(declared)
+	c.referents[id] = referents
 	c.edit(func(c *Catalog) {
 		view := find(c.Views, func(v *View) bool { return v.ID == id })
 		view.Rest = c.respelling(referents).apply(d.rest)
@@ -147,13 +152,11 @@ func (c *compiler) trigger(d triggerDecl) {
 	}
 	checkNewName(d.name)
 	trigger.ID = c.declare(d.name, "trigger", c.catalog.hasTrigger(d.name.text), len(c.catalog.Triggers), limit.SchemaTables)
-	referents := c.catalog.referents(d.table.text, append([]string{d.Event, d.When}, d.Body...)...)
+	referents := c.catalog.triggerReferents(&trigger)
+	c.referents[trigger.ID] = referents
 	c.edit(func(c *Catalog) {
-		added, r := trigger, c.respelling(referents)
-		added.Event, added.When, added.Body = r.apply(d.Event), r.apply(d.When), nil
-		for _, statement := range d.Body {
-			added.Body = append(added.Body, r.apply(statement))
-		}
+		added := trigger
+		added.respell(c.respelling(referents))
 		added.Name = freeName(d.name.text, added.ID, c.hasTrigger)
 		if c.Target(&added) != "" {
 			c.Triggers = append(c.Triggers, &added)

@@ -35,6 +35,11 @@ var synonyms = map[string]string{"!=": "<>", "==": "="}
 // lex splits text into tokens, the last of which is tokenEnd.
 func lex(text string) []token {
 	checkText(text)
+	return tokenize(text)
+}
+
+// tokenize is lex for a text that was checked once. Respelling may have made it longer than a schema may be.
+func tokenize(text string) []token {
 	var tokens []token
 	at := len(text) - len(strings.TrimPrefix(text, "\ufeff"))
 	for at = skipBlank(text, at); at < len(text); at = skipBlank(text, at) {

@@ -20,7 +20,7 @@ type referent struct {
 func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	names := []string{fold(target)}
 	for _, text := range texts {
-		tokens := lex(text)
+		tokens := tokenize(text)
 		isTable := tablePlaces(tokens)
 		for i, t := range tokens {
 			if isName(t) || isTable[i] && t.kind == tokenString {
@@ -54,6 +54,89 @@ func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	return all
 }
 
+func (c *Catalog) viewReferents(v *View) []referent {
+	// A view cannot read itself, so its own name in its text is an alias.
+	return slices.DeleteFunc(c.referents("", v.Rest), func(r referent) bool { return r.object == v.ID })
+}
+
+func (c *Catalog) triggerReferents(t *Trigger) []referent {
+	return c.referents(c.Target(t), append([]string{t.Event, t.When}, t.Body...)...)
+}
+
+// allReferents has those of each view and trigger, by its id.
+func (c *Catalog) allReferents() map[[16]byte][]referent {
+	all := map[[16]byte][]referent{}
+	for _, v := range c.Views {
+		all[v.ID] = c.viewReferents(v)
+	}
+	for _, t := range c.Triggers {
+		all[t.ID] = c.triggerReferents(t)
+	}
+	return all
+}
+
+// respellOlder is for the end of a text, which may have given a meaning to a name in an older view
+// or trigger. The name keeps that meaning, just as if the view had been declared afterwards.
+func (c *compiler) respellOlder() {
+	now := c.catalog.allReferents()
+	gainedBy := func(id [16]byte) []referent {
+		return slices.DeleteFunc(now[id], func(r referent) bool { return slices.Contains(c.referents[id], r) })
+	}
+	for _, v := range c.catalog.Views {
+		if id, gained := v.ID, gainedBy(v.ID); len(gained) > 0 {
+			c.edit(func(c *Catalog) {
+				if view := find(c.Views, func(v *View) bool { return v.ID == id }); view != nil {
+					view.Rest = view.late.add(c, gained).apply(view.Rest)
+				}
+			})
+		}
+	}
+	for _, t := range c.catalog.Triggers {
+		if id, gained := t.ID, gainedBy(t.ID); len(gained) > 0 {
+			c.edit(func(c *Catalog) {
+				if trigger := find(c.Triggers, func(t *Trigger) bool { return t.ID == id }); trigger != nil {
+					trigger.respell(trigger.late.add(c, gained))
+				}
+			})
+		}
+	}
+}
+
+// lateReferents are those that a view or a trigger has gained since it was declared.
+type lateReferents []referent
+
+// add gives the respelling for some more. If concurrent versions each give one name a meaning,
+// the first holds, and the text stays as it is.
+func (late *lateReferents) add(c *Catalog, gained []referent) respelling {
+	isTaken := func(r referent) bool {
+		return slices.ContainsFunc(*late, func(earlier referent) bool {
+			isAlike := earlier.name == r.name && (earlier.column == ColumnID{}) == (r.column == ColumnID{})
+			return isAlike && sameName(c.nameOf(earlier), r.name)
+		})
+	}
+	gained = slices.DeleteFunc(slices.Clone(gained), isTaken)
+	*late = append(*late, gained...)
+	return c.respelling(gained)
+}
+
+// nameOf is what a referent is called now, or "" if it has been dropped.
+func (c *Catalog) nameOf(r referent) string {
+	if r.column == (ColumnID{}) {
+		return c.objectName(r.object)
+	}
+	if t := c.tableIDs[r.object]; t != nil && t.anyColumnByID(r.column) != nil {
+		return t.anyColumnByID(r.column).Name
+	}
+	return ""
+}
+
+func (t *Trigger) respell(r respelling) {
+	t.Event, t.When, t.Body = r.apply(t.Event), r.apply(t.When), slices.Clone(t.Body)
+	for i, statement := range t.Body {
+		t.Body[i] = r.apply(statement)
+	}
+}
+
 func isName(t token) bool { return t.kind == tokenWord || t.kind == tokenQuoted }
 
 // A respelling has the present names of the referents whose old ones now mean something else, by the old ones.
@@ -83,8 +166,8 @@ func (r respelling) apply(text string) string {
 	if len(r.objects)+len(r.columns) == 0 {
 		return text
 	}
-	tokens := lex(text)
-	isTable := tablePlaces(tokens)
+	tokens := tokenize(text)
+	isTable, isColumn := tablePlaces(tokens), columnPlaces(tokens)
 	var b strings.Builder
 	copied := 0
 	for i, t := range tokens {
@@ -92,7 +175,7 @@ func (r respelling) apply(text string) string {
 		if isTable[i] {
 			now = r.objects[fold(t.text)]
 		}
-		isNamed := isName(t) || isTable[i] && t.kind == tokenString // SQLite takes a string there for a name.
+		isNamed := isColumn[i] || isTable[i] && (isName(t) || t.kind == tokenString) // SQLite takes a string there for a name.
 		if now == "" || !isNamed || isTable[i] && definesCommonTable(tokens, t.text) {
 			continue
 		}
