@@ -88,10 +88,18 @@ func (d *Directory) newestLike(tag wire.Tag) dag.Chain {
 	return none
 }
 
-// Name is the shortest name that means only that operation here.
+// manyChains is the number of chains from which names have a byte to spare. A reader may know chains that
+// are unknown here, as after a partition. With 40,000, hundreds of the shortest names would mean one of
+// those to it, and each such mistake spoils every record that names the operation as a parent.
+const manyChains = 4096
+
+// Name is a short name that means only that operation here, and most likely to a reader too.
 func (d *Directory) Name(e *dag.Entry) wire.Name {
 	c := d.chain(e.Author)
 	length := min(c.length, wire.MaxPrefix)
+	if d.chains.Len() >= manyChains {
+		length = max(length, wire.MinPrefix+1)
+	}
 	name := wire.Name{Prefix: c.tag.Prefix(length), Length: length, Seq: e.Seq}
 	if c.length > wire.MaxPrefix || d.history.Forked(e.Author) {
 		id := e.ID

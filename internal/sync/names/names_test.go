@@ -27,12 +27,36 @@ func TestEveryNameMeansOneOperation(t *testing.T) {
 		if got := d.Within(wire.Everything).Find(name); got != dag.Index(i+2) || name.ID != nil {
 			t.Fatalf("%+v means %d, and not %d", name, got, i+2)
 		}
-		if name.Length > wire.MinPrefix {
+		_, needed := d.Unambiguous(h.Entry(dag.Index(i + 2)).Author)
+		if name.Length != max(needed, wire.MinPrefix+1) {
+			t.Fatalf("%+v needs %d bytes", name, needed)
+		}
+		if needed > wire.MinPrefix {
 			longer++
 		}
 	}
 	if longer == 0 || longer > len(ops)/200 {
-		t.Errorf("%d names are longer than the least", longer)
+		t.Errorf("%d names need more than the least", longer)
+	}
+}
+
+// After a partition each side knows thousands of chains that the other does not.
+func TestNamesSeldomMeanAChainThatOnlyTheReaderKnows(t *testing.T) {
+	side := func(name string) (*syncnet.History, *names.Directory, []op.Verified) {
+		ops := syncnet.Weave(syncnet.Authors(name, 20_000), 20_000)
+		h := syncnet.NewHistory(syncnet.DB, append([]op.Verified{syncnet.Genesis}, ops...)...)
+		return h, names.NewDirectory(h), ops
+	}
+	h, sender, ops := side("north")
+	_, reader, _ := side("south")
+	mistaken := 0
+	for _, v := range ops {
+		if reader.Within(wire.Everything).Find(nameOf(sender, h, v)) != 0 {
+			mistaken++
+		}
+	}
+	if mistaken > 1 {
+		t.Errorf("%d names mean another operation to the reader", mistaken)
 	}
 }
 
