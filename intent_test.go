@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -404,4 +405,28 @@ func TestAnAdditionIsNotTakenForARecountThroughAViewThatHidesTheCounter(t *testi
 		{`INSERT INTO arrivals VALUES ('gym')`, refused},
 		{`UPDATE t SET name = 'Hall'`, refused},
 	})
+}
+
+func TestAnAnswerSaysThatACounterWasNotRecounted(t *testing.T) {
+	for sql, warns := range map[string]bool{
+		`UPDATE t SET quantity = 40, note = 'counted'`:            true,
+		`REPLACE INTO t VALUES ('cots', 40, 'counted')`:           true,
+		`UPDATE t SET quantity = 41, note = 'counted'`:            false,
+		`REPLACE INTO t VALUES ('cots', 41, 'counted')`:           false,
+		`UPDATE t SET quantity = 40`:                              false,
+		`UPDATE t SET quantity = quantity + 0, note = 'the same'`: false,
+		`UPDATE t SET note = 'counted'`:                           false,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			db := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, quantity COUNTER, note TEXT)`)
+			play(t, db, `INSERT INTO t VALUES ('cots', 40, '')`)
+			for _, attempt := range []string{"the answer", "its retry"} {
+				result := must(db.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: sql}}, RequestID: "count"}))
+				if result.RowsAffected != 1 || strings.Contains(result.Warning, "no recount") != warns {
+					t.Errorf("%s has %d rows and the warning %q", attempt, result.RowsAffected, result.Warning)
+				}
+			}
+		})
+	}
 }

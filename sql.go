@@ -72,7 +72,8 @@ type Result struct {
 	Ops []ID `json:"ops,omitempty"`
 	// Results has one entry for each statement given to Exec or Write.
 	Results []StatementResult `json:"results,omitempty"`
-	// Warning says so if a revocation kept less than was asked.
+	// Warning says so if a revocation kept less than was asked, or if a counter was saved back
+	// with its row at the value that it had, which is no recount.
 	Warning string `json:"warning,omitempty"`
 }
 

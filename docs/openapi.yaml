@@ -797,7 +797,7 @@ components:
       properties:
         ops: {$ref: "#/components/schemas/Hexes"}
         op: {type: string, pattern: "^[0-9a-f]{64}$", nullable: true, description: "Null if nothing was written."}
-        warning: {type: string, description: "Present if a revocation keeps less than was asked."}
+        warning: {type: string, description: "Present if a revocation keeps less than was asked, or a counter that was saved back with its row was not recounted."}
     Executed:
       allOf:
         - {$ref: "#/components/schemas/Written"}

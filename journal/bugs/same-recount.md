@@ -20,11 +20,21 @@ succeed, and now stops at its refusal. The outside check and the benchmarks no l
 **Cost.** An app that saves back less than half of a row, with a counter in it, now recounts that counter. Such a recount must pass the policies.
 
 **What is open.** On the flood schema's supplies, `SET quantity = 40, note = 'counted'` still shows 44 after an earlier addition of 4, and so does a
-`REPLACE`. docs/guarantees.md has always promised 40 for a recount. docs/schema.md has always promised 44 for the value that the device holds, so that
-an ORM can save a whole row. The statement, its arguments and the history are the same in both cases, so no rule can keep both. Saving the recount
-would have every ORM's save erase other devices' additions, and refusing it would refuse every such save. Telling a literal from an argument would
-mend only counts that are typed as SQL. A cure needs a way for the app to say which it means.
-`TestBugARecountThatLooksLikeASavedRowLosesToAnEarlierAddition` in bug_same_recount_test.go is expected to fail.
+`REPLACE`. `TestBugARecountThatLooksLikeASavedRowLosesToAnEarlierAddition` in bug_same_recount_test.go is expected to fail.
+
+It is no longer silent. The answer to such a write says that the counter was not recounted, and how to recount it, and a retry says the same. `TestAnAnswerSaysThatACounterWasNotRecounted` in intent_test.go
+fails without that. `database/sql` and libSQL's protocol have no place for a warning.
+
+**Why no fix is possible.** Take two apps on that table, each on a device that holds 40 while another has added 4. In one, somebody counts 40 and writes a note. In the other, an ORM saves the row after its note was edited.
+Both send `UPDATE supplies SET quantity = ?, note = ? WHERE ...` with the same arguments, after the same read. No replica can tell the two histories apart. docs/guarantees.md has always promised the first 40, and
+docs/schema.md has always promised the second that it is saved and shows 44. A replica can do three things with the statement:
+
+- Recount. Every ORM's save then erases other devices' additions, which loses data.
+- Refuse it. No ORM could then save a row that has a counter, unless it had changed that counter.
+- Leave the counter alone, as now. That loses no write of anyone else's, and counting again mends it.
+
+A mark for "this is a count" would help only an app that uses it, and there is one already: a statement that sets the counter alone, which may be in the same transaction. A mark for "this is a saved row", with a refusal otherwise,
+is the second choice for every app that lacks it. To tell a literal from an argument mends neither app above, and makes the first choice for those that spell their values out.
 
 **Attempts to break it.** A reviewer who did not write the fix compared the documents with those before it. The fix had added the exception to
 docs/guarantees.md, which made that promise weaker. The row is taken out again, and the bug is open. A recount through a view fell under the exception

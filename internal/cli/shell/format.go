@@ -109,5 +109,8 @@ func (s *Shell) printResult(r tidewatch.Result) (err error) {
 	default:
 		_, err = fmt.Fprintf(s.Out, "saved %s as operation %s\n", terminal.Count(r.RowsAffected, "row"), r.Op.Short())
 	}
+	if err == nil && r.Warning != "" && s.Format != JSON && s.Format != CSV {
+		_, err = fmt.Fprintf(s.Out, "Warning: %s.\n", r.Warning)
+	}
 	return err
 }

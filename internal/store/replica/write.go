@@ -22,7 +22,7 @@ type Result struct {
 	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
 	// Ops lists the operations of an action, of which Op is the last.
 	Ops []op.ID `json:"-"`
-	// Warning says so if a revocation kept less than was asked.
+	// Warning says so if a revocation kept less than was asked, or a counter was not recounted.
 	Warning string
 }
 
@@ -63,6 +63,13 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 
 // isAction is set in the rowsAffected of an action's answer, whose other bits then count its operations.
 const isAction = 1 << 31
+
+// savedCounterBack is set in the rowsAffected of a transaction's answer if it has counterWarning. That is
+// too common to keep as other warnings are.
+const savedCounterBack = 1 << 30
+
+const counterWarning = "a counter was saved back with its row at the value that it had, which is no recount, so other devices' " +
+	"earlier additions will still be added to it; to record a count, set the counter in a statement of its own"
 
 // opCount is the number of an action's operations, and zero for any other answer.
 func (a answer) opCount() int {
@@ -138,6 +145,9 @@ func (r *Replica) answer(requestID string, p Pos, rowsAffected int64, results []
 func (a answer) result() Result {
 	if a.rowsAffected&isAction != 0 {
 		a.rowsAffected = 0
+	}
+	if a.rowsAffected&savedCounterBack != 0 {
+		a.rowsAffected, a.warning = a.rowsAffected&^savedCounterBack, counterWarning
 	}
 	if !a.wrote {
 		return Result{RowsAffected: int64(a.rowsAffected), Warning: a.warning}
@@ -242,14 +252,23 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 			return Result{}, err
 		}
 	}
-	result = r.answer(requestID, last, d.rowsAffected, results, "")
+	result = r.answer(requestID, last, d.outcome(), results, "")
 	result.Results = d.results
 	return result, nil
 }
 
+// outcome is the rowsAffected of the answer to the open transaction.
+func (d *Draft) outcome() int64 {
+	count := min(d.rowsAffected, savedCounterBack-1)
+	if d.scratch.SavesCounterBack() {
+		return count | savedCounterBack
+	}
+	return count
+}
+
 // stageWithMemo stages edits as an operation that carries its request's answer.
 func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requestID string, results []byte) (_ Result, err error) {
-	a := answer{wrote: true, rowsAffected: uint32(d.rowsAffected)}
+	a := answer{wrote: true, rowsAffected: uint32(d.outcome())}
 	var memo []byte
 	if requestID != "" {
 		a.key = keyOfRequest(requestID)

@@ -280,6 +280,21 @@ func (r *row) unchanged() (counters []int) {
 	return counters
 }
 
+// savesCounterBack reports whether some row was saved back with a counter at the value that it had.
+func (cs *changeSet) savesCounterBack() bool {
+	for _, r := range cs.latest {
+		if r.verb == op.Update && r.kinds != nil && len(r.unchanged()) > 0 {
+			return true
+		}
+		for n := range r.values {
+			if r.verb == op.Insert && r.isRecountToFirstValue(n) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // isRecountToFirstValue reports whether a column is a counter whose written value is the
 // one that it held when the transaction began.
 func (r *row) isRecountToFirstValue(column int) bool {

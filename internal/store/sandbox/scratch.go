@@ -318,6 +318,13 @@ func (s *Scratch) CheckDeferred() error {
 	return err
 }
 
+// SavesCounterBack reports whether the open transaction has set a counter to the value that it had, and
+// Steps does not take that for a recount.
+func (s *Scratch) SavesCounterBack() bool {
+	savesBack := func(step Step) bool { return step.changes != nil && step.changes.savesCounterBack() }
+	return s.open && (s.changes.savesCounterBack() || slices.ContainsFunc(s.done, savesBack))
+}
+
 // Steps is the net effect of the open transaction. Unless it has changed the schema, that
 // is at most one step. Its edits have been checked by the catalog's Validate: one a row, in
 // the order that rows were first written.
