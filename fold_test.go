@@ -542,7 +542,7 @@ func TestAFailingExpressionDoesNotStopTheExport(t *testing.T) {
 	}
 	exported := must(sqlite3.Open(path))
 	defer exported.Close()
-	const query = `SELECT (SELECT group_concat(concat_ws(',', id, depth, twice, day), ' ') FROM t), (SELECT group_concat(name) FROM pragma_index_list('t')),
+	const query = `SELECT (SELECT group_concat(concat_ws(',', id, depth, twice, day), ' ') FROM t), (SELECT group_concat(name ORDER BY name) FROM pragma_index_list('t')),
 		(SELECT * FROM pragma_integrity_check), (SELECT group_concat(name) FROM tidewatch_omitted)`
 	s, _, err := exported.Prepare(query)
 	if err != nil {
@@ -550,11 +550,43 @@ func TestAFailingExpressionDoesNotStopTheExport(t *testing.T) {
 	}
 	defer s.Close()
 	s.Step()
-	if got, want := fmt.Sprint(s.ColumnText(0), "; ", s.ColumnText(1), "; ", s.ColumnText(2)), "1 2,3,6,2027-01-05 3,deep,0; by_due; ok"; got != want {
+	if got, want := fmt.Sprint(s.ColumnText(0), "; ", s.ColumnText(1), "; ", s.ColumnText(2)), "1 2,3,6,2027-01-05 3,deep,0; by_depth,by_due; ok"; got != want {
 		t.Errorf("the export has %s, want %s; %v", got, want, s.Err())
 	}
 	if got, want := s.ColumnText(3), "t.depth,t.day,by_depth"; got != want {
 		t.Errorf("the export says that it lacks %s, want %s", got, want)
+	}
+}
+
+func TestTheExportKeepsAnIndexThatFailsOnSomeRows(t *testing.T) {
+	for key, columns := range map[string]string{
+		"a rowid":     `a INTEGER, b TEXT, data TEXT`,
+		"two columns": `a INTEGER, b TEXT, data TEXT, PRIMARY KEY (b, a)`,
+	} {
+		t.Run(key, func(t *testing.T) {
+			founder := found(t, openToVolunteers+`CREATE TABLE t (`+columns+`)`)
+			phone := volunteerOf(t, founder)
+			play(t, founder, `CREATE INDEX by_depth ON t (a, data ->> 'depth')
+				CREATE INDEX by_day ON t (date(data))
+				CREATE INDEX by_shape ON t (a) WHERE json_type(data) = 'object'`)
+			play(t, phone, `WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 600) INSERT INTO t SELECT i, 'it''s', iif(i % 250 = 0, 'now', '{}') FROM n`)
+			exchange(t, founder, phone)
+
+			file := must(os.Create(filepath.Join(t.TempDir(), "export.db")))
+			defer file.Close()
+			must(0, founder.ExportSQLite(t.Context(), file))
+			exported := must(sqlite3.Open(file.Name()))
+			defer exported.Close()
+			must(0, exported.Exec(`ANALYZE`))
+			s, _, err := exported.Prepare(`SELECT (SELECT count(*) FROM t) || ' ' || (SELECT * FROM pragma_integrity_check) || ' ' ||
+				(SELECT group_concat(idx || ':' || CAST(stat AS INTEGER) ORDER BY idx) FROM sqlite_stat1 WHERE idx GLOB 'by_*')`)
+			must(0, err)
+			defer s.Close()
+			s.Step()
+			if got, want := s.ColumnText(0), "600 ok by_day:598,by_depth:598,by_shape:598"; got != want {
+				t.Errorf("the export has %q, want %q; %v", got, want, s.Err())
+			}
+		})
 	}
 }
 

@@ -46,8 +46,8 @@ type speller struct {
 	catalog *Catalog
 	table   *Table
 	dialect dialect
-	loose   bool       // see Table.Loose
-	failing [][16]byte // see Export
+	loose   bool     // see Table.Loose
+	failing Failures // see Export
 }
 
 // A dialect is whom the text is for.
@@ -158,7 +158,7 @@ func (s speller) tableIndexes() []Index {
 		return s.table.Indexes
 	}
 	isLeftOut := func(ix Index) bool {
-		return ix.oversized || s.loose && ix.unique && ix.isComputed() || slices.Contains(s.failing, [16]byte(ix.ID))
+		return ix.oversized || s.loose && ix.unique && ix.isComputed()
 	}
 	return slices.DeleteFunc(slices.Clone(s.table.Indexes), isLeftOut)
 }
@@ -214,7 +214,7 @@ func (s speller) partition() string {
 
 func (s speller) column(c *Column) string {
 	text := s.name(c.Name) + s.typeName(c)
-	isFailing := slices.Contains(s.failing, [16]byte(c.ID))
+	isFailing := s.failing.has(c.ID)
 	if c.declared.notNull && !isFailing && !(s.isStored() && c.generated != nil) || c.Counter || s.isStored() && s.table.inKey(s.table.ColumnByID(c.ID)) {
 		text += " NOT NULL" + c.declared.onNull
 	}
@@ -328,8 +328,15 @@ func (s speller) index(ix Index) string {
 		return s.constraint(ix.Name) + "UNIQUE " + s.indexParts(ix) + ix.onConflict
 	}
 	text := "INDEX " + s.name(ix.Name) + " ON " + s.name(s.table.Name) + " " + s.indexParts(ix)
+	condition := "1"
 	if ix.where != nil {
-		text += " WHERE " + s.total(ix.where)
+		condition = s.total(ix.where)
+	}
+	switch {
+	case s.failing.has(ix.ID):
+		text += " WHERE " + s.table.without(s.failing[ix.ID], condition)
+	case ix.where != nil:
+		text += " WHERE " + condition
 	}
 	if ix.unique {
 		return "CREATE UNIQUE " + text

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A Definition is one statement that creates something in SQLite.
@@ -15,9 +16,36 @@ func (c *Catalog) SQLite() (tables, rest []Definition) {
 	return speller{catalog: c, dialect: plainDialect}.definitions()
 }
 
-// Export is SQLite for a database that is to hold the rows. Failing has the ids of the Risks that some
-// row runs. Such a generated column becomes an ordinary one, and such an index is left out.
-func (c *Catalog) Export(failing [][16]byte) (tables, rest []Definition) {
+// Failures has the ids of the Risks that some row runs. With an index's, it has what RowName gives for those rows.
+type Failures map[[16]byte][]string
+
+func (f Failures) has(id [16]byte) bool {
+	_, found := f[id]
+	return found
+}
+
+// RowName spells an expression that gives each of the table's rows another text.
+func (t *Table) RowName() string {
+	s := speller{catalog: t.catalog, table: t, dialect: exportDialect}
+	var parts []string
+	for _, n := range t.Key {
+		parts = append(parts, "quote("+s.name(t.Columns[n].Name)+")")
+	}
+	return strings.Join(parts, " || ',' || ")
+}
+
+// without spells an index's condition, so that it is false for some rows and is not computed for them.
+func (t *Table) without(rowNames []string, condition string) string {
+	literals := make([]string, len(rowNames))
+	for i, name := range rowNames {
+		literals[i] = quote(name, "'")
+	}
+	return "CASE WHEN " + t.RowName() + " IN (" + strings.Join(literals, ", ") + ") THEN 0 ELSE " + condition + " END"
+}
+
+// Export is SQLite for a database that is to hold the rows. A generated column that fails on some
+// row becomes an ordinary one, and an index that fails on some rows leaves those out.
+func (c *Catalog) Export(failing Failures) (tables, rest []Definition) {
 	return speller{catalog: c, dialect: exportDialect, failing: failing}.definitions()
 }
 
@@ -28,11 +56,11 @@ type Omission struct {
 }
 
 // Omissions lists what Export leaves out.
-func (c *Catalog) Omissions(failing [][16]byte) (omissions []Omission) {
+func (c *Catalog) Omissions(failing Failures) (omissions []Omission) {
 	for _, t := range c.Tables {
 		s := speller{catalog: c, table: t, dialect: plainDialect}
 		for _, col := range t.all {
-			if slices.Contains(failing, [16]byte(col.ID)) {
+			if failing.has(col.ID) {
 				d := Definition{t.Name + "." + col.Name, s.column(col)}
 				omissions = append(omissions, Omission{d, "it is an ordinary column, since its expression fails or is very slow on some row"})
 			}
@@ -41,8 +69,8 @@ func (c *Catalog) Omissions(failing [][16]byte) (omissions []Omission) {
 			switch d := (Definition{cmp.Or(ix.Name, t.Name), s.index(ix)}); {
 			case ix.oversized:
 				omissions = append(omissions, Omission{d, "the index is left out, since it could need too much memory"})
-			case slices.Contains(failing, [16]byte(ix.ID)):
-				omissions = append(omissions, Omission{d, "the index is left out, since its expression fails or is very slow on some row"})
+			case failing.has(ix.ID):
+				omissions = append(omissions, Omission{d, "the index leaves out the rows on which its expression fails or is very slow"})
 			}
 		}
 	}
@@ -50,9 +78,9 @@ func (c *Catalog) Omissions(failing [][16]byte) (omissions []Omission) {
 }
 
 // ExportedColumns names the columns to which Export's table must be given values.
-func (t *Table) ExportedColumns(failing [][16]byte) (names []string) {
+func (t *Table) ExportedColumns(failing Failures) (names []string) {
 	for _, c := range t.listed() {
-		if c.generated == nil || slices.Contains(failing, [16]byte(c.ID)) {
+		if c.generated == nil || failing.has(c.ID) {
 			names = append(names, c.Name)
 		}
 	}

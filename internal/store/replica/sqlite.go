@@ -87,18 +87,60 @@ func writeOmissions(db *sqlite3.Conn, omissions []schema.Omission) error {
 
 // failingRisks finds the generated columns and the indexes that give NULL for some row, where a plain SQLite would fail,
 // and those on which it would take very long.
-func (s *Snapshot) failingRisks(ctx context.Context) (ids [][16]byte, err error) {
+func (s *Snapshot) failingRisks(ctx context.Context) (schema.Failures, error) {
+	failing := schema.Failures{}
 	for _, t := range s.view.Catalog.Tables {
 		for _, risk := range t.ExportRisks() {
-			_, _, err := s.Query(ctx, sandbox.Statement{SQL: "SELECT count(" + risk.SQL + ") FROM " + sandbox.Quote(t.Name)})
-			if errors.Is(err, sandbox.ErrSyntax) {
-				ids = append(ids, risk.ID)
-			} else if err != nil {
+			fails, err := s.fails(ctx, "SELECT count("+risk.SQL+") FROM "+sandbox.Quote(t.Name), nil)
+			var rows []string
+			if fails && slices.ContainsFunc(t.Indexes, func(ix schema.Index) bool { return ix.ID == risk.ID }) {
+				rows, err = s.failingRows(ctx, t, risk)
+			}
+			if err != nil {
 				return nil, err
+			}
+			if fails {
+				failing[risk.ID] = append(failing[risk.ID], rows...)
 			}
 		}
 	}
-	return ids, nil
+	return failing, nil
+}
+
+// fails reports whether a query stops at a function that fails.
+func (s *Snapshot) fails(ctx context.Context, sql string, params []op.Value) (bool, error) {
+	_, _, err := s.Query(ctx, sandbox.Statement{SQL: sql, Params: params})
+	if errors.Is(err, sandbox.ErrSyntax) {
+		return true, nil
+	}
+	return false, err
+}
+
+// failingRows names the rows that run a risk. It tries a page of them at a time, and then each row of a page that fails.
+func (s *Snapshot) failingRows(ctx context.Context, t *schema.Table, risk schema.Risk) (names []string, err error) {
+	const pageRows = 256
+	key := strings.Join(mapped(t.Key, func(n int) string { return sandbox.Quote(t.Columns[n].Name) }), ", ")
+	marks, table := "?"+strings.Repeat(", ?", len(t.Key)-1), sandbox.Quote(t.Name)
+	try := fmt.Sprintf("SELECT count(%s) FROM %s WHERE (%s) >= (%s) AND (%[3]s) <= (%[4]s)", risk.SQL, table, key, marks)
+	var after []op.Value
+	for where := ""; ; where = fmt.Sprintf("WHERE (%s) > (%s)", key, marks) {
+		sql := fmt.Sprintf("SELECT %s, %s FROM %s %s ORDER BY %[2]s LIMIT %[5]d", t.RowName(), key, table, where, pageRows)
+		page, _, err := s.Query(ctx, sandbox.Statement{SQL: sql, Params: after})
+		if err != nil || len(page.Rows) == 0 {
+			return names, err
+		}
+		after = page.Rows[len(page.Rows)-1][1:]
+		pageFails, err := s.fails(ctx, try, slices.Concat(page.Rows[0][1:], after))
+		for i := 0; pageFails && err == nil && i < len(page.Rows); i++ {
+			var rowFails bool
+			if rowFails, err = s.fails(ctx, try, slices.Repeat(page.Rows[i][1:], 2)); rowFails {
+				names = append(names, page.Rows[i][0].Text())
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 }
 
 // copyTable reads a table a page at a time, in the order of its key. It copies the columns that stored names.
