@@ -398,3 +398,28 @@ func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
 		})
 	}
 }
+
+// Each of the two lost parents takes longer to cross the link than a repair waits at first.
+func TestARepairFetchesLostParentsOverASlowLink(t *testing.T) {
+	founder, _ := foundNotes(t)
+	thief, _ := enrolClerk(t, founder)
+	phone, dir := enrolClerk(t, founder)
+	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	const parents = 2
+	for i := range parents {
+		must(thief.Exec(t.Context(), `INSERT INTO notes VALUES (?, ? || hex(randomblob(150000)))`, i, fmt.Sprint(decaying, i)))
+	}
+	carry(t, thief, phone)
+	carry(t, thief, founder)
+	unsent := addNote(t, phone, 100, "unsent")
+	must(0, phone.Close())
+	for i := range parents {
+		decay(dir, fmt.Sprint(decaying, i))
+	}
+
+	phone = openOffline(t, dir)
+	must(0, founder.Resume())
+	must(0, phone.Resume())
+	must(0, phone.AddPeer(slowLink(t, must(founder.Status()).Addrs[0], 25_000)))
+	awaitOp(t, founder, unsent)
+}

@@ -64,6 +64,9 @@ type repair struct {
 
 	search *engine.Question // the last that was put to the peers
 	sought []op.ID          // what that asks for
+	// patience is how long the answers to a question are waited for. It doubles when some are late, since
+	// a descent begins afresh in each round, and so could never end on a link that is slower than that.
+	patience time.Duration
 }
 
 // repairGap is the first pause between two rounds of a repair.
@@ -75,7 +78,7 @@ func (n *Node) newRepair() (*repair, error) {
 	if err != nil || !needed && n.replica.Log.Damage() == nil {
 		return nil, err
 	}
-	r := &repair{Node: n, trimmed: -1}
+	r := &repair{Node: n, trimmed: -1, patience: limit.CatchUpPatience}
 	if n.replica.Log.Damage() == nil || n.replica.Log.Damage().Needs == 0 {
 		r.loss, r.knowsLoss = oplog.ReadLoss(n.folder)
 	}
@@ -298,7 +301,7 @@ func (r *repair) answersFor(ids []op.ID) iter.Seq[[][]byte] {
 			r.search, r.sought = engine.Search(ids), ids
 		}
 		r.ask(r.search)
-		for until := time.Now().Add(limit.CatchUpPatience); r.sleep(answerGap) && time.Now().Before(until); {
+		for until := time.Now().Add(r.patience); r.sleep(answerGap) && time.Now().Before(until); {
 			r.mu.Lock()
 			r.engine.AskRest(time.Now(), r.search)
 			r.inbox.wake()
@@ -314,8 +317,12 @@ func (r *repair) answersFor(ids []op.ID) iter.Seq[[][]byte] {
 				return
 			}
 		}
+		r.patience = min(2*r.patience, mostPatience)
 	}
 }
+
+// mostPatience bounds what a peer that never answers adds to a round of a repair.
+const mostPatience = 5 * time.Minute
 
 // answerGap is the pause between two looks at the peers' answers to a question.
 const answerGap = 20 * time.Millisecond
