@@ -181,3 +181,24 @@ func TestAHubPushesTheRootToAFollowerWhileItIsQuiet(t *testing.T) {
 	}
 	atMost(t, "pushes of a burst", pushes(chainOf(lead, 200)...), 2*int(limit.RootPushes.Burst))
 }
+
+// The phone has read its lost group to the end, and asks for the root alone. It is granted that group again at just that moment.
+func TestANarrowedDeviceHearsOfAGrantThatCrossesItsRequestForTheRoot(t *testing.T) {
+	lead := syncnet.NewAuthor("lead")
+	root := chainOf(lead, 5)
+	north := chainOf(lead.In("north"), 20, root...)
+	net := syncnet.New(t, syncnet.Lossless)
+	hub, phone := net.Add(slices.Concat(root, north)...), net.Add(slices.Concat(root, north[:10])...)
+	access := history.Access{Member: true, Groups: []string{"south"}, Lost: map[string]dag.Index{"north": phone.Len()}}
+	hub.Allow(phone.Author.Key(), access)
+	phone.Allow(phone.Author.Key(), access)
+	phone.Follow("north")
+	phone.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		if follow, ok := m.(*wire.Follow); ok && follow.Scope.Equal(wire.Scope{}) {
+			hub.Allow(phone.Author.Key(), history.Access{Member: true, Groups: []string{"north", "south"}})
+		}
+		return []wire.Message{m}
+	}
+	line(net, hub, phone)
+	net.Until(30*time.Second, "the phone has its group again", func() bool { return phone.Has(north...) })
+}

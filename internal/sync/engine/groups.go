@@ -99,6 +99,13 @@ func lostAt(access history.Access, wants wire.Scope) dag.Index {
 	return access.Lost[wants.Groups[0]]
 }
 
+// hasRegainedGroup reports whether a reader has gone from one group to the root alone, though it may read that
+// group again by now. It asks for the group only when a second list starts, and the change has not started one.
+func (l *link) hasRegainedGroup() bool {
+	hasGivenUp := len(l.wanted.Groups) == 1 && l.wants.Equal(wire.Scope{})
+	return hasGivenUp && l.permit.member && l.permit.scope.Has(l.wanted.Groups[0])
+}
+
 // follow asks for a scope, and reports whether that is a change, which the peer answers with a new list.
 func (l *link) follow(scope wire.Scope) (changed bool) {
 	if scope.Equal(l.asked) {

@@ -17,6 +17,8 @@ import (
 type sending struct {
 	feed  *feed.Feed // nil until the peer's Hello has come
 	wants wire.Scope // as the peer last said
+	// wanted is what it asked for before that, until a list has started since.
+	wanted wire.Scope
 	// wantsChanged is set until the peer's permit has been worked out for that.
 	wantsChanged bool
 
@@ -50,7 +52,7 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Follow:
 		if !m.Scope.Equal(l.wants) {
-			l.wants, l.wantsChanged = m.Scope, true
+			l.wanted, l.wants, l.wantsChanged = l.wants, m.Scope, true
 			l.sendAgain()
 		}
 	case *wire.Locate:
@@ -188,6 +190,10 @@ func (l *link) answerOpening(now time.Time) {
 	l.out.add(&start)
 	l.sendSigned(latest, terms)
 	l.answered, l.listedAt, l.quietSent = true, now, false
+	if l.hasRegainedGroup() {
+		l.sendAgain()
+	}
+	l.wanted = wire.Scope{}
 }
 
 // tipsOfPeer names the last operation of each branch of the peer's own chains, in a list with those terms.
