@@ -288,3 +288,25 @@ func TestADeviceThatHasDeclinedAGroupHearsOfALaterGrant(t *testing.T) {
 	c.grant(phone.Key(), "volunteer", "east")
 	within(t, convergence, "the phone follows the east", follows(t, phone, "east"))
 }
+
+// The phone was once revoked in the south, and has the south again by a grant in the root. It declines a list
+// of the north, and asks for the south alone. That list must not end at the old revocation.
+func TestADeviceThatWasRevokedBeforeHearsOfItsNextRevocation(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "south")
+	followsNone := func() bool { return len(tasksOf(t, phone).Groups) == 0 }
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	within(t, convergence, "the phone follows no group", followsNone)
+	c.grant(phone.Key(), "coordinator", "south")
+	within(t, convergence, "the phone follows the south", follows(t, phone, "south"))
+
+	must(0, phone.Pause())
+	c.grant(phone.Key(), "volunteer", "north")
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	secret := must(addTask(t, c.hub, "south", "secret"))
+	must(0, phone.Resume())
+	within(t, convergence, "the phone follows no group again", followsNone)
+	if second(phone.Op(t.Context(), *secret.Op)) == nil {
+		t.Error("the phone has read beyond the revocation")
+	}
+}

@@ -43,3 +43,24 @@ func TestAServeOnAFullDiskSaysWhereItsAPIIs(t *testing.T) {
 		}
 	}
 }
+
+// The first run on the full disk has used the spare block, and is killed.
+func TestAServeOnAFullDiskSaysWhereItsAPIIsAfterACrash(t *testing.T) {
+	t.Parallel()
+	folder := disktest.New()
+	if err := client.Publish(folder, "127.0.0.1:1", api.Run{Token: "old", Secret: "old"}); err != nil {
+		t.Fatal(err)
+	}
+	folder.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Write && strings.HasSuffix(c.Name, ".tmp") { // a new file
+			return disk.ErrFull
+		}
+		return nil
+	})
+	for _, addr := range []string{"127.0.0.1:2", "127.0.0.1:3"} {
+		client.Publish(folder, addr, api.Run{Token: "t", Secret: "s"})
+		if text, _ := disk.ReadFile(folder, client.RunFile); string(text) != addr+" t s\n" {
+			t.Errorf("the API is at %s, and the folder says %q", addr, text)
+		}
+	}
+}

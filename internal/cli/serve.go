@@ -179,6 +179,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		_ = server.listen(f.api) // whoever has the folder may have the port too, so this is tried again
 	}
 
+	client.NoteRestore(g.dir)
 	f.options.Copied = client.IsCopy(g.dir)
 	db, err := g.open(ctx, f.options)
 	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {

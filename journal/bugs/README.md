@@ -42,30 +42,30 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [blame-overflows-on-damage](blame-overflows-on-damage.md): a bad bit in a cancelled operation overflowed the stack
 - [damaged-and-full](damaged-and-full.md): a damaged log on a full disk did not start
-- [damaged-genesis-blocks-start](damaged-genesis-blocks-start.md): after damage to the log's first save, the replica did not start †
-- [damaged-tables-found-but-not-repaired](damaged-tables-found-but-not-repaired.md): some calls met damaged tables and started no repair †
+- [damaged-genesis-blocks-start](damaged-genesis-blocks-start.md): after damage to the log's first save, the replica did not start
+- [damaged-tables-found-but-not-repaired](damaged-tables-found-but-not-repaired.md): some calls met damaged tables and started no repair
 - [doubtful-batch](doubtful-batch.md): a batch whose fsync had failed was later shown, answered and acknowledged, and a power cut lost it
 - [drop-forgets-request-ids](drop-forgets-request-ids.md): after a drop, the retry of a request wrote afresh
-- [export-blocks-close](export-blocks-close.md): an export whose reader stalled hung Close and any repair †
+- [export-blocks-close](export-blocks-close.md): an export whose reader stalled hung Close and any repair
 - [export-of-cut-log-replaces-backup](export-of-cut-log-replaces-backup.md): after one bad bit, export replaced the good backup with the cut log
 - [fold-panics-on-damage](fold-panics-on-damage.md): a bad bit that a revocation met panicked the process
-- [full-disk-start-hides-the-api](full-disk-start-hides-the-api.md): no command reached a serve that had started on a full disk †
+- [full-disk-start-hides-the-api](full-disk-start-hides-the-api.md): no command reached a serve that had started on a full disk
 - [import-blocks-close](import-blocks-close.md): an import whose source stalled hung Close and any repair
 - [lock-file-removed](lock-file-removed.md): deleting the lock file let in a second writer, and an answered write was lost
 - [passing-read-fault](passing-read-fault.md): five failed reads at a start destroyed writes whose bytes were sound
-- [repair-by-import-never-ends](repair-by-import-never-ends.md): an import in a later run restored everything, and verify failed for ever †
+- [repair-by-import-never-ends](repair-by-import-never-ends.md): an import in a later run restored everything, and verify failed for ever
 - [repair-discards-own-writes](repair-discards-own-writes.md): with groups, a repair deleted the only copy of the device's own sound, unsent writes
 - [repair-strands-write-on-cancelled-parent](repair-strands-write-on-cancelled-parent.md): a saved write never returned though a peer held its parent, and the status said that all was well
 - [restore-refuses-second-group](restore-refuses-second-group.md): a member of two groups could not restore its own backup, or gain a group by file
 - [retry-ignores-unfound-witness](retry-ignores-unfound-witness.md): during a repair a retry wrote twice, or a saved write was called refused
 - [since-after-repair](since-after-repair.md): after a repair, revoking by a time cancelled earlier honest work
 - [start-deletes-foreign-files](start-deletes-foreign-files.md): a start deleted the user's files whose names began like the replica's
-- [start-fails-on-damage](start-fails-on-damage.md): a start that met damage in a large log panicked or failed †
+- [start-fails-on-damage](start-fails-on-damage.md): a start that met damage in a large log panicked or failed
 - [submitted-proposal-counts-as-acknowledged](submitted-proposal-counts-as-acknowledged.md): a submitted proposal never counted as unacknowledged, and a drop deleted its only copy
-- [thirty-two-bits](thirty-two-bits.md): a 32-bit build compiled, and then ran out of address space †
+- [thirty-two-bits](thirty-two-bits.md): a 32-bit build compiled, and then ran out of address space
 - [two-drops](two-drops.md): a writer and the peer that acknowledged its write both dropped the group, and the write was gone
 - [unreadable-requests-file](unreadable-requests-file.md): one bad sector in the file of request ids blocked every start
-- [unwritable-tables](unwritable-tables.md): memory grew without bound while only the tables could not be written †
+- [unwritable-tables](unwritable-tables.md): memory grew without bound while only the tables could not be written
 - [value-imitates-log-frame](value-imitates-log-frame.md): a crafted value in a torn write kept a replica unsynced for good
 
 ## Fixed: the fold and the schema language
@@ -125,18 +125,18 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [other-group-renames](other-group-renames.md): a thief in the south renamed a volunteer of the north
 - [planted-grant-before-top-up](planted-grant-before-top-up.md): a planted grant was used before an honest top-up, so honest work was cancelled
 - [planted-grants](planted-grants.md): planted grants cut a member off from its own groups
-- [planted-right](planted-right.md): one grant from another group blocked a top-up or a replacement †
-- [promoted-sponsor](promoted-sponsor.md): a promoted coordinator's puppets escaped pacing †
+- [planted-right](planted-right.md): one grant from another group blocked a top-up or a replacement
+- [promoted-sponsor](promoted-sponsor.md): a promoted coordinator's puppets escaped pacing
 - [proposal-heads](proposal-heads.md): with many heads, a proposed policy cancelled old writes that its dry run had spared
 - [proposal-revokes-too-little](proposal-revokes-too-little.md): a proposed revocation ended only the grants that its drafter outranked
-- [raise-marks](raise-marks.md): after a raise of the rules, an old build could not write in a group †
+- [raise-marks](raise-marks.md): after a raise of the rules, an old build could not write in a group
 - [replace-two-groups](replace-two-groups.md): a device with rows in two groups could not be replaced
 - [replacement-lets-old-key-back](replacement-lets-old-key-back.md): a replacement ticket let the revoked key back in
-- [replacement-ticket-is-cut-off](replacement-ticket-is-cut-off.md): a replacement ticket was refused if the revoked device was the only peer †
+- [replacement-ticket-is-cut-off](replacement-ticket-is-cut-off.md): a replacement ticket was refused if the revoked device was the only peer
 - [revived-grant](revived-grant.md): a revocation with the default cut brought the thief's other grant back to life
-- [since-is-quadratic](since-is-quadratic.md): a revocation by time read a key's trunk once for each branch †
+- [since-is-quadratic](since-is-quadratic.md): a revocation by time read a key's trunk once for each branch
 - [since-keeps-the-thiefs-work](since-keeps-the-thiefs-work.md): a zero or future time for `since` silently kept everything
-- [spending-wraps](spending-wraps.md): an overflow made an operation's validity depend on what else was held †
+- [spending-wraps](spending-wraps.md): an overflow made an operation's validity depend on what else was held
 - [spent-barred](spent-barred.md): the column `spent` differed between replicas
 - [stalled-writes](stalled-writes.md): a suspension or a policy change over 500,000 rows stopped every write for 14 s
 - [too-many-marks](too-many-marks.md): a thief could make its revocation too large to write
@@ -145,27 +145,27 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: groups, catching up and the status
 
-- [ack-lost-after-revival](ack-lost-after-revival.md): an acknowledgement was dropped, and never repeated †
+- [ack-lost-after-revival](ack-lost-after-revival.md): an acknowledgement was dropped, and never repeated
 - [ack-wider-scope](ack-wider-scope.md): an acknowledgement was ignored if only its scope had grown
-- [behind-for-ever](behind-for-ever.md): a replica that had everything reported that it was 20,000 behind †
-- [cancelled-grant-shows-rows](cancelled-grant-shows-rows.md): an answer that covered no group had a group's frozen rows †
+- [behind-for-ever](behind-for-ever.md): a replica that had everything reported that it was 20,000 behind
+- [cancelled-grant-shows-rows](cancelled-grant-shows-rows.md): an answer that covered no group had a group's frozen rows
 - [cancelled-grant-unheard](cancelled-grant-unheard.md): a device whose grant fell with its granter's never heard of it
-- [copy-warning-is-missed](copy-warning-is-missed.md): a restore in place, or a dry run first, got round the warning of a copied folder †
+- [copy-warning-is-missed](copy-warning-is-missed.md): a restore in place, or a dry run first, got round the warning of a copied folder
 - [held-gate](held-gate.md): one member kept a starting replica from answering for as long as its allowance lasted
-- [last-revocation-unheard](last-revocation-unheard.md): a device heard only one of its two revocations †
+- [last-revocation-unheard](last-revocation-unheard.md): a device heard only one of its two revocations
 - [marked-proof](marked-proof.md): one replica went on showing a write that a policy change forbids
-- [moved-device-ready-early](moved-device-ready-early.md): a restored phone stopped waiting for a hub that was delivering †
+- [moved-device-ready-early](moved-device-ready-early.md): a restored phone stopped waiting for a hub that was delivering
 - [old-disk-answers-when-cut-off](old-disk-answers-when-cut-off.md): a folder that was known to be a copy answered after 5 s, and forked its key
 - [proof-restaged](proof-restaged.md): a failed save of a proof wedged the window, and then logged operations twice
 - [proposal-saved-twice](proposal-saved-twice.md): a revocation that was submitted at two replicas was logged twice at one
 - [restored-peer-vouches](restored-peer-vouches.md): a peer that was still catching up counted as level
 - [revoked-reads-root](revoked-reads-root.md): a revoked volunteer read new rows of the root through any device of another group †
 - [second-group-credentials](second-group-credentials.md): two linked members of two groups never traded the second
-- [stale-synced](stale-synced.md): synced stayed true after the only peer had refused the device †
+- [stale-synced](stale-synced.md): synced stayed true after the only peer had refused the device
 - [strangers-open-the-gate](strangers-open-the-gate.md): 256 strangers ended a restored replica's wait in the middle of its backlog
 - [sync-does-not-wait-for-its-peers](sync-does-not-wait-for-its-peers.md): the command sync said "In sync" while the device lacked what its peers had
 - [sync-gives-up-while-sending](sync-gives-up-while-sending.md): the command sync failed while its writes were steadily going out †
-- [synced-without-reinstated-write](synced-without-reinstated-write.md): the first read said synced, and lacked a live write that followed a withdrawal †
+- [synced-without-reinstated-write](synced-without-reinstated-write.md): the first read said synced, and lacked a live write that followed a withdrawal
 - [unfollowed-grants-show](unfollowed-grants-show.md): a narrowed hub called a revoked grant live
 - [unhashed-group](unhashed-group.md): a hub's state hash left out rows that it showed
 - [vanished-group](vanished-group.md): once a group's opening grant was cancelled, its live writes stopped spreading
@@ -266,12 +266,13 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported †
 - [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount †
+- [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one †
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
-- [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down †
+- [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time †
 - [decayed-last-sync-dropped](decayed-last-sync-dropped.md): a bad bit in the log's last Sync was taken for a torn write, if that Sync had no receipt
-- [declined-list-never-widens](declined-list-never-widens.md): a device that had lost its group never heard of a later grant on the same link †
+- [declined-list-never-widens](declined-list-never-widens.md): a device that had lost its group never heard of a later grant on the same link
 - [deep-expression-stops-fold](deep-expression-stops-fold.md): a long chain of generated columns could overflow SQLite's stack in the fold
 - [deep-json-path-crashes](deep-json-path-crashes.md): one row under a JSON path of many steps crashed every replica
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
@@ -284,7 +285,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation †
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
-- [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance †
+- [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice †
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
@@ -297,12 +298,13 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged †
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out †
-- [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget †
+- [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL †
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †
+- [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link †
@@ -311,16 +313,17 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
-- [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one †
+- [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first †
-- [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results` †
+- [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again †
+- [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table †
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again †
-- [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning †
+- [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
 - [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
 - [retypers-end-one-another](retypers-end-one-another.md): two deliveries after a shelter had closed and opened again showed as the later one alone
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
@@ -331,8 +334,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
 - [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
+- [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder †
+- [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link †
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
-- [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down †
+- [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix flipped a bit in each sector of `tables.db` but the first, made it unreadable, or cut the file there, on a device that follows one group. All 675 starts worked.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -36,6 +37,22 @@ func IsCopy(dir string) bool {
 	marked, _ := os.ReadFile(filepath.Join(dir, originFile))
 	present := origin(dir)
 	return len(marked) > 0 && present != "" && string(marked) != present
+}
+
+// NoteRestore has a folder count as a copy if its log has been put back since it was last marked. A restore that
+// skips unchanged files leaves the stamp alone, if the backup was made in a run that was then killed.
+// It must come before the folder is opened, which writes to the log.
+func NoteRestore(dir string) {
+	entries, _ := os.ReadDir(dir)
+	var lastPart string
+	for _, entry := range entries {
+		if name := entry.Name(); name == "ops.log" || strings.HasPrefix(name, "ops.log.part-") {
+			lastPart = name
+		}
+	}
+	if lastPart != "" && wasPutBack(filepath.Join(dir, lastPart), filepath.Join(dir, stampFile)) {
+		_ = os.Chmod(filepath.Join(dir, stampFile), 0o600) // This changes its identity, even on a full disk.
+	}
 }
 
 // MarkOrigin notes that a folder is in use here. If it fails part of the way, the folder is

@@ -4,6 +4,7 @@ package client
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,4 +17,16 @@ func fileIdentity(path string) string {
 		return ""
 	}
 	return fmt.Sprint(stat.Ino, stat.Ctim.Nano())
+}
+
+// wasPutBack reports whether a file has been given an earlier time of modification since the stamp was made,
+// as a restore does. An ordinary write sets that time and the time of last change alike.
+func wasPutBack(path, stamp string) bool {
+	var file, marked unix.Stat_t
+	if unix.Stat(path, &file) != nil || unix.Stat(stamp, &marked) != nil {
+		return false
+	}
+	const coarsestTime = 2 * time.Second // that a file system keeps
+	changed := file.Ctim.Nano()
+	return changed > marked.Ctim.Nano() && time.Duration(changed-file.Mtim.Nano()) > coarsestTime
 }

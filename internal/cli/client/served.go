@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/api"
@@ -48,17 +49,23 @@ func keepSpare(folder disk.FS) {
 	}
 }
 
-// publishInSpare turns the spare file, if there is one, into the RunFile.
+// publishInSpare turns the spare file into the RunFile. A run that was killed may have used
+// the spare, and then its RunFile is overwritten instead.
 func publishInSpare(folder disk.FS, text []byte) error {
-	if found, err := disk.Exists(folder, spareFile); !found {
+	names, err := folder.List()
+	name := spareFile
+	if !slices.Contains(names, name) {
+		name = RunFile
+	}
+	if !slices.Contains(names, name) {
 		return err
 	}
-	file, err := folder.Open(spareFile)
+	file, err := folder.Open(name)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(text, 0)
-	if err := errors.Join(err, file.Truncate(int64(len(text))), file.Close()); err != nil {
+	if err := errors.Join(err, file.Truncate(int64(len(text))), file.Close()); err != nil || name == RunFile {
 		return err
 	}
 	return folder.Rename(spareFile, RunFile)

@@ -152,15 +152,28 @@ func (l *Ledger) extendUntil(a *Access, e end) {
 }
 
 // LostGroups yields the group and the revocation of each grant of a key's that was revoked in a group.
+// If a grant for such a group was revoked in the root, it yields that too, or the key could not read as far as that.
 func (l *Ledger) LostGroups(k op.Key) iter.Seq2[string, Pos] {
 	return func(yield func(string, Pos) bool) {
+		lost, endedInRoot := []string(nil), map[string]Pos{}
 		for id := range atMost(limit.Uses, l.authority.RevokedGrants(k)) {
 			e := l.endOf(id)
 			if e.since == 0 {
 				continue
 			}
 			group := l.log.PartitionOf(l.log.Entry(e.cause.By).Author)
-			if group != schema.Root && !yield(group, e.since) {
+			if group == schema.Root {
+				g, _ := l.authority.Grant(id)
+				endedInRoot[g.Scope] = max(endedInRoot[g.Scope], e.since)
+				continue
+			}
+			lost = append(lost, group)
+			if !yield(group, e.since) {
+				return
+			}
+		}
+		for _, group := range lost {
+			if at := endedInRoot[group]; at != 0 && !yield(group, at) {
 				return
 			}
 		}
