@@ -39,7 +39,7 @@ func (n *Node) Resume() error {
 		config := transport.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Secret: n.members.secret, Interest: n.interest, Enrol: n.enrol,
 			Listen: c.Listen, Peers: c.Peers, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
-			AwaitTurn: n.inbox.awaitTurn,
+			AwaitTurn: n.inbox.awaitTurn, Credentials: n.credentialsFor, Vouch: n.vouch,
 		}
 		m, err := transport.Start(config, n.inbox)
 		if err != nil && c.AnyPort {

@@ -152,6 +152,7 @@ type Node struct {
 	streams     atomic.Int64
 	verifying   sync.Mutex
 	joining     sync.Mutex // orders changes to joinedFile, and comes before mu
+	vouching    sync.Mutex // so that only one caller at a time competes with the steps for mu
 
 	// networkMu orders changes to the network, and guards config. It comes before both.
 	networkMu sync.Mutex

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -15,8 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	manet "github.com/multiformats/go-multiaddr/net"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/transport/peering"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/sock"
 )
 
@@ -101,7 +97,12 @@ func (m *Mesh) accept(ctx context.Context, socket *sock.Conn) error {
 
 func (m *Mesh) handshake(ctx context.Context, socket *sock.Conn) (c *secured, proto protocol.ID, err error) {
 	defer closeIfAbandoned(ctx, socket, &err)()
-	if c, err = m.secureInbound(ctx, socket); err != nil {
+	c, err = m.secureInbound(ctx, socket, func(proposal protocol.ID) {
+		if m.knocks.check(m.secret(), proposal) {
+			m.lobby.note(ctx, provedInsider)
+		}
+	})
+	if err != nil {
 		return nil, "", err
 	}
 	m.mu.Lock()
@@ -110,8 +111,16 @@ func (m *Mesh) handshake(ctx context.Context, socket *sock.Conn) (c *secured, pr
 	if banned {
 		return nil, "", errBanned
 	}
+	m.noteCaller(ctx, c.peer)
 	proto, err = agree(c, append(m.protocols(), yamux.ID)...)
 	return c, proto, err
+}
+
+// noteCaller tells the lobby if a guest has proved the key of a known member.
+func (m *Mesh) noteCaller(ctx context.Context, k op.Key) {
+	if m.isMember(k) {
+		m.lobby.note(ctx, provedMember)
+	}
 }
 
 // acceptStream serves a stream of a multiplexed connection.
@@ -127,6 +136,7 @@ func (m *Mesh) acceptStream(s network.Stream) {
 		p.close()
 		return
 	}
+	m.noteCaller(ctx, e.peer)
 	started := m.spawn(func() {
 		defer leave()
 		if err := m.serve(ctx, p, s.Protocol()); err != nil {
@@ -149,9 +159,16 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 			return err
 		}
 	}
-	_, err := m.open(p, origin{})
-	if errors.Is(err, errFull) && m.showsPass(ctx, p) {
-		_, err = m.open(p, origin{insider: true})
+	canHear := m.secret() != nil && !m.isMember(p.peer)
+	err := errFull
+	if !canHear || !m.isContested() {
+		_, err = m.open(p, origin{})
+	}
+	if errors.Is(err, errFull) && canHear {
+		var from origin
+		if from, err = m.hearOut(ctx, p); err == nil {
+			_, err = m.open(p, from)
+		}
 	}
 	if errors.Is(err, errFull) {
 		var notes []byte
@@ -173,62 +190,4 @@ func (p *pipe) finish(ctx context.Context, last []byte) {
 	if p.writeAll(last) == nil && p.closeWrite() == nil {
 		_, _ = io.CopyN(io.Discard, p, unreadBytes)
 	}
-}
-
-// A lobby bounds the incoming connections that are not yet links. It has no
-// limit for one address, since many honest peers may share it. But when it is
-// full, the address that holds the most places gives one up, or else one that has
-// had more turns than the newcomer's.
-type lobby struct {
-	mu     sync.Mutex
-	guests []*guest // oldest first
-	visits peering.Visits
-}
-
-type guest struct {
-	from    netip.Prefix
-	arrived time.Time
-	evict   context.CancelFunc
-}
-
-// guestGrace is how long a handshake is safe from newcomers of an address that
-// holds as many places. Without it a crowd would keep evicting itself.
-const guestGrace = 2 * time.Second
-
-// enter returns a context for the handshake, or nil if there is no room.
-func (l *lobby) enter(ctx context.Context, ip netip.Addr) (_ context.Context, leave func()) {
-	from := peering.NetworkOf(ip)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.guests) >= limit.Handshakes && !l.evictFor(from) {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
-	g := &guest{from, time.Now(), cancel}
-	l.guests = append(l.guests, g)
-	l.visits.Add(from)
-	return ctx, func() {
-		cancel()
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.guests = slices.DeleteFunc(l.guests, func(other *guest) bool { return other == g })
-	}
-}
-
-func (l *lobby) evictFor(newcomer netip.Prefix) bool {
-	places, most := map[netip.Prefix]int{}, 0
-	for _, g := range l.guests {
-		places[g.from]++
-		most = max(most, places[g.from])
-	}
-	i := slices.IndexFunc(l.guests, func(g *guest) bool { return places[g.from] == most })
-	if most < places[newcomer]+2 && time.Since(l.guests[i].arrived) < guestGrace {
-		i = slices.IndexFunc(l.guests, func(g *guest) bool { return l.visits.Count(g.from) >= l.visits.Count(newcomer)+2 })
-	}
-	if i < 0 {
-		return false
-	}
-	l.guests[i].evict()
-	l.guests = slices.Delete(l.guests, i, i+1)
-	return true
 }

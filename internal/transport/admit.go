@@ -76,7 +76,7 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 		m.reviewSlots()
 		rule = m.admission()
 		l.slot = m.describe(l)
-		l.slot.Insider = from.insider
+		l.slot.Insider, l.slot.Vouched = from.insider, from.vouched
 	}
 
 	m.mu.Lock()

@@ -25,6 +25,7 @@ const (
 // An origin says how a link came to be. The zero value is an incoming one.
 type origin struct {
 	insider  bool // the caller showed its pass before it had a link
+	vouched  bool // and then credentials, which show it to be a member
 	outbound bool
 	dialled  Addr
 	source   string // the address book's bucket, if discovery chose it

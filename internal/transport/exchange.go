@@ -44,6 +44,8 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 		return errFull
 	case note[0] == notePass:
 		m.notePassShown(l, note)
+	case note[0] == noteChallenge:
+		m.answerChallenge(l, note)
 	case d == nil:
 	case note[0] == noteHello:
 		return d.greeted(l, note[1:])

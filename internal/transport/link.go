@@ -65,14 +65,15 @@ type Link struct {
 	// slot is what an incoming link counts as, as of the last review. Mesh.mu guards it.
 	slot peering.Peer
 
-	in, out  atomic.Uint64
-	queued   atomic.Int64
-	unsent   atomic.Int32 // ticks since anything was sent
-	unheard  atomic.Int32 // ticks since anything was heard
-	handling atomic.Bool  // in Handler.Received, so not listening
-	closing  atomic.Bool
-	useless  atomic.Bool
-	meter    meter
+	in, out    atomic.Uint64
+	queued     atomic.Int64
+	unsent     atomic.Int32 // ticks since anything was sent
+	unheard    atomic.Int32 // ticks since anything was heard
+	handling   atomic.Bool  // in Handler.Received, so not listening
+	closing    atomic.Bool
+	useless    atomic.Bool
+	challenged atomic.Bool // the peer has asked for our credentials
+	meter      meter
 	exchangeState
 
 	// The tick owns these.

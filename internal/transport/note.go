@@ -13,11 +13,13 @@ import (
 // A note's first byte says what it is. An empty note is a beat, and an unknown
 // one is ignored.
 const (
-	noteHello = 1 + iota // where I see you, and where I can be reached
-	noteAsk              // tell me of peers
-	notePeers            // here are some
-	noteFull             // I have no room for this link
-	notePass             // I have read the database: see pass.go
+	noteHello       = 1 + iota // where I see you, and where I can be reached
+	noteAsk                    // tell me of peers
+	notePeers                  // here are some
+	noteFull                   // I have no room for this link
+	notePass                   // I have read the database: see pass.go
+	noteChallenge              // so have I; show your credentials
+	noteCredentials            // here is a part of them, or with nothing more, that was all
 )
 
 const (

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 	mss "github.com/multiformats/go-multistream"
 
+	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/muxed"
 	"tidewatch.example/tidewatch/internal/transport/sock"
@@ -39,6 +41,19 @@ type pipe struct {
 	socket     *sock.Conn // under ReadWriter, if the pipe has it to itself
 	closeWrite func() error
 	close      func() // at once; may be called again
+	unread     []byte // what was read before the pipe became a link, and is read again first
+}
+
+func (p *pipe) Read(b []byte) (int, error) {
+	if len(p.unread) == 0 {
+		return p.ReadWriter.Read(b)
+	}
+	n := copy(b, p.unread)
+	p.unread = p.unread[n:]
+	if len(p.unread) == 0 {
+		p.unread = nil
+	}
+	return n, nil
 }
 
 // ends says who is at the far end of a connection, and where both ends are.
@@ -87,6 +102,7 @@ type endpoint struct {
 	noise   *noise.SessionTransport
 	tuning  sock.Tuning
 	muxer   *muxed.Muxer
+	secret  func() []byte // see Config.Secret
 
 	listening []ma.Multiaddr // fixed before the first dial
 }
@@ -107,7 +123,8 @@ func newEndpoint(s *op.Signer, congestion string) (*endpoint, error) {
 	}
 	// The handshake proves a key. Whether it is the expected one is checked afterwards.
 	session, err := security.WithSessionOptions(noise.DisablePeerIDCheck())
-	return &endpoint{key: s.Key(), private: private, noise: session, tuning: tuning, muxer: new(muxed.Muxer)}, err
+	noSecret := func() []byte { return nil }
+	return &endpoint{key: s.Key(), private: private, noise: session, tuning: tuning, muxer: new(muxed.Muxer), secret: noSecret}, err
 }
 
 // A secured is a TCP connection after the Noise handshake.
@@ -130,9 +147,16 @@ func newSecured(c sec.SecureConn, socket *sock.Conn) (*secured, error) {
 }
 
 // secureInbound does the listener's part of the handshake. The caller closes
-// the socket if it fails or takes too long.
-func (e *endpoint) secureInbound(ctx context.Context, socket *sock.Conn) (*secured, error) {
-	if _, err := agree(socket, noise.ID); err != nil {
+// the socket if it fails or takes too long. Declined is told of each proposal that comes before Noise.
+func (e *endpoint) secureInbound(ctx context.Context, socket *sock.Conn, declined func(protocol.ID)) (*secured, error) {
+	security := mss.NewMultistreamMuxer[protocol.ID]()
+	security.AddHandlerWithFunc(noise.ID, func(proposal protocol.ID) bool {
+		if proposal != noise.ID {
+			declined(proposal)
+		}
+		return proposal == noise.ID
+	}, nil)
+	if _, _, err := security.Negotiate(socket); err != nil {
 		return nil, err
 	}
 	c, err := e.noise.SecureInbound(ctx, socket, "")
@@ -175,7 +199,7 @@ func (e *endpoint) dialTCP(ctx context.Context, at ma.Multiaddr, proto protocol.
 	defer closeIfAbandoned(ctx, socket, &err)()
 
 	// Noise's first message follows the proposal without waiting for the answer.
-	c, err := e.noise.SecureOutbound(ctx, proposing{socket, mss.NewMSSelect[protocol.ID](socket, noise.ID)}, "")
+	c, err := e.noise.SecureOutbound(ctx, proposeNoise(socket, e.knock()), "")
 	if err != nil {
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
@@ -228,14 +252,54 @@ func (e *endpoint) sourceFor(target netip.Addr) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// proposing is a socket whose first write is preceded by a protocol proposal.
+// proposing is a socket whose first write is preceded by proposals of multistream-select, and
+// whose first read by their answers. Noise writes before it reads.
 type proposing struct {
 	net.Conn
-	lazy mss.LazyConn
+	proposals, answers []byte // nil once they have been written, and read
 }
 
-func (p proposing) Read(b []byte) (int, error)  { return p.lazy.Read(b) }
-func (p proposing) Write(b []byte) (int, error) { return p.lazy.Write(b) }
+// proposeNoise proposes a knock first, if there is one.
+func proposeNoise(socket net.Conn, knock protocol.ID) *proposing {
+	p := &proposing{Conn: socket}
+	exchange := func(proposal, answer protocol.ID) {
+		p.proposals = codec.AppendBytes(p.proposals, proposal+"\n")
+		p.answers = codec.AppendBytes(p.answers, answer+"\n")
+	}
+	exchange(mss.ProtocolID, mss.ProtocolID)
+	if knock != "" {
+		exchange(knock, "na")
+	}
+	exchange(noise.ID, noise.ID)
+	return p
+}
+
+func (p *proposing) Write(b []byte) (int, error) {
+	if p.proposals == nil {
+		return p.Conn.Write(b)
+	}
+	first := append(p.proposals, b...)
+	p.proposals = nil
+	if _, err := p.Conn.Write(first); err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+func (p *proposing) Read(b []byte) (int, error) {
+	for len(p.answers) > 0 {
+		got := make([]byte, len(p.answers))
+		n, err := p.Conn.Read(got)
+		if err != nil {
+			return 0, err
+		}
+		if !bytes.HasPrefix(p.answers, got[:n]) {
+			return 0, errors.New("the peer does not speak libp2p with Noise")
+		}
+		p.answers = p.answers[n:]
+	}
+	return p.Conn.Read(b)
+}
 
 // closeIfAbandoned closes c if ctx ends before the returned function is called,
 // or if *err is set by then.

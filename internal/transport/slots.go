@@ -67,6 +67,9 @@ func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
 		l.slot.Contested = true
 		others[evict].dismiss()
 	}
+	if (!ok || evict >= 0) && !l.slot.Member {
+		m.contestedAt = now
+	}
 	if ok && !l.slot.Member {
 		m.visits.Add(peering.NetworkOf(ipOf(l.pipe.remote)))
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/netip"
@@ -94,6 +95,59 @@ func TestAPassPutsACallerFirstAmongStrangers(t *testing.T) {
 		t.Fatal("a caller with a pass was turned away")
 	}
 	exchange(r, member)
+}
+
+// A former member can make passes. It calls from an unknown member's own address, under fresh keys, and
+// renews the grace of each slot without end. It may also leave one free, and displace whoever takes it.
+func TestAFormerMemberCannotKeepTheStrangersSlots(t *testing.T) {
+	for name, held := range map[string]int{"all are held": 6, "one is left free": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			grant := randomBytes(3 * limit.NoteBytes)
+			secret := func() []byte { return []byte("nonce") }
+			r := start(t, Config{
+				Discovery: true, Secret: secret, Group: func(op.Key) (string, bool) { return "", false },
+				Vouch: func(_ op.Key, credentials []byte) bool { return bytes.Equal(credentials, grant) },
+			})
+			// call returns the caller, and its link unless it is turned away.
+			call := func(credentials []byte) (*replica, *Link) {
+				caller := start(t, Config{Secret: secret, Credentials: func(op.Key) []byte { return credentials }})
+				own, err := caller.link(t.Context(), origin{dialled: mustParse(t, r.Addrs()[0])}, func(op.Key) {})
+				if err != nil {
+					t.Fatal(err)
+				}
+				eventually(t, "the pass being sent", func() bool { return caller.connections() > 0 })
+				own.Send([]byte("first words"))
+				eventually(t, "an answer", func() bool { return r.current(caller.key) != nil || own.Err() != nil })
+				l := r.current(caller.key)
+				if l != nil {
+					r.expect([]byte("first words"))
+					r.mu.Lock()
+					l.slot.Since = time.Now().Add(time.Hour)
+					r.mu.Unlock()
+				}
+				return caller, l
+			}
+			callInVain := func(calls int) {
+				for range calls {
+					call([]byte("a revoked grant"))
+				}
+			}
+			callInVain(20)
+			for _, l := range r.Links()[held:] {
+				l.Close(nil)
+			}
+			member, l := call(grant)
+			if l == nil {
+				t.Fatal("the member was turned away")
+			}
+			callInVain(20)
+			if l.Err() != nil {
+				t.Fatal("the member was displaced")
+			}
+			exchange(r, member)
+		})
+	}
 }
 
 // Callers who prove to be members only once they have links must not get round the limit on members.

@@ -69,6 +69,10 @@ type Config struct {
 	Interest func() peering.Interest
 	// Secret is known to all who hold the database, and is nil until this replica does. The same terms apply.
 	Secret func() []byte
+	// Credentials returns what shows this device to be a member, or nil if that peer may not see it.
+	// Vouch reports whether what a caller's Credentials gave shows that. Both may wait, and may be nil.
+	Credentials func(peer op.Key) []byte
+	Vouch       func(peer op.Key, credentials []byte) bool
 	// AwaitTurn, if set, may hold a call back before it becomes a link, while the handler is behind.
 	// The call keeps its place in the lobby meanwhile. An error ends it.
 	AwaitTurn func(context.Context) error
@@ -101,6 +105,7 @@ type Mesh struct {
 	discovery *discovery // nil if it is off
 	listeners []io.Closer
 	lobby     lobby
+	knocks    knocks
 
 	// Metered links draw on these for what they have not earned.
 	membersAllowance, strangersAllowance *allowance
@@ -125,6 +130,8 @@ type Mesh struct {
 	dropped  map[op.Key]bool // by the user, and not linked since
 	expected []op.Key        // see Expect; oldest first
 	visits   peering.Visits  // of the strangers who were given slots
+	// contestedAt is when a stranger was last refused a slot, or displaced.
+	contestedAt time.Time
 	// favoured is when each expected key last displaced another, if that was lately.
 	favoured map[op.Key]time.Time
 }
@@ -141,6 +148,9 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 	e, err := newEndpoint(config.Signer, config.Congestion)
 	if err != nil {
 		return nil, err
+	}
+	if config.Secret != nil {
+		e.secret = config.Secret
 	}
 	m := &Mesh{
 		endpoint: e, config: config, handler: handler,

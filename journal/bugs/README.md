@@ -10,9 +10,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` is deleted, a command trusts a name that a device chose for itself
-- [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever takes that port while `serve` is stopped can get a page's token
-- [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address can keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that has given up on its own peers ends the wait of a copy
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
@@ -23,7 +21,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million grants a write waits 7 s, and a start takes 6
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation in a row that more keys wrote than a change has anchors
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
-- [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address can keep it from shaking hands
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
@@ -257,6 +254,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: found after the review
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
+- [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each took the other for revoked did not sync until a third brought the news †
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others †
@@ -283,6 +281,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation †
+- [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant †
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
@@ -303,6 +302,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL †
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
+- [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands †
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link

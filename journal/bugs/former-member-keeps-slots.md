@@ -1,11 +1,18 @@
-# former-member-keeps-slots: a former member at an unknown member's own address can keep it from showing its grant
+# former-member-keeps-slots: a former member at an unknown member's own address could keep it from showing its grant
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** In a test of the policy alone, a caller with passes hangs up each of its six links once a second, takes the free slot under a fresh key, and displaces itself from it. A member at the same address whom the replica does not know yet calls for a minute, and never has a slot. On a network it gets in only between two of those calls. Members that the replica knows are not affected.
+**How it showed.** In a test of the policy alone, a caller with passes hung up each of its six links once a second, took the free slot under a fresh key, and displaced itself from it. A member at the same address whom the replica did not know yet called for a minute, and never had a slot.
 
-**Cause.** A `Pass` proves only that the caller has read the genesis, which a revoked device has too, and can be made for any key. A slot that was taken from another stranger has 3 seconds of grace, also if that stranger was the same attacker.
+**Cause.** A `Pass` proves only that the caller has read the genesis, which a revoked device has too. What tells the two apart is a live grant, and that could be shown only from a slot.
 
-**What was tried.** The count of visits and the pass cured it for other addresses, and for keys that never had a grant: see [strangers-renew-slots](strangers-renew-slots.md). Taking that grace away was thought through, and not built: the attacker would then displace the member before it had shown its grant. A cure needs the caller's credentials to be judged before it is given a slot.
+**Fix.** Once strangers compete for the slots, a caller with a pass is sent a `Challenge` while it is still in the lobby, and answers with its credentials. They are judged as the sync protocol would judge them, and must be for the key that
+called. A caller who is vouched for in this way displaces any other stranger, and none of those displaces it. That is done for a free slot too, since an attacker could leave one as bait.
 
-**Test.** `TestBugAFormerMemberKeepsTheStrangersSlots` in internal/transport/peering, which is expected to fail.
+**Test.** `TestAFormerMemberCannotKeepTheStrangersSlots` in internal/transport/slots_test.go takes the reproduction's place, in which the member and the attacker were one and the same value. It uses real links, and fails with "the member was turned away" if credentials count for nothing.
+`TestAMemberGetsInPastAFormerOneThatHoldsEverySlot` in strangers_test.go does the same with whole replicas.
+
+**Cost.** Two notes, and one more round trip for an unknown member at a busy replica. Credentials of over 48 KiB, as when a thousand keys were granted at once, are not shown this early, and their holder has only its pass.
+A former member who floods the lobby instead is dealt with as in [neighbour-fills-lobby](neighbour-fills-lobby.md).
+
+**Attempts to break it.** None yet.

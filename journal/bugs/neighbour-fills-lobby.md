@@ -1,11 +1,17 @@
-# neighbour-fills-lobby: a stranger at a member's own address can keep it from shaking hands
+# neighbour-fills-lobby: a stranger at a member's own address could keep it from shaking hands
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** In a test of the lobby alone, a stranger holds all 64 places with handshakes that it never finishes, and renews each within its 2 seconds. A member at the same address, known or not, is turned away 100 times of 100. On a network it gets in only between a hang-up and the next call. Links that are open, the replica's own calls and callers from other networks are not affected. By reading, an attacker with over 1,024 networks needs no shared address.
+**How it showed.** In a test of the lobby alone, a stranger held all 64 places with handshakes that it never finished, and renewed each within its 2 seconds. A member at the same address was turned away 100 times of 100.
 
-**Cause.** Until the handshake is over, nothing but its address tells one caller from another.
+**Cause.** Until the handshake was over, nothing but its address told one caller from another, and a full lobby let in no newcomer that it could not tell from its guests.
 
-**What was tried.** Sharing the places by network cured it for other addresses: see [strangers-renew-slots](strangers-renew-slots.md). Two more rules were thought through, and not built. With no grace, an honest crowd behind one address keeps evicting itself. With no grace for a caller that is silent, the stranger replays a first message. A cure needs a proof of membership in the first packet, which libp2p's handshake has no place for.
+**Fix.** A newcomer displaces one of the youngest 64 guests at random, so it always gets a place. The lobby has 128 now, and the older half keeps its grace, so a crowd does not evict all of itself. A caller's first packet has a
+*knock*, which proves that it has read the database. That is a protocol's name, proposed ahead of Noise, which a stock listener simply declines. Up to 64 guests who have knocked, or have proved a known member's key, are safe from every newcomer.
 
-**Test.** `TestBugAStrangerAtAMembersAddressFillsTheLobby` in internal/transport, which is expected to fail.
+**Test.** `TestAStrangerAtAMembersAddressCannotKeepItFromTheLobby` in internal/transport/lobby_test.go takes the reproduction's place, and also has the stranger go on calling. Without the random choice it fails with "the member was turned away". The tests beside it cover replayed knocks and crowds.
+
+**Cost.** 90 more bytes in a call's first packet, and twice the places. A device that is still to join cannot knock, and a former member can. So a joiner against any neighbour, and a member against a former one, has only a fair chance: 63 in 64 of
+outlasting each of the other's calls during its own handshake. By arithmetic that is three tries in four at 100 calls a second and a round trip of 200 ms, and one in 23 at 1,000. A known member is safe once Noise is done.
+
+**Attempts to break it.** None yet.

@@ -76,7 +76,7 @@ const (
 	EnrolBytes      = 64 << 10         // an enrolment request, or its reply
 	LinkQueueBytes  = 32 << 20         // unsent on one link before it is closed: a backstop, as callers watch the queue
 	LinkQueueFrames = 1 << 16          // likewise
-	Handshakes      = 64               // incoming connections that are not yet links, enrolments among them
+	Handshakes      = 128              // incoming connections that are not yet links, enrolments among them
 	Links           = 192              // of all kinds, which only a hub comes near
 	InboundLinks    = 128              // from members, with discovery off; with it on, see package peering
 	StrangerLinks   = 32               // likewise, from keys that are not known to be members'

@@ -112,6 +112,7 @@ func (l *link) onCredentials(m *wire.Credentials) error {
 	if err != nil {
 		return err
 	}
+	l.showedLifter = l.showedLifter || slices.ContainsFunc(verified, l.mayLift)
 	all := slices.Clone(l.credentials)
 	for _, v := range verified {
 		if !slices.ContainsFunc(all, func(kept op.Verified) bool { return kept.Op().ID == v.Op().ID }) {
@@ -138,6 +139,10 @@ func canKeep(credentials []op.Verified) bool {
 }
 
 func (e *Engine) verifyCredentials(fullForms [][]byte) ([]op.Verified, error) {
+	return verifyCredentials(fullForms, func(ops []*op.Op) []op.Verified { return e.pool.Verify(ops)() })
+}
+
+func verifyCredentials(fullForms [][]byte, verify func([]*op.Op) []op.Verified) ([]op.Verified, error) {
 	ops := make([]*op.Op, len(fullForms))
 	for i, encoded := range fullForms {
 		var err error
@@ -145,11 +150,56 @@ func (e *Engine) verifyCredentials(fullForms [][]byte) ([]op.Verified, error) {
 			return nil, fmt.Errorf("a credential: %w", err)
 		}
 	}
-	verified := e.pool.Verify(ops)()
+	verified := verify(ops)
 	if slices.Contains(verified, op.Verified{}) {
 		return nil, fmt.Errorf("a credential: %w", op.ErrSignature)
 	}
 	return verified, nil
+}
+
+// EncodeCredentials returns this device's credentials for a peer that has proved that it has read
+// the genesis, and that has no link yet. It returns nil if there are none, or the peer may not see them.
+func (e *Engine) EncodeCredentials(peer op.Key) []byte {
+	c := e.credentialFor(schema.Root)
+	if c.ops == nil || !e.mayShowInsider(e.permitFor(e.history.Access(peer, limit.Rules, nil))) {
+		return nil
+	}
+	return wire.Frame(&wire.Credentials{Ops: c.ops})
+}
+
+// DecodeCredentials checks the signatures of what EncodeCredentials returned. It is safe on any goroutine.
+func DecodeCredentials(encoded []byte) ([]op.Verified, error) {
+	for m, err := range new(wire.Decoder).Messages(encoded) {
+		if err != nil {
+			return nil, err
+		}
+		if credentials, ok := m.(*wire.Credentials); ok {
+			return verifyCredentials(credentials.Ops, new(op.Verifier).Verify)
+		}
+	}
+	return nil, errors.New("there are no credentials")
+}
+
+// mayShowInsider reports whether a peer that has read the genesis, and has that permit, may see this device's credentials.
+//
+// A former member is shown nothing from after its revocation, as a rule. But two devices that were
+// both reinstated would then wait for each other for ever. So one that was once revoked itself goes
+// first. A thief gains nothing by that, since under a fresh key it is an unknown insider.
+func (e *Engine) mayShowInsider(p permit) bool {
+	return p.member || !p.allowed() || e.history.IsReinstated()
+}
+
+// mayLift reports whether a credential that is not held is a live superior's revocation or withdrawal, or a proof
+// against another key. The peer has then heard of something that may have reinstated it, even if that cannot be judged here.
+func (l *link) mayLift(v op.Verified) bool {
+	h, o := l.engine.history, v.Op()
+	switch o.Body.Kind() {
+	case op.KindRevocation, op.KindWithdrawal:
+		return h.Find(o.ID) == 0 && h.Wanted(o) && h.CanRevoke(o.Author, o.Uses)
+	case op.KindProof:
+		return h.Find(o.ID) == 0 && h.Wanted(o) && o.Evidence[0].Author != l.peer.Key
+	}
+	return false
 }
 
 // canShow reports whether there are credentials, and they fit in one message.
@@ -196,7 +246,7 @@ func (l *link) showCredentials() {
 	if !l.credentialsDue {
 		return
 	}
-	knownOrProved := l.permit.member || l.provedInsider && !l.permit.allowed()
+	knownOrProved := l.permit.member || l.provedInsider && (l.showedLifter || e.mayShowInsider(l.permit))
 	if !knownOrProved && (e.history.Len() > 0 || !l.peer.Dialled) {
 		return
 	}

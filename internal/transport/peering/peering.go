@@ -52,6 +52,7 @@ type Peer struct {
 	// These matter only for a stranger who called.
 	Visits    int  // how often strangers from its network have been let in lately: see Visits
 	Insider   bool // it has proved that it has read the database, as a member must have
+	Vouched   bool // it showed a live grant before it was given its slot
 	Contested bool // it took its slot from another stranger
 }
 
@@ -103,6 +104,9 @@ func (r Room) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict 
 // yields reports whether one stranger must give up its slot to another.
 func (r Room) yields(now time.Time, holder, newcomer Peer) bool {
 	hasHadItsTime := now.Sub(holder.Since) >= strangerGrace
+	if holder.Vouched != newcomer.Vouched {
+		return hasHadItsTime || newcomer.Vouched
+	}
 	if holder.Insider != newcomer.Insider {
 		return hasHadItsTime || newcomer.Insider
 	}
