@@ -476,6 +476,18 @@ paths:
         "200": {$ref: "#/components/responses/Login"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/logins/secret:
+    post:
+      operationId: pageSecret
+      summary: Get the secret with which an open page signs in again after a restart.
+      requestBody:
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [secret], properties: {secret: {type: string}}}}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /login:
     post:
       operationId: login

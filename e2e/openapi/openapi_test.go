@@ -266,6 +266,7 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(b, 200, "POST /v1/sync", `{"since": 0, "peers": ["127.0.0.1:9"]}`)
 	c.call(b, 200, "DELETE /v1/peers/"+a.Key, "")
 	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", `{"read_only": true}`).At("code"))
+	c.call(a, 200, "POST /v1/logins/secret", `{}`)
 	c.call(a, 401, "POST /login", `{"code": "guess"}`)
 	c.call(a, 200, "POST /v1/network", `{"paused": false, "metered": true, "battery_low": false}`)
 	c.tourSharedStream(a)

@@ -47,6 +47,7 @@ func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
 	case slices.Contains(s.Origins, origin):
 		h := w.Header()
 		h.Set("Access-Control-Allow-Origin", origin)
+		h.Set("Access-Control-Expose-Headers", RunHeader)
 		h.Set("Vary", "Origin")
 		if r.Method == http.MethodOptions { // the browser asks before it sends a token
 			h.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
@@ -90,6 +91,9 @@ func (s *server) authorized(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if !bears(r, s.Token) && !bears(r, s.readOnlyToken) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
+			if s.Run != (Run{}) {
+				w.Header().Set(RunHeader, s.Run.name())
+			}
 			return errorf(tidewatch.ErrUnauthorized, "send the header Authorization: Bearer TOKEN, with the token in the replica's api-token file")
 		}
 		return next(w, r)

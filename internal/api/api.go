@@ -31,10 +31,9 @@ import (
 type Config struct {
 	// Token allows every call. [ReadOnlyToken] derives one that only reads.
 	Token string
-	// Run, if set, lets clients tell this server from whoever has its port later.
+	// Run, if set, lets clients tell this server from whoever has its port later. Login codes
+	// then stand for the run's tokens, in place of those that last.
 	Run Run
-	// LoginsEndWithRun has login codes stand for the run's tokens, in place of those that last.
-	LoginsEndWithRun bool
 	// Hosts is the names that clients may reach the API by, besides localhost
 	// and IP addresses.
 	Hosts []string
@@ -131,6 +130,7 @@ func (s *server) readRoutes() []route {
 
 		{"GET /v1/status", get(s.status)},
 		{"POST /v1/logins", call(s.newLogin)},
+		{"POST /v1/logins/secret", call(s.pageSecret)},
 	}
 }
 

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"cmp"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"maps"
 	"net/http"
 	"sync"
@@ -65,7 +68,7 @@ type loginRequest struct {
 // newLogin never makes a code that is worth more than the caller's own token.
 func (s *server) newLogin(r *http.Request, in loginRequest) (any, error) {
 	token := s.Token
-	if s.LoginsEndWithRun {
+	if s.Run != (Run{}) { // A page goes on calling its port after the run, when anyone may have it.
 		token = s.Run.Token
 	}
 	if !bears(r, s.Token) || in.ReadOnly {
@@ -75,8 +78,42 @@ func (s *server) newLogin(r *http.Request, in loginRequest) (any, error) {
 	return Login{code}, err
 }
 
-func (s *server) login(_ *http.Request, in Login) (any, error) {
-	token := s.logins.redeem(in.Code, time.Now())
+// A page must store nothing that outlasts the run, since whoever has the port later can serve a script that reads it.
+// But while it stays open it can keep a secret in memory. From that and the name of the next run it works out a login code,
+// which is of no use to whoever has the port meanwhile, since they cannot foresee that name.
+
+// pageSecret gives the caller such a secret, which is worth no more than its own token.
+func (s *server) pageSecret(r *http.Request, _ struct{}) (any, error) {
+	token := s.Token
+	if !bears(r, s.Token) {
+		token = s.readOnlyToken
+	}
+	return map[string]string{"secret": pageSecretOf(r, token)}, nil
+}
+
+// pageSecretOf depends on the address, so that whoever has an old one cannot relay a page's code to a new one.
+func pageSecretOf(r *http.Request, token string) string {
+	return macOf(token, fmt.Sprint("tidewatch page secret ", r.Context().Value(http.LocalAddrContextKey)))
+}
+
+// resume returns the run's token for a code that was made from a page's secret, or "".
+func (s *server) resume(r *http.Request, code string) string {
+	isMadeFrom := func(token string) bool {
+		return hmac.Equal([]byte(code), []byte(macOf(pageSecretOf(r, token), s.Run.name())))
+	}
+	switch {
+	case s.Run == Run{}:
+		return ""
+	case isMadeFrom(s.Token):
+		return s.Run.Token
+	case isMadeFrom(s.readOnlyToken):
+		return s.readOnlyRunToken
+	}
+	return ""
+}
+
+func (s *server) login(r *http.Request, in Login) (any, error) {
+	token := cmp.Or(s.logins.redeem(in.Code, time.Now()), s.resume(r, in.Code))
 	if token == "" {
 		return nil, errorf(tidewatch.ErrUnauthorized, "this link has been used or has expired; run tidewatch console or tidewatch app for another")
 	}

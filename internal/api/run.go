@@ -14,6 +14,9 @@ const (
 	ProofHeader     = "Tidewatch-Proof"
 )
 
+// RunHeader has the name of the run, in the answer to a call whose token does not work.
+const RunHeader = "Tidewatch-Run"
+
 // A Run holds the credentials that last only as long as one server. Once that has stopped, any
 // user of the machine may listen on its port. So a client that finds the address in the
 // replica's folder has the listener prove itself, and never sends it the token that lasts.
@@ -28,9 +31,14 @@ type Run struct {
 func NewRun() Run { return Run{Token: rand.Text(), Secret: rand.Text()} }
 
 // Proof answers a challenge.
-func (r Run) Proof(challenge string) string {
-	mac := hmac.New(sha256.New, []byte(r.Secret))
-	mac.Write([]byte(challenge))
+func (r Run) Proof(challenge string) string { return macOf(r.Secret, challenge) }
+
+// name is public, but cannot be foreseen.
+func (r Run) name() string { return macOf(r.Token, "tidewatch run") }
+
+func macOf(key, text string) string {
+	mac := hmac.New(sha256.New, []byte(key))
+	mac.Write([]byte(text))
 	return hex.EncodeToString(mac.Sum(nil))
 }
 

@@ -121,10 +121,6 @@ func (f *serveFlags) checkPrefix(db *tidewatch.DB) error {
 // apiConfig lacks only the token, which may not have been made yet.
 func (f *serveFlags) apiConfig(dir string) (c api.Config, err error) {
 	c = api.Config{Run: api.NewRun(), Hosts: f.apiHosts, Origins: f.origins, Logger: f.options.Logger}
-	// A page goes on calling its port after we have stopped, when anyone may have it.
-	// Only one that can find us there again has any use for a token that lasts.
-	_, port, _ := net.SplitHostPort(f.api)
-	c.LoginsEndWithRun = port == "0" || port == ""
 	if f.app == "" {
 		return c, nil
 	}

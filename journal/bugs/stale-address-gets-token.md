@@ -8,10 +8,10 @@
 
 **Fix.** `serve` writes `api-run`, with the address, a token that ends with the run, and a secret that is never sent. An answer proves the secret if the request has a challenge. The command line has each connection proved before it uses it. `fromFolder` cannot choose its connection, so it asks for a proof before each try, and checks another in the answer. If the port changes hands between the two, the stranger sees that one request, with a token that is dead, and is not believed. A web page that was left open also went on calling the old port, so a login code now stands for the run's token, unless `--api` fixes the port. `serve` removes a stale address before it opens the folder.
 
-With a fixed port, a page keeps the lasting token, as docs/apps.md promises. Whoever takes that port can serve the page itself, so no client can guard against it.
+With a fixed port, a page still kept the lasting token.
 
 **Test.** `TestWhoeverHasADeadServersPortIsSentNothing` in internal/cli/client/attach_test.go, and three tests in clients/typescript/test/access.test.ts. Without the fix those three fail. Both first reproductions now pass.
 
 **Cost.** A client from `fromFolder` makes one more round trip on loopback for each call. The folder has one more file while `serve` runs.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the client's tests, and read the proof for replay and relay. The challenge is fresh, and only the run that has ended could answer it. With a fixed port a page's token does outlast the run, which is [fixed-port-gets-token](fixed-port-gets-token.md), and open.
+**Attempts to break it.** A reviewer who did not write the fix ran the client's tests, and read the proof for replay and relay. The challenge is fresh, and only the run that has ended could answer it. With a fixed port a page's token did outlast the run, which is [fixed-port-gets-token](fixed-port-gets-token.md).

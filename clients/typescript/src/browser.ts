@@ -5,7 +5,7 @@ import { classify, type Connection, failure } from "./transport.js";
 export * from "./index.js";
 
 export interface SignInOptions extends Omit<Connection, "url" | "token"> {
-  /** Stays signed in after the tab is closed. */
+  /** Stays signed in after the tab is closed, for as long as the replica runs. */
   remember?: boolean;
   /**
    * The origins that a link may name as the API's, such as `http://192.0.2.7:7401`. A page that a replica
@@ -41,6 +41,42 @@ async function apiOf(link: URLSearchParams, apis?: string[]): Promise<string> {
   throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list in signIn({ apis })`);
 }
 
+/** Works out the login code that a page's secret gives for one run of the replica. */
+async function codeFor(secret: string, run: string): Promise<string> {
+  const bytes = (text: string) => new TextEncoder().encode(text);
+  const key = await crypto.subtle.importKey("raw", bytes(secret), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const mac = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(run)));
+  return Array.from(mac, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/**
+ * Returns a fetch that signs in again when the replica has restarted. What is stored ends with the run,
+ * since whoever has the port next can read it. The secret that lasts is only in memory, and is never sent.
+ */
+async function staySignedIn(storage: Storage, url: string, token: string, send: typeof fetch): Promise<typeof fetch> {
+  const withToken: typeof fetch = (input, init) => {
+    const headers = new Headers(init?.headers);
+    headers.set("Authorization", `Bearer ${token}`);
+    return send(input, { ...init, headers });
+  };
+  let secret: string | undefined, fetching: Promise<void> | undefined;
+  const fetchSecret = () => fetching ??= withToken(new URL("/v1/logins/secret", url), { method: "POST", signal: AbortSignal.timeout(2000) })
+    .then(async (response) => void (secret = (await response.json()).secret))
+    .catch(() => {}) // It is tried again after the next call that succeeds.
+    .finally(() => fetching = undefined);
+  await fetchSecret();
+  return async (input, init) => {
+    const response = await withToken(input, init), run = response.headers.get("Tidewatch-Run");
+    if (response.ok && !secret) void fetchSecret();
+    // A browser has crypto.subtle only on loopback or with TLS.
+    if (response.status !== 401 || !run || !secret || !globalThis.crypto?.subtle) return response;
+    await response.body?.cancel();
+    token = await redeem(url, await codeFor(secret, run));
+    storage.setItem(storageKey, JSON.stringify({ url, token }));
+    return withToken(input, init);
+  };
+}
+
 /**
  * Connects a page that was opened by the link from `tidewatch app`. It trades the
  * link's one-time code for a token, and keeps that for reloads.
@@ -61,5 +97,7 @@ export async function signIn({ remember, apis, ...options }: SignInOptions = {})
   }
   const saved = storage.getItem(storageKey);
   if (!saved) throw new TidewatchError("unauthorized", "this page is not signed in; run tidewatch app, and open the link that it prints");
-  return new Tidewatch({ ...options, ...JSON.parse(saved) });
+  const { url, token } = JSON.parse(saved);
+  const send: typeof fetch = options.fetch ?? ((input, init) => fetch(input, init));
+  return new Tidewatch({ ...options, url, token, fetch: await staySignedIn(storage, url, token, send) });
 }

@@ -100,3 +100,45 @@ test("a page's token ends with the run of a replica that takes any port", async 
   await replica.start();
   assert.equal((await fetch(`${replica.url}/v1/status`, { headers: { authorization: `Bearer ${token}` } })).status, 401);
 });
+
+test("on a fixed port an open page stays signed in, and whoever has the port meanwhile gets nothing that works", async (t) => {
+  const replica = await Replica.found(t), fixed = ["--api", new URL(replica.url).host];
+  await replica.kill();
+  await replica.start(...fixed);
+  const open = browser();
+  await open(`${replica.url}/#code=${await loginCode(replica)}`);
+  const page = await open(replica.url, { retryForMs: 5000 }); // It has been reloaded.
+  const oldRun = (await fetch(`${replica.url}/v1/status`)).headers.get("Tidewatch-Run")!;
+  await replica.kill();
+
+  const loot: string[] = [JSON.parse(localStorage.getItem("tidewatch.connection")!).token];
+  const squatter = createServer(async (request, response) => {
+    let body = "";
+    for await (const chunk of request) body += chunk;
+    loot.push(request.headers.authorization?.replace("Bearer ", "") ?? JSON.parse(body).code);
+    response.writeHead(401, { "Tidewatch-Run": oldRun, Connection: "close" }).end(`{"error": {"code": "unauthorized"}}`);
+  }).listen(portOf(replica), "127.0.0.1");
+  await once(squatter, "listening");
+  await assert.rejects(page.status(), { code: "unauthorized" });
+  await once(squatter.close(), "close");
+
+  await replica.start(...fixed);
+  assert.equal(loot.length, 3);
+  for (const stolen of loot) {
+    assert.equal((await fetch(`${replica.url}/v1/status`, { headers: { authorization: `Bearer ${stolen}` } })).status, 401);
+    assert.equal((await fetch(`${replica.url}/login`, { method: "POST", body: JSON.stringify({ code: stolen }) })).status, 401);
+  }
+  await page.execute(insert, [1]);
+  await (await open(replica.url)).status();
+});
+
+test("a read-only page is still read-only after a restart", async (t) => {
+  const replica = await Replica.found(t);
+  const headers = { authorization: `Bearer ${replica.token}` };
+  const { code } = await (await fetch(`${replica.url}/v1/logins`, { method: "POST", headers, body: `{"read_only": true}` })).json();
+  const page = await browser()(`${replica.url}/#code=${code}`, { retryForMs: 5000 });
+  await replica.kill();
+  await replica.start("--api", new URL(replica.url).host);
+  await page.status();
+  await assert.rejects(page.execute(insert, [1]), { code: "forbidden" });
+});

@@ -56,10 +56,10 @@ export class Replica {
     return other.start();
   }
 
-  /** Each start takes a new port for the API. */
-  async start(): Promise<this> {
+  /** Each start takes a new port for the API, unless the flags fix one. */
+  async start(...more: string[]): Promise<this> {
     const flags = ["--dir", this.dir, "--json", "--listen", "127.0.0.1:0", "--no-discovery", "--until-stdin-closes", "--log-level", "error"];
-    this.#process = spawn(binary, ["serve", ...flags, ...this.#flags], { stdio: ["pipe", "pipe", "inherit"] });
+    this.#process = spawn(binary, ["serve", ...flags, ...this.#flags, ...more], { stdio: ["pipe", "pipe", "inherit"] });
     for await (const line of createInterface(this.#process.stdout!)) {
       this.url = `http://${JSON.parse(line).api}`;
       this.db = await this.client();

@@ -597,6 +597,32 @@ async function apiOf(link, apis) {
   if (await isReplica(location.origin)) return location.origin;
   throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list in signIn({ apis })`);
 }
+async function codeFor(secret, run) {
+  const bytes = (text) => new TextEncoder().encode(text);
+  const key = await crypto.subtle.importKey("raw", bytes(secret), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const mac = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(run)));
+  return Array.from(mac, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+async function staySignedIn(storage, url, token2, send) {
+  const withToken = (input, init) => {
+    const headers = new Headers(init?.headers);
+    headers.set("Authorization", `Bearer ${token2}`);
+    return send(input, { ...init, headers });
+  };
+  let secret, fetching;
+  const fetchSecret = () => fetching ??= withToken(new URL("/v1/logins/secret", url), { method: "POST", signal: AbortSignal.timeout(2e3) }).then(async (response) => void (secret = (await response.json()).secret)).catch(() => {
+  }).finally(() => fetching = void 0);
+  await fetchSecret();
+  return async (input, init) => {
+    const response = await withToken(input, init), run = response.headers.get("Tidewatch-Run");
+    if (response.ok && !secret) void fetchSecret();
+    if (response.status !== 401 || !run || !secret || !globalThis.crypto?.subtle) return response;
+    await response.body?.cancel();
+    token2 = await redeem(url, await codeFor(secret, run));
+    storage.setItem(storageKey, JSON.stringify({ url, token: token2 }));
+    return withToken(input, init);
+  };
+}
 async function signIn({ remember, apis, ...options } = {}) {
   const storage = remember ? localStorage : sessionStorage;
   const link = new URLSearchParams(location.hash.slice(1)), code = link.get("code");
@@ -604,15 +630,17 @@ async function signIn({ remember, apis, ...options } = {}) {
   if (code) {
     history.replaceState(null, "", location.pathname + location.search);
     try {
-      const url = await apiOf(link, apis);
-      storage.setItem(storageKey, JSON.stringify({ url, token: await redeem(url, code) }));
+      const url2 = await apiOf(link, apis);
+      storage.setItem(storageKey, JSON.stringify({ url: url2, token: await redeem(url2, code) }));
     } catch (error) {
       if (!storage.getItem(storageKey)) throw error;
     }
   }
   const saved = storage.getItem(storageKey);
   if (!saved) throw new TidewatchError("unauthorized", "this page is not signed in; run tidewatch app, and open the link that it prints");
-  return new Tidewatch({ ...options, ...JSON.parse(saved) });
+  const { url, token: token2 } = JSON.parse(saved);
+  const send = options.fetch ?? ((input, init) => fetch(input, init));
+  return new Tidewatch({ ...options, url, token: token2, fetch: await staySignedIn(storage, url, token2, send) });
 }
 export {
   Tidewatch,

@@ -9,15 +9,13 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A page sends its token to whoever has the port once serve has stopped. So that token must not work in the next run.
-func TestBugAPagesTokenOutlastsTheRunOnAFixedPort(t *testing.T) {
-	knownbug.Expect(t, "fixed-port-gets-token")
+func TestAPagesTokenEndsWithTheRunOnAFixedPort(t *testing.T) {
 	check := func(err error) {
 		if err != nil {
-			t.Skip("cannot set the case up:", err)
+			t.Fatal(err)
 		}
 	}
 	dir := t.TempDir()
