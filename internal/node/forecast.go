@@ -17,6 +17,11 @@ type change struct {
 	author    op.Key
 	cancelled bitmap.Set    // the verdicts that are expected
 	cascade   *ledger.Valid // a row change that is not in the log, or nil
+
+	// forecast is set if even the verdicts take long to work out. The speculation then does that
+	// first, and sets cancelled and verdicts.
+	forecast *ledger.Forecast
+	verdicts *ledger.Speculation
 }
 
 // A forecaster says which operations are costly, before they are in the log. It judges them
@@ -105,7 +110,10 @@ func (f *forecaster) changeOfRows(v ledger.Valid) *change {
 // changeOfVerdicts is for the barriers that are staged, together with next.
 func (f *forecaster) changeOfVerdicts(next ...ledger.Valid) (rows int, costly *change) {
 	l := f.node.replica.Ledger
-	foreseen := l.Foresee(next...)
+	foreseen, forecast := l.ForeseeWithin(limit.CostlyGrants, next...)
+	if forecast != nil {
+		return limit.CostlyRows, &change{forecast: forecast}
+	}
 	changed := slices.Concat(bitmap.Diff(l.Cancelled(), foreseen))
 	if len(changed) <= limit.CostlyVerdicts {
 		latest := f.node.shown.current()

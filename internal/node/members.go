@@ -1,12 +1,14 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -26,10 +28,50 @@ type members struct {
 	nonce     []byte // the genesis's, or nil until that is held
 }
 
-// update costs what has changed. The caller holds the step's lock.
-func (m *members) update(l *ledger.Ledger) {
-	if m.places != nil && l.Generation() == m.view.Generation {
+// updateMembers follows a save. It leaves a change of very many grants to another goroutine, which takes
+// the step's lock for a part at a time. The caller holds that lock.
+func (n *Node) updateMembers() {
+	l, since := n.replica.Ledger, n.members.view
+	if n.members.update(l) {
 		return
+	}
+	view := l.View()
+	n.busy.Go(func() {
+		changed := changedKeys{}
+		for g := range view.ChangedGrants(since) {
+			if n.life.Err() != nil {
+				return
+			}
+			changed.add(g)
+		}
+		const keysAtOnce = 4096
+		for keys := range slices.Chunk(slices.Collect(maps.Keys(changed)), keysAtOnce) {
+			if n.life.Err() != nil {
+				return
+			}
+			n.mu.Lock()
+			n.members.mu.Lock()
+			n.members.apply(l, keys, changed)
+			n.members.mu.Unlock()
+			n.mu.Unlock()
+		}
+	})
+}
+
+// changedKeys has the keys whose grants have changed, and whether each is still to be listed if it has no live one.
+type changedKeys map[op.Key]bool
+
+func (c changedKeys) add(g ledger.Grant) {
+	if g.Local != authority.Founders {
+		c[g.Key] = c[g.Key] || g.Status != authority.Cancelled
+	}
+}
+
+// update costs what has changed. If that is too much, it reports false, and the caller must apply
+// the change. The caller holds the step's lock.
+func (m *members) update(l *ledger.Ledger) (done bool) {
+	if m.places != nil && l.Generation() == m.view.Generation {
+		return true
 	}
 	// A thief's puppets can leave many scopes behind, which only starting afresh removes.
 	const spareScopes = 1024
@@ -37,21 +79,30 @@ func (m *members) update(l *ledger.Ledger) {
 	if afresh {
 		m.view = ledger.View{}
 	}
-	changed := map[op.Key]bool{} // whether the key is still to be listed, if it has no live grant
-	for g := range l.View().ChangedGrants(m.view) {
-		if g.Local != authority.Founders {
-			changed[g.Key] = changed[g.Key] || g.Status != authority.Cancelled
-		}
-	}
+	since := m.view
 	m.view = l.View()
-	founders, _ := l.Founders()
+	changed, count := changedKeys{}, 0
+	for g := range m.view.ChangedGrants(since) {
+		count++
+		if count > limit.CostlyGrants && !afresh {
+			return false
+		}
+		changed.add(g)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if afresh {
 		m.byKey, m.scopes, m.places = flat.Map[op.Key, uint32]{}, nil, map[string]uint32{}
 	}
-	for key, listed := range changed {
-		if scope := l.Scope(key); scope != "" || listed {
+	m.apply(l, slices.Collect(maps.Keys(changed)), changed)
+	return true
+}
+
+// apply looks some keys up. The caller holds both locks.
+func (m *members) apply(l *ledger.Ledger, keys []op.Key, changed changedKeys) {
+	founders, _ := l.Founders()
+	for _, key := range keys {
+		if scope := l.Scope(key); scope != "" || changed[key] {
 			m.set(key, scope)
 		} else {
 			m.byKey.Delete(key)

@@ -150,7 +150,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 		n.fail(damage)
 		return replica.Saved{}, err
 	}
-	n.members.update(n.replica.Ledger)
+	n.updateMembers()
 	n.noteGroups(n.replica.Ledger, saved.Batch.Ops)
 	if moreDue && err == nil {
 		n.saveWhenDue(time.Now())

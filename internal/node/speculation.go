@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
@@ -20,6 +21,8 @@ import (
 //
 // The same goes for a suspension, a policy change, and a peer's row change that would show or hide many other rows. Package
 // history relays a peer's operation meanwhile, so that all replicas speculate at once.
+//
+// If very many grants change, even the verdicts are first worked out on a copy: see ledger.Speculation.
 //
 // This changes only when an operation is saved, and never what is shown with it.
 
@@ -126,6 +129,7 @@ func (n *Node) showNextCostly() error {
 			return nil
 		}
 	}
+	defer n.offerVerdicts(costly)()
 	return n.showWith(speculation, next.Op().Author, func() error {
 		return n.appendWith(func(now time.Time) error {
 			n.speculator.working = nil
@@ -181,7 +185,11 @@ func (n *Node) awaitOtherReplicas(ctx context.Context, speculation *replica.Spec
 // speculate applies a change to a copy of the tables. If it cannot, it returns nil. The
 // tables will then do the work themselves, and meet any error that matters.
 func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
-	speculation, err := n.branch(c)
+	var speculation *replica.Speculation
+	err := n.speculateOnVerdicts(ctx, c)
+	if err == nil {
+		speculation, err = n.branch(c)
+	}
 	if err == nil {
 		err = speculation.Follow(ctx, n.lastShown())
 	}
@@ -202,6 +210,49 @@ func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
 	}
 	speculation.Close()
 	return nil
+}
+
+// speculateOnVerdicts works out a change's verdicts on a copy of the ledger's state, if it has only a forecast.
+func (n *Node) speculateOnVerdicts(ctx context.Context, c *change) error {
+	if c.forecast == nil {
+		return nil
+	}
+	verdicts, _ := locked(n, func() (*ledger.Speculation, error) { return n.replica.Ledger.Speculate(c.forecast), nil })
+	cancelled, err := verdicts.Run(ctx)
+	if err == nil {
+		c.cancelled, c.verdicts = cancelled, verdicts
+	}
+	return err
+}
+
+// previewAside is the dry run of a change of very many grants. It takes the turn, so that there is one copy at a time.
+func (n *Node) previewAside(ctx context.Context, forecast *ledger.Forecast) (replica.Effect, error) {
+	var effect ledger.Effect
+	err := n.speculator.inTurn(ctx, func() (err error) {
+		c := &change{forecast: forecast}
+		if err = n.speculateOnVerdicts(ctx, c); err == nil {
+			effect, err = c.verdicts.Effect()
+		}
+		return err
+	})
+	if err != nil {
+		return replica.Effect{}, err
+	}
+	return locked(n, func() (replica.Effect, error) { return n.replica.EffectOf(effect), nil })
+}
+
+// offerVerdicts hands the ledger what has been worked out for a change, which may be nil, until withdraw is called.
+func (n *Node) offerVerdicts(c *change) (withdraw func()) {
+	offer := func(s *ledger.Speculation) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.replica.Ledger.Offer(s)
+	}
+	if c == nil || c.verdicts == nil {
+		return func() {}
+	}
+	offer(c.verdicts)
+	return func() { offer(nil) }
 }
 
 func (n *Node) branch(c *change) (*replica.Speculation, error) {
@@ -269,6 +320,7 @@ func (n *Node) speculateLocally(ctx context.Context, c *change, save func() erro
 			speculation.Close()
 			return err
 		}
+		defer n.offerVerdicts(c)()
 		return n.showWith(speculation, c.author, save)
 	})
 }
@@ -280,7 +332,12 @@ var errCostly = errors.New("the change must be applied speculatively first")
 func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
 	var costly *change
 	result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
+		n.replica.Postpones = n.saves.wroteLately()
 		result, err := stage(now)
+		n.replica.Postpones = false
+		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
+			costly = &change{forecast: postponed.Forecast}
+		}
 		if err == nil && n.replica.Ledger.Revising() && n.saves.wroteLately() {
 			costly = n.forecaster.ofStaged()
 		}

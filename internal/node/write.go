@@ -368,13 +368,21 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 		if err := n.vet(ctx, a); err != nil {
 			return replica.Effect{}, err
 		}
-		return locked(n, func() (replica.Effect, error) {
+		effect, err := locked(n, func() (replica.Effect, error) {
+			n.replica.Postpones = true
 			effect, err := n.replica.DryRun(time.Now(), a)
+			n.replica.Postpones = false
 			if rules, raises := a.Raise(); raises && len(effect.Steps) > 0 {
 				effect.Warning = n.raiseWarning(rules)
 			}
 			return effect, err
 		})
+		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
+			warning := effect.Warning
+			effect, err = n.previewAside(ctx, postponed.Forecast)
+			effect.Warning = warning
+		}
+		return effect, err
 	})
 }
 

@@ -1,15 +1,17 @@
-# many-grants: with 1.8 million grants a write waits 7 s, and a start takes 6
+# many-grants: with 1.8 million live grants a start takes 6 s
 
 **Status:** open.
 
 **How it showed.** `go test ./internal/testing/hostile -run none -bench 'Attacks/^grants_to_itself$' -benchtime 1x` gave 7.0 s for a write during the revocation, and 6.3 s for a start. Only a key with no allowance can make so many.
 
-**Cause.** The ledger unmakes each cancelled grant under the step's lock, and a start reads every live one.
+**Cause.** The ledger unmade each cancelled grant under the step's lock, and a start reads every live one.
 
-**Fix.** None yet, and none was built. The work would have to move to a copy of the authority's state, which then takes the place of the original, or grants would have to be kept by the operation and not one by one. The index that [planted-grants](planted-grants.md) added makes each grant somewhat dearer.
+**Fix.** The wait of writes is mended, and the start is not. A barrier whose forecast makes or unmakes more than 16,384 grants is worked out on a copy of the authority's state, off the lock (`ledger/speculate.go`, `authority/assume.go`). When the barrier is staged, the copy takes in what has been saved meanwhile and replaces the original. That holds for a revocation, a withdrawal, a suspension and a late mark, from a peer, a file or this device, and for the dry run. The plan passes over a thief's own grants by the operation, and the list of members for choosing peers follows on another goroutine. What is left under the lock is copying the state, and one pass over the ids of the revoked key's grants. As for rows, a backlog of barriers is taken in batches with no copy, and so is the dry run of a plan of several revocations, but for its last.
 
-**Test.** `TestBugAStartReadsNoMoreForMoreGrants` and `TestBugSavingARevocationTakesNoMoreForMoreGrants` in internal/core/ledger/bug_many_grants_test.go, which are expected to fail. They count the bytes that are read and allocated, and both grow about tenfold or more with ten times the grants.
+A start still reads every live grant, until the thief is revoked. Nothing was built for that. It needs an index of grants by key on disk, which every verdict would then consult. Keeping grants by the operation was worked through on paper, and only moves the cost to a thief who makes one grant in each.
 
-**Cost.** None known.
+**Test.** `TestBugAStartReadsNoMoreForMoreGrants` in internal/core/ledger/bug_many_grants_test.go is expected to fail. It counts the bytes that are read, which grow tenfold with ten times the grants. The mended part is held by `TestSavingARevocationTakesNoMoreForMoreGrants` in speculate_test.go there, by `TestVerdictsThatAreWorkedOutOnACopyAgreeWithTheModel` in random_test.go, and by `TestABarrierThatChangesManyGrantsIsWorkedOutOnACopy` in internal/node/speculation_test.go.
+
+**Cost.** The authority's state is in memory twice while such a barrier is worked out.
 
 **Attempts to break it.** None yet.

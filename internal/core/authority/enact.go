@@ -14,6 +14,7 @@ import (
 // enact gives an act its effect if on is set, and otherwise takes that away.
 func (s *State) enact(a *Act, on bool) {
 	s.changes++
+	s.spend(a)
 	switch a.Kind {
 	case op.KindGenesis:
 		s.makers.set(a.ID, a.Pos)
@@ -93,6 +94,9 @@ func (s *State) putLive(g Grant, maker op.ID, live bool) {
 // grant is made. It is in force if, besides, no revocation has said what to keep.
 func (s *State) reviseProofs(g GrantID) {
 	for p := range s.proofs.get(g).values {
+		if s.isAssumed(p.pos) {
+			continue
+		}
 		live := s.isMade(g)
 		if live == s.cancelled.Has(p.pos) {
 			s.cancelled.Put(p.pos, !live)
@@ -129,6 +133,9 @@ func (s *State) putRevocation(p Pos, now revocationState, act *Act) {
 
 // reviseLapsed notes whether the revocation at p is live without standing.
 func (s *State) reviseLapsed(p Pos) {
+	if s.isAssumed(p) {
+		return
+	}
 	s.lapsed.Put(p, !s.cancelled.Has(p) && !s.revocations.get(p).stands())
 }
 
@@ -186,7 +193,7 @@ func (s *State) putMarks(e *ending, on bool) {
 func (s *State) putArrival(a arrival) {
 	m, p := a.mark, a.pos
 	state := s.marks.get(m)
-	if state.by == nil || state.at == p && !a.foreseen {
+	if state.by == nil || state.at == p && state.foreseen == a.foreseen {
 		return
 	}
 	s.changes++

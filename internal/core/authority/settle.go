@@ -2,8 +2,6 @@ package authority
 
 import (
 	"container/heap"
-	"maps"
-	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -73,7 +71,7 @@ func (s *State) Settle() {
 
 func (s *State) revise() {
 	r := &s.revision
-	for rank := 0; rank < len(r.ranks); rank++ {
+	for rank := 0; rank < len(r.ranks) && !s.stopped; rank++ {
 		var walks walkHeap
 		for _, key := range r.ranks[rank].touched {
 			before, after := r.before[key], s.reach(key.grant, key.chain)
@@ -82,6 +80,9 @@ func (s *State) revise() {
 		}
 		s.walk(walks, rank)
 		for _, p := range r.ranks[rank].deferred {
+			if s.stopped {
+				break
+			}
 			o := s.log.Op(p)
 			s.setVerdict(o, s.Allows(o))
 		}
@@ -154,7 +155,7 @@ func (s *State) ends(c Chain, r reach) []Pos {
 // the log's index once, and walks that meet go on as one.
 func (s *State) walk(walks walkHeap, rank int) {
 	heap.Init(&walks)
-	for last := Pos(0); len(walks) > 0; {
+	for last := Pos(0); len(walks) > 0 && !s.stopped; {
 		w := &walks[0]
 		if w.at == last || w.at <= w.floor {
 			heap.Pop(&walks)
@@ -222,23 +223,25 @@ func (h *walkHeap) Pop() any {
 	return nil
 }
 
-// Foresee is the verdicts that there would be if some revocations and withdrawals were
-// appended, and were live. Their positions must follow the log's last. So were the operations
-// that fit some marks, each of which is given with its prev, or zero. It changes nothing, and
-// the result has no true hash.
-func (s *State) Foresee(acts []*Act, marks map[op.Mark]Pos) Verdicts {
+// Foresee is the verdicts that there would be under an assumption, whose acts' positions must follow
+// the log's last. It changes nothing, and the result has no true hash. It gives up if that
+// takes more work than making or unmaking so many grants.
+func (s *State) Foresee(a Assumption, budget int) (foreseen Verdicts, done bool) {
 	point := s.Savepoint()
 	log, changes := s.log, s.changes
-	s.log, s.sums.paused, s.foreseeing = foreseenLog{log, acts}, true, true
-	s.pending = acts
-	for _, m := range slices.SortedFunc(maps.Keys(marks), op.Mark.Compare) {
-		s.arrived = append(s.arrived, arrival{mark: m, pos: marks[m], foreseen: true})
+	s.log, s.sums.paused, s.foreseeing = foreseenLog{log, a.Acts}, true, true
+	s.stop = func(work int) bool {
+		budget -= work
+		return budget < 0
 	}
-	foreseen := s.Verdicts()
+	s.assume(a)
+	foreseen = s.Verdicts()
+	done = !s.stopped
 	s.log, s.sums.paused, s.foreseeing = log, false, false
+	s.stop, s.stopped = nil, false
 	s.Rollback(point)
 	s.changes = changes
-	return foreseen
+	return foreseen, done
 }
 
 // A foreseenLog is a log, and some acts that are to follow it.

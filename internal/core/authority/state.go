@@ -51,6 +51,12 @@ type State struct {
 	revision   revision                    // the work that the Settle in progress has left
 	reaches    table[reachKey, knownReach] // see spared
 	changes    uint64                      // see Changes
+
+	assumedFrom Pos // the first of the acts that are only assumed, or zero
+	// stop, if it is set, is told of the work that a revision does. Once it returns true, stopped
+	// is set and the revision ends where it is, so the state must be rolled back or thrown away.
+	stop    func(work int) bool
+	stopped bool
 }
 
 type storedGrant struct {
@@ -311,13 +317,14 @@ func (s *State) Mark(m op.Mark) (at Pos, held bool) {
 // cancelled, or not have had its effect yet.
 func (s *State) Proof(g GrantID, partition string) Pos { return s.proof(g, partition).pos }
 
-func (s *State) proof(g GrantID, partition string) proof {
+// proof finds the proof against a grant. If there is an assumed one beside it, the one that is in force counts.
+func (s *State) proof(g GrantID, partition string) (found proof) {
 	for p := range s.proofs.get(g).values {
-		if p.partition == partition {
-			return p
+		if p.partition == partition && !found.enacted {
+			found = p
 		}
 	}
-	return proof{}
+	return found
 }
 
 func (s *State) putProof(g GrantID, p proof) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -12,6 +13,13 @@ import (
 // Foresee is what would be cancelled if all that is staged were committed, and with it
 // next, for which Revises must be true, and which may bring one policy change into force at most. It changes nothing.
 func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
+	cancelled, _ := l.ForeseeWithin(math.MaxInt, next...)
+	return cancelled
+}
+
+// ForeseeWithin is Foresee, unless next would make or unmake more than so many grants. It then returns
+// only a Forecast, which is otherwise nil.
+func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast) {
 	l.settle()
 	var acts []*act
 	barred, marks := l.now.bars, map[op.Mark]Pos{}
@@ -38,9 +46,26 @@ func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 			acts = append(acts, v.act)
 		}
 	}
-	foreseen := l.foresee(acts, marks)
-	foreseen.setVerdicts(foreseen.verdicts, barred)
-	return foreseen.Cancelled
+	f := l.forecastOf(acts, marks, barred)
+	foreseen, done := l.foresee(f, grants)
+	if !done {
+		return bitmap.Set{}, f
+	}
+	return foreseen.Cancelled, nil
+}
+
+// ForecastBeyond returns a Forecast of the revocations and withdrawals among some bodies, if
+// writing them would make or unmake more than so many grants, and otherwise nil.
+func (l *Ledger) ForecastBeyond(grants int, bodies ...op.Body) *Forecast {
+	acts, err := l.barriersAmong(bodies)
+	if err != nil || len(acts) == 0 {
+		return nil
+	}
+	f := l.forecastOf(acts, nil, l.now.bars)
+	if _, done := l.foresee(f, grants); done {
+		return nil
+	}
+	return f
 }
 
 // proofsAgainst stands for the proofs that one more branch of a chain would bring about.
@@ -102,19 +127,25 @@ func (l *Ledger) barsWithMark(o *op.Op, before bars) bars {
 	return policy.settle(&l.source)
 }
 
-// foresee is the view that there would be if some live barriers followed all that is staged, and
-// the operations that fit some marks. Each mark is given with its operation's prev.
-func (l *Ledger) foresee(next []*act, marks map[op.Mark]Pos) View {
-	l.settle()
-	foreseen := l.now
-	if len(next) == 0 && len(marks) == 0 {
-		return foreseen
-	}
+// forecastOf expects some live barriers to follow all that is staged, and the operations that fit
+// some marks. Each mark is given with its operation's prev.
+func (l *Ledger) forecastOf(next []*act, marks map[op.Mark]Pos, barred bars) *Forecast {
 	acts := make([]*authority.Act, len(next))
 	for i, a := range next {
 		acts[i] = new(a.Act)
 		acts[i].Pos = l.log.Len() + 1 + Pos(i)
 	}
-	foreseen.setVerdicts(l.authority.Foresee(acts, marks), foreseen.bars)
-	return foreseen
+	return &Forecast{authority.Assumption{Acts: acts, Marks: marks}, barred}
+}
+
+// foresee is the view that there would be if a forecast came true, unless that is more work
+// than so many grants. The ledger must be settled.
+func (l *Ledger) foresee(f *Forecast, grants int) (foreseen View, done bool) {
+	foreseen = l.now
+	verdicts, done := foreseen.verdicts, true
+	if len(f.assumed.Acts) > 0 || len(f.assumed.Marks) > 0 {
+		verdicts, done = l.authority.Foresee(f.assumed, grants)
+	}
+	foreseen.setVerdicts(verdicts, f.bars)
+	return foreseen, done
 }

@@ -67,6 +67,10 @@ type Ledger struct {
 
 	keyChains keyChains
 
+	offered   *Speculation     // see Offer
+	replaced  *authority.State // whose place a Speculation has taken since the last Commit, or nil
+	adoptions uint64
+
 	// These are scratch space, which no call leaves anything in.
 	briefs []oplog.Brief
 	held   []schema.Held
@@ -320,6 +324,9 @@ func (l *Ledger) take(e *entrant, f flags) {
 	var act *authority.Act
 	if e.act != nil {
 		act = &e.act.Act
+		if l.offered != nil {
+			l.offered.noteStaged(act)
+		}
 		l.takeAct(e.act, e.version, e.past)
 		if len(act.Marks) > 0 {
 			l.marking = append(l.marking, e.Pos)
@@ -352,6 +359,7 @@ func (l *Ledger) settle() {
 	if len(l.unsettled) == 0 {
 		return
 	}
+	l.adoptOffer()
 	before := l.now
 	next := before
 	next.setVerdicts(l.authority.Verdicts(), l.policy.settle(&l.source))
@@ -413,11 +421,12 @@ func (l *Ledger) isDearToReplay() bool {
 	if l.revising {
 		work += l.authority.Uncommitted()
 	}
-	return work >= limit.ReplayedVerdicts || len(l.now.bars.by) > len(l.view.bars.by)
+	return work >= limit.ReplayedVerdicts || l.replaced != nil || len(l.now.bars.by) > len(l.view.bars.by)
 }
 
 func (l *Ledger) publish() {
 	l.authority.Commit()
+	l.replaced = nil
 	l.now.source.log, l.now.source.chains = l.log.Snapshot(), nil
 	if l.now.Generation != l.view.Generation {
 		l.now.Following = l.following()
@@ -447,6 +456,9 @@ func (l *Ledger) Abort() {
 	if anyVersions {
 		s.schemas.cache = new(catalogs) // The versions' numbers will be used again.
 		l.view.source.schemas.cache = s.schemas.cache
+	}
+	if l.replaced != nil {
+		l.authority, l.replaced = l.replaced, nil
 	}
 	l.authority.Rollback(authority.Savepoint{Verdicts: saved.verdicts})
 	l.view.changes = l.authority.Changes()

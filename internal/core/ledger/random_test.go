@@ -30,6 +30,8 @@ type trial struct {
 	r       *ledgertest.Replica
 	held    model.History // what the replica has saved, with the proofs that it has made
 	reached *census
+	// speculates has the effects of barriers worked out on a copy.
+	speculates, isOffered bool
 
 	// What a reader who applies the views' changes believes.
 	followed ledger.View
@@ -83,6 +85,25 @@ func TestRandomHistories(t *testing.T) {
 	}
 }
 
+func TestVerdictsThatAreWorkedOutOnACopyAgreeWithTheModel(t *testing.T) {
+	reached := &census{counts: map[string]int{}}
+	t.Cleanup(func() {
+		if reached.counts["a speculation"] == 0 {
+			t.Error("no history reached a speculation")
+		}
+	})
+	for seed := range uint64(*histories) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(seed, 90)
+			for _, batch := range []int{2, 8} {
+				tr := trial{T: t, history: h, r: ledgertest.New(t), reached: reached, speculates: true, statuses: map[op.ID]authority.Status{}}
+				tr.run(shuffled(h.rng, h.all), batch)
+			}
+		})
+	}
+}
+
 // compareFollower gives a replica only the root and one group. It must judge those as the model
 // does with every group at hand, whatever marks and parents were faked.
 func compareFollower(t *testing.T, h *history, group string, reached *census) {
@@ -108,6 +129,9 @@ func compareFollower(t *testing.T, h *history, group string, reached *census) {
 func (t *trial) run(todo []op.Verified, batch int) {
 	for len(todo) > 0 {
 		n := min(1+t.rng.IntN(batch), len(todo))
+		if t.speculates && !t.isOffered {
+			t.speculate(todo)
+		}
 		if t.rng.IntN(4) == 0 {
 			t.stumble(todo)
 		}
@@ -119,9 +143,32 @@ func (t *trial) run(todo []op.Verified, batch int) {
 		}
 		todo = todo[n:]
 		t.save()
+		t.isOffered = t.isOffered && t.chance(0.7)
 		if t.rng.IntN(6) == 0 || len(todo) == 0 {
 			t.restart()
+			t.isOffered = false
 		}
+	}
+}
+
+// speculate offers the effect of some barriers that are to come. They may come much later, or not be live by then.
+func (t *trial) speculate(todo []op.Verified) {
+	var next []ledger.Valid
+	for _, v := range todo[:min(len(todo), 12)] {
+		parents, missing := t.r.Resolve(v.Op())
+		if len(missing) > 0 || t.held.Len() == 0 || t.held.Has(v.Op().ID) || v.Op().Body.Kind() == op.KindSchema {
+			continue
+		}
+		if valid, err := t.r.CheckFully(v, parents); err == nil && valid.Revises() && len(next) < 2 {
+			next = append(next, valid)
+		}
+	}
+	if _, forecast := t.r.ForeseeWithin(-1, next...); forecast != nil {
+		speculation := t.r.Speculate(forecast)
+		must(speculation.Run(t.Context()))
+		t.r.Offer(speculation)
+		t.isOffered = t.chance(0.3)
+		t.reached.when(true, "a speculation")
 	}
 }
 

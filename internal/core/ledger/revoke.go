@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -94,7 +95,10 @@ func (p *planner) warn(format string, args ...any) {
 
 func (p *planner) plan() error {
 	l := p.l
-	theirs := l.grantsEverMade(p.target)
+	if err := p.readKeep(); err != nil {
+		return err
+	}
+	theirs := l.grantsEverMade(p.target, p.doomed())
 	if len(theirs) == 0 && !l.isFounder(p.target) {
 		return fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, p.target.Short())
 	}
@@ -103,10 +107,7 @@ func (p *planner) plan() error {
 		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, p.target.Short())
 	}
-	if err := p.readKeep(); err != nil {
-		return err
-	}
-	for _, b := range withoutDoomed(l, p.batches(theirs)) {
+	for _, b := range p.batches(theirs) {
 		for _, grants := range l.groupByRevoker(p.mine, b.grants) {
 			p.pack(grants, b)
 		}
@@ -116,17 +117,22 @@ func (p *planner) plan() error {
 
 func (p *planner) isOutOfReach(g authority.Grant) bool { return p.l.firstAble(p.mine, g) < 0 }
 
-// grantsEverMade is all of a key's grants. The live ones come first, so that the first revocation
-// of a plan ends some that are in force, and those that are revoked already come last. So whoever
-// writes only the first, and plans again, comes to the end.
-func (l *Ledger) grantsEverMade(k op.Key) []authority.Grant {
-	grants := l.liveGrants(k)
-	var revoked []authority.Grant
-	for _, id := range slices.Sorted(l.authority.RevokedGrants(k)) {
-		g, _ := l.authority.Grant(id)
-		revoked = append(revoked, g)
+// grantsEverMade is a key's grants, but for those of some operations. The live ones come first, so that
+// the first revocation of a plan ends some that are in force, and those that are revoked already come
+// last. So whoever writes only the first, and plans again, comes to the end.
+func (l *Ledger) grantsEverMade(k op.Key, omits func(maker Pos) bool) []authority.Grant {
+	collect := func(ids iter.Seq[authority.GrantID]) (grants []authority.Grant) {
+		for id := range ids {
+			if !omits(id.Pos()) {
+				g, _ := l.authority.Grant(id)
+				grants = append(grants, g)
+			}
+		}
+		slices.SortFunc(grants, func(a, b authority.Grant) int { return cmp.Compare(a.ID, b.ID) })
+		return grants
 	}
-	for g := range l.cancelledGrants(k) {
+	grants, revoked := collect(l.authority.LiveGrants(k)), collect(l.authority.RevokedGrants(k))
+	for g := range l.cancelledGrants(k, omits) {
 		if l.now.verdicts.IsRevoked(g.ID) {
 			revoked = append(revoked, g)
 		} else {
@@ -138,7 +144,7 @@ func (l *Ledger) grantsEverMade(k op.Key) []authority.Grant {
 
 // cancelledGrants yields a key's grants that are not in memory, ascending. It reads every cancelled
 // operation that makes grants, since a thief would hide one beyond any bound.
-func (l *Ledger) cancelledGrants(k op.Key) iter.Seq[authority.Grant] {
+func (l *Ledger) cancelledGrants(k op.Key, omits func(maker Pos) bool) iter.Seq[authority.Grant] {
 	makers := func(yield func(Pos) bool) {
 		for _, p := range l.log.ControlOps() {
 			if l.now.Cancelled.Has(p) && l.log.Entry(p).Kind == op.KindGrants && !yield(p) {
@@ -148,7 +154,7 @@ func (l *Ledger) cancelledGrants(k op.Key) iter.Seq[authority.Grant] {
 	}
 	return func(yield func(authority.Grant) bool) {
 		for p, record := range l.source.records(makers) {
-			if !bytes.Contains(record.Rest, k[:]) {
+			if !bytes.Contains(record.Rest, k[:]) || omits(p) {
 				continue
 			}
 			for _, g := range l.source.decodeAct(p, &record).Makes {
@@ -187,36 +193,32 @@ func (l *Ledger) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Gr
 	return groups
 }
 
-// withoutDoomed leaves out the grants that the key made for itself beyond the cut, under one
-// of the others. The plan cancels those without naming them, and a thief may have made millions.
-func withoutDoomed(l *Ledger, batches []*batch) []*batch {
-	cuts := map[authority.GrantID]cut{} // of the grants that have been used
-	for _, b := range batches {
-		for _, g := range b.grants {
-			for range l.authority.Accounts(g.ID) {
-				cuts[g.ID] = b.cut
+// doomed returns a test for the operations that the key made beyond the cut, under a grant that the plan
+// ends. The plan cancels their grants without naming them, and a thief may have made itself millions.
+func (p *planner) doomed() func(maker Pos) bool {
+	l := p.l
+	cuts := map[authority.GrantID]cut{}
+	isBeyondCut := func(o authority.Op, id authority.GrantID) bool {
+		if _, known := cuts[id]; !known {
+			g, found := l.grant(id)
+			if !found || g.Key != p.target || p.isOutOfReach(g) {
+				return false
 			}
+			cuts[id] = p.cutOf(g)
 		}
-	}
-	isBeyondCut := func(o authority.Op) bool {
 		precedes := func(tip Pos) bool { return l.log.Ancestor(tip, o.Seq) == o.Pos }
-		return slices.ContainsFunc(o.Uses, func(id authority.GrantID) bool {
-			c, planned := cuts[id]
-			return planned && !slices.ContainsFunc(c[l.source.Partition(o.Chain)], precedes)
-		})
+		return !slices.ContainsFunc(cuts[id][l.source.Partition(o.Chain)], precedes)
 	}
-	var maker Pos
-	var doomed bool
-	for _, b := range batches {
-		b.grants = slices.DeleteFunc(b.grants, func(g authority.Grant) bool {
-			if maker != g.ID.Pos() {
-				maker = g.ID.Pos()
-				doomed = isBeyondCut(l.source.Op(maker))
-			}
-			return doomed
-		})
+	var last Pos
+	var isDoomed bool
+	return func(maker Pos) bool {
+		if maker != last {
+			o := l.source.Op(maker)
+			last = maker
+			isDoomed = slices.ContainsFunc(o.Uses, func(id authority.GrantID) bool { return isBeyondCut(o, id) })
+		}
+		return isDoomed
 	}
-	return batches
 }
 
 // pack spreads some of a batch's grants over as few revocations as hold them. A thief can
@@ -273,8 +275,21 @@ func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
 	if l.log.Len() == 0 {
 		return Effect{}, ErrNoDatabase
 	}
-	var acts []*act
+	l.settle()
+	acts, err := l.barriersAmong(bodies)
+	if err != nil {
+		return Effect{}, err
+	}
 	var named []authority.GrantID
+	for _, a := range acts {
+		named = append(named, revokedBy(a)...)
+	}
+	after, _ := l.foresee(l.forecastOf(acts, nil, l.now.bars), math.MaxInt)
+	return effectBetween(l.now, after, named), l.failure()
+}
+
+// barriersAmong resolves the revocations and withdrawals among some bodies, which the founders could write.
+func (l *Ledger) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
 	for _, body := range bodies {
 		if body.Kind() != op.KindRevocation && body.Kind() != op.KindWithdrawal {
 			continue
@@ -284,12 +299,11 @@ func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
 			err = allowAct(l.catalog(), n.act.Kind, n.managed, []schema.Held{foundersGrant.Held})
 		}
 		if err != nil {
-			return Effect{}, err
+			return nil, err
 		}
-		acts, named = append(acts, n.act), append(named, revokedBy(n.act)...)
+		acts = append(acts, n.act)
 	}
-	after := l.foresee(acts, nil)
-	return effectBetween(l.now, after, named), l.failure()
+	return acts, nil
 }
 
 // effectBetween compares two views. Named is the grants that the later one's new revocations end.

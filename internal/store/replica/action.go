@@ -247,6 +247,9 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if err := r.postponeCostly(plan.bodies...); err != nil {
+		return Result{}, err
+	}
 	if plan.names, err = r.stampNames(now, plan.names); err != nil {
 		return Result{}, err
 	}
@@ -268,6 +271,24 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	result := r.answer(a.RequestID, last, isAction|int64(len(staged)), nil, warning)
 	result.Ops = mapped(staged, r.Log.ID)
 	return result, nil
+}
+
+// A PostponedError means that nothing was staged, since it would make or unmake too many grants.
+// The caller should work that out aside, and try again. See Replica.Postpones.
+type PostponedError struct{ Forecast *ledger.Forecast }
+
+func (*PostponedError) Error() string {
+	return "the change of grants must be worked out on a copy first"
+}
+
+func (r *Replica) postponeCostly(bodies ...op.Body) error {
+	if !r.Postpones {
+		return nil
+	}
+	if forecast := r.Ledger.ForecastBeyond(limit.CostlyGrants, bodies...); forecast != nil {
+		return &PostponedError{forecast}
+	}
+	return nil
 }
 
 func (r *Replica) stageAll(now time.Time, p plan) (staged []Pos, err error) {
@@ -360,13 +381,17 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
 		return Effect{}, err
 	}
+	if err := r.postponeCostly(plan.bodies...); err != nil {
+		return Effect{Warning: plan.warning}, err
+	}
 	e, err := r.Ledger.Preview(plan.bodies...)
-	effect := r.effectOf(e)
+	effect := r.EffectOf(e)
 	effect.Steps, effect.Warning = plan.steps, plan.warning
 	return effect, err
 }
 
-func (r *Replica) effectOf(e ledger.Effect) Effect {
+// EffectOf describes an effect by ids.
+func (r *Replica) EffectOf(e ledger.Effect) Effect {
 	return Effect{
 		Revocations: mapped(listed(e.Revocations), revocationState), Grants: mapped(listed(e.Grants), grantState),
 		Cancelled: len(e.Cancelled), CancelledOps: mapped(listed(e.Cancelled), r.Log.ID),

@@ -109,7 +109,7 @@ func describeProposal(v op.Verified) Proposal {
 // ReviewProposal says what a proposal would do here, whoever has signed it. Nothing may be staged.
 func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
 	review, err := r.Ledger.ReviewProposal(v)
-	effect := r.effectOf(review.Effect)
+	effect := r.EffectOf(review.Effect)
 	effect.Warning = review.Warning
 	return effect, err
 }
@@ -124,6 +124,9 @@ func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
 	}
 	if have, need := r.Ledger.Approvals(v.Op()); have < need && v.Op().DB == r.Ledger.DB() {
 		return Result{}, fmt.Errorf("%w: %d of the founders have signed, and it takes %d", schema.ErrForbidden, have, need)
+	}
+	if err := r.postponeCostly(v.Op().Body); err != nil {
+		return Result{}, err
 	}
 	p, warning, err := r.Ledger.SubmitProposal(v, force)
 	if err != nil {

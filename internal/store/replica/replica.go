@@ -72,6 +72,9 @@ type Replica struct {
 	// clients' SQL. The owner may replace it, to let others read the ledger meanwhile.
 	Aside func(func())
 
+	// Postpones lets StageAction, StageProposal and DryRun return a *PostponedError.
+	Postpones bool
+
 	folder   disk.FS
 	requests *requests
 	answers  []answer // to the staged writes
