@@ -17,7 +17,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
-- [many-grants](many-grants.md): with 1.8 million grants a write waits 7 s, and a start takes 6
+- [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation in a row that more keys wrote than a change has anchors
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
