@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -252,4 +253,65 @@ func TestAHubDoesNotHonourATicketUntilItsGroupHasBeenSynced(t *testing.T) {
 	if err := join(); !errors.Is(err, tidewatch.ErrCatchingUp) {
 		t.Errorf("with only the root synced, a second device was told: %v", err)
 	}
+}
+
+// A phone and its only peer come back from old disks, while the hub is away. The phone knows that it is a
+// copy. The relay does not, so it gives up on the hub, and from then on counts as a device that was offline.
+func TestAPeerThatHasGivenUpDoesNotVouchForACopy(t *testing.T) {
+	r := newRelayed(t)
+	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
+	oldRelay, oldPhone := backUp(t, r.relayDir), backUp(t, r.phoneDir)
+	r.relay = r.open(r.relayDir, tidewatch.Options{Peers: must(r.hub.Status()).Addrs})
+	r.openPhone(r.phoneDir)
+	must(0, r.phone.Ready(t.Context()))
+	own := must(addTask(t, r.phone, "north", "own"))
+	await(t, r.hub, own)
+	must(0, errors.Join(r.phone.Close(), r.relay.Close(), r.hub.Pause()))
+
+	r.relay = r.open(oldRelay, tidewatch.Options{})
+	must(0, r.relay.Ready(t.Context()))
+	phone := r.open(oldPhone, tidewatch.Options{Copied: true, Peers: must(r.relay.Status()).Addrs})
+	wantWaiting(t, phone, convergence, "peers of their own")
+
+	must(0, errors.Join(r.hub.Resume(), r.hub.AddPeer(must(r.relay.Status()).Addrs[0]), phone.Ready(t.Context())))
+	must(phone.Op(t.Context(), *own.Op))
+}
+
+// wantWaiting fails unless a replica refuses to answer for some time, for a reason that has some words.
+func wantWaiting(t *testing.T, db *tidewatch.DB, wait time.Duration, reason string) {
+	t.Helper()
+	brief, cancel := context.WithTimeout(t.Context(), wait)
+	defer cancel()
+	if db.Ready(brief) == nil {
+		t.Fatalf("the copy takes writes without its own acknowledged one, and synced is %t", must(db.Status()).Synced)
+	}
+	write := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: `UPDATE tasks SET priority = 2 WHERE org = 'north'`}}, Stale: true}
+	if _, err := db.Write(t.Context(), write); !errors.Is(err, tidewatch.ErrCatchingUp) {
+		t.Fatalf("a stale write gave %v", err)
+	}
+	eventually(t, "it says why it waits", func() bool { return strings.Contains(must(db.Status()).Reason, reason) })
+}
+
+// The relay has run all along, but was cut off when the phone wrote. Nothing gives the phone the hub's address.
+func TestACopyWaitsForEveryPeerThatItRemembers(t *testing.T) {
+	r := newRelayed(t)
+	hub := must(r.hub.Status()).Addrs
+	must(0, errors.Join(r.phone.Close(), r.relay.Pause()))
+	phone := r.open(r.phoneDir, tidewatch.Options{Peers: hub})
+	must(0, phone.Ready(t.Context()))
+	earlier := must(addTask(t, phone, "north", "earlier"))
+	eventually(t, "the hub acknowledges a write", func() bool { return len(must(phone.Op(t.Context(), *earlier.Op)).AckedBy) > 0 })
+	must(0, phone.Close())
+	backup := backUp(t, r.phoneDir)
+	phone = r.open(r.phoneDir, tidewatch.Options{Peers: hub})
+	must(0, phone.Ready(t.Context()))
+	own := must(addTask(t, phone, "north", "own"))
+	await(t, r.hub, own)
+	must(0, errors.Join(phone.Close(), r.hub.Pause(), r.relay.Resume()))
+
+	phone = r.open(backup, tidewatch.Options{Copied: true, Peers: must(r.relay.Status()).Addrs})
+	wantWaiting(t, phone, limit.CatchUpPatience+2*time.Second, r.hub.Key().Short())
+
+	must(0, errors.Join(r.hub.Resume(), r.hub.AddPeer(must(phone.Status()).Addrs[0]), phone.Ready(t.Context())))
+	must(phone.Op(t.Context(), *own.Op))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -176,4 +177,34 @@ func TestARetryGetsItsWholeFirstAnswerAfterItsGroupIsDropped(t *testing.T) {
 	if again := answers(); again != first {
 		t.Fatalf("with the south back, the retries get %s, and the first answers were %s", again, first)
 	}
+}
+
+func TestADropTakesBackItsAcknowledgements(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	away, awayDir := c.enrol("coordinator", "south")
+	key := laptop.Key()
+	must(0, away.AddPeer(must(laptop.Status()).Addrs[0]))
+	south, north := must(addTask(t, c.hub, "south", "evacuate")), must(addTask(t, c.hub, "north", "stay"))
+	ofAway := must(addTask(t, away, "south", "leave"))
+	isNamed := func(writer *tidewatch.DB, write tidewatch.Result) bool {
+		return slices.Contains(must(writer.Op(t.Context(), *write.Op)).AckedBy, key)
+	}
+	eventually(t, "the laptop acknowledges the writes", func() bool {
+		return isNamed(c.hub, south) && isNamed(c.hub, north) && isNamed(away, ofAway)
+	})
+	await(t, c.hub, ofAway)
+	must(0, away.Close())
+
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	if isNamed(c.hub, south) || !isNamed(c.hub, north) {
+		t.Fatal("acked_by names a peer that has deleted the write, or not one that has kept it")
+	}
+	away = c.open(awayDir, tidewatch.Options{Peers: must(laptop.Status()).Addrs})
+	eventually(t, "the writer that was away hears of it", func() bool { return !isNamed(away, ofAway) })
+
+	must(0, laptop.Close())
+	c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	eventually(t, "the laptop has the write again", func() bool { return isNamed(c.hub, south) })
 }

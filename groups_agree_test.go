@@ -254,3 +254,22 @@ func TestARowOfAGroupThatIsNotFollowedHasNoAuthor(t *testing.T) {
 		t.Fatalf("an answer that covers %v names the author of a row of the south", rows.Groups)
 	}
 }
+
+// The laptop does not hear of what becomes of its grant in the south, so an answer that rests on that is not synced.
+func TestANarrowedDeviceHasTheRolesThatItHoldsInOtherGroups(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("observer", "*")
+	await(t, laptop, must(c.hub.Grant(t.Context(), tidewatch.Grant{Key: laptop.Key(), Role: "volunteer", Scope: "south"})))
+	const query = `SELECT has_role('volunteer', 'south'), has_role('volunteer')`
+	wantRows(t, `[[1 1]]`, must(laptop.Query(t.Context(), query)))
+
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "the laptop is synced", func() bool { return must(laptop.Status()).Synced })
+	elsewhere := must(laptop.Query(t.Context(), query))
+	wantRows(t, `[[1 1]]`, elsewhere)
+	here := must(laptop.Query(t.Context(), `SELECT has_role('volunteer', 'north'), has_role('observer', 'south')`))
+	wantRows(t, `[[0 1]]`, here)
+	if elsewhere.Synced || !here.Synced {
+		t.Errorf("synced is %t with the grant in the south, and %t without it", elsewhere.Synced, here.Synced)
+	}
+}

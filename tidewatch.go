@@ -137,8 +137,8 @@ type Options struct {
 	// Offline opens the database as if paused, and does not wait for peers.
 	Offline bool
 	// Copied says that the folder is a copy, or was restored, and so may lack what this device
-	// wrote later. If it knows of peers, it then waits for one of them however long that takes,
-	// as it does when its log has been damaged.
+	// wrote later. If it knows of peers, it then waits for them however long that takes,
+	// as it waits for one when its log has been damaged.
 	Copied bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
 	AcceptOldDisk bool

@@ -52,6 +52,7 @@ const (
 	tagHeard
 	tagNotice
 	tagVoid
+	tagDropped
 )
 
 // The protocol's limits.
@@ -105,11 +106,12 @@ var layouts = map[byte]string{
 	tagInsider:       "i",
 	tagGranted:       "[b]",
 	tagProbe:         "u",
-	tagStanding:      "uu",
-	tagSigned:        "iii",
 	tagHeard:         "[88]",
 	tagNotice:        "[b]",
 	tagVoid:          "[i]",
+	tagStanding:      "uuu",
+	tagSigned:        "1ibiuiuiiii",
+	tagDropped:       "b",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

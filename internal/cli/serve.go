@@ -56,7 +56,7 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
 	flags.StringArrayVar(&f.options.Peers, "peer", nil, "a peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	flags.StringArrayVar(&f.options.Follow, "follow", nil, "follow only this `group` and the root, of those that the grants cover; may be repeated")
-	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if no peer can be reached")
+	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if its peers cannot be reached")
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")

@@ -108,6 +108,18 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	return news
 }
 
+// takeBack forgets what a peer has acknowledged in a group, and reports whether any of that was the device's own.
+func (b *ackBook) takeBack(r engine.Retraction) (news bool) {
+	b.marks = slices.DeleteFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == r.Peer && m.Scope.Has(r.Group) })
+	for chain, acks := range b.acks {
+		if b.history.PartitionOf(chain) == r.Group {
+			b.acks[chain] = slices.DeleteFunc(acks, func(a ack) bool { return a.Peer == r.Peer })
+			news = news || len(b.acks[chain]) < len(acks)
+		}
+	}
+	return news
+}
+
 // marked reports whether a peer's mark covers an operation. Leftovers are never sent.
 func (b *ackBook) marked(p engine.PeerStatus, i history.Index) bool {
 	if i > p.Acked {

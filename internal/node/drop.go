@@ -25,11 +25,25 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 	return n.do(ctx, func(ctx context.Context) error {
 		patience, cancel := context.WithTimeout(ctx, limit.CatchUpPatience)
 		defer cancel()
-		confirmed := map[op.ID]bool{}
+		confirmed, hasRetracted := map[op.ID]bool{}, false
 		for {
-			unconfirmed, err := locked(n, func() ([]op.ID, error) { return n.stopIfConfirmed(group, confirmed) })
-			if err != nil || len(unconfirmed) == 0 {
+			unconfirmed, err := locked(n, func() ([]op.ID, error) {
+				unconfirmed, err := n.unconfirmed(group, confirmed)
+				// It stops under the same locks, so that nothing more of the group is saved and acknowledged.
+				if err == nil && len(unconfirmed) == 0 && hasRetracted {
+					n.stop(ErrStopped)
+				}
+				return unconfirmed, err
+			})
+			if err != nil || len(unconfirmed) == 0 && hasRetracted {
 				return err
+			}
+			if len(unconfirmed) == 0 {
+				if err := n.retract(ctx, group); err != nil {
+					return err
+				}
+				hasRetracted = true
+				continue
 			}
 			ids := unconfirmed[:min(len(unconfirmed), wire.MaxWanted)]
 			if !n.confirm(patience, group, ids) {
@@ -42,9 +56,8 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 	})
 }
 
-// stopIfConfirmed returns the operations that a peer has yet to confirm. If there are none, it
-// stops the node, under the same locks, so that nothing more of the group is saved and acknowledged.
-func (n *Node) stopIfConfirmed(group string, confirmed map[op.ID]bool) (unconfirmed []op.ID, err error) {
+// unconfirmed returns the operations that a peer has yet to confirm.
+func (n *Node) unconfirmed(group string, confirmed map[op.ID]bool) (unconfirmed []op.ID, err error) {
 	if err := n.checkDrop(group); err != nil {
 		return nil, err
 	}
@@ -56,13 +69,44 @@ func (n *Node) stopIfConfirmed(group string, confirmed map[op.ID]bool) (unconfir
 		}
 	}
 	unconfirmed = slices.DeleteFunc(last, func(id op.ID) bool { return confirmed[id] })
-	if err := n.history.Err(); err != nil {
-		return nil, err
+	return unconfirmed, n.history.Err()
+}
+
+// retract takes back this device's acknowledgements in a group. It gives the linked peers a
+// little time to hear of that, and has the others told when they next link.
+func (n *Node) retract(ctx context.Context, group string) error {
+	const patience = time.Second
+	n.mu.Lock()
+	if !slices.Contains(n.peers.dropped, group) {
+		n.peers.dropped = append(n.peers.dropped, group)
 	}
-	if len(unconfirmed) == 0 {
-		n.stop(ErrStopped)
+	n.engine.SetDropped(time.Now(), n.peers.dropped)
+	n.mu.Unlock()
+	if err := n.savePeers(true); err != nil {
+		return fmt.Errorf("saving the list of dropped groups: %w", err)
 	}
-	return unconfirmed, nil
+	q := engine.Receipt(group)
+	n.ask(q)
+	for until := time.Now().Add(patience); time.Now().Before(until) && ctx.Err() == nil; time.Sleep(answerGap) {
+		n.mu.Lock()
+		n.engine.AskRest(time.Now(), q)
+		n.inbox.wake()
+		isHeard := q.Open+q.Unasked == 0
+		n.mu.Unlock()
+		if isHeard {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// reviewDropped stops telling peers of a dropped group once the replica has fetched it again.
+func (n *Node) reviewDropped(now time.Time) {
+	w, following := &n.peers, n.following.Load()
+	if slices.ContainsFunc(w.dropped, following.isSynced) {
+		w.dropped, w.unsaid = slices.DeleteFunc(w.dropped, following.isSynced), true
+		n.engine.SetDropped(now, w.dropped)
+	}
 }
 
 // confirm asks the peers until one says that it follows a group and has those operations.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +33,19 @@ type gate struct {
 	// stays shut until a member has vouched for the root and for each group. Some groups may have
 	// nobody in them, so if followsAll is set it is enough to have reached every peer that it knows of.
 	isOld, followsAll bool
+	// isInDoubt is set while it is a copy that may lack what an absent peer has. The gate then stays shut.
+	isInDoubt bool
+
+	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
+	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
+	proofs map[op.Key]lostWrite
+	isWary bool
+	// isMoot reports whether a proof is no reason to wait, and isUnsaved whether its write may have come and not be saved.
+	isMoot    func(member op.Key, w lostWrite) bool
+	isUnsaved func(w lostWrite) bool
+	// isHurried is set if the owner has accepted an old disk. Peers that deliver then have a fixed time from startedAt.
+	isHurried bool
+	startedAt time.Time
 
 	// vouchedAt is when it was first synced, or vouched for if its disk is old. A member who delivers can hold
 	// the gate for only so long after that. While one still does, the replica is lagging: it
@@ -51,6 +65,13 @@ type gate struct {
 	soughtCarrier bool
 	// unsynced is the followed groups that no linked peer has brought up to date.
 	unsynced []string
+}
+
+// A lostWrite is an operation that this device has provably signed.
+type lostWrite struct {
+	Op        op.ID  `json:"op"`
+	Partition string `json:"partition"`
+	Seq       uint32 `json:"seq"`
 }
 
 // A holding measures the log, but for fresh operations. It is zero only if the log is
@@ -95,6 +116,9 @@ type peerWait struct {
 
 func newGate(now time.Time, patience time.Duration, held holding, expected []op.Key) *gate {
 	g := &gate{patience: patience, reachBy: now.Add(patience), held: held, expected: map[op.Key]struct{}{}, waits: map[op.Key]*peerWait{}, rounds: wire.MaxRounds}
+	g.proofs, g.startedAt = map[op.Key]lostWrite{}, now
+	g.isMoot = func(op.Key, lostWrite) bool { return false }
+	g.isUnsaved = func(lostWrite) bool { return false }
 	for _, k := range expected {
 		g.expected[k] = struct{}{}
 	}
@@ -110,6 +134,7 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 			again = earlier(again, until)
 		}
 	}
+	g.noteProofs(peers)
 	for _, p := range peers {
 		// One that refuses may not have heard of this device's grant yet.
 		if w := g.track(now, p, held); !w.done && (p.Refusal == "" || !g.synced) {
@@ -141,12 +166,13 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 	isFetching := !again.IsZero() || held.ops == 0
 	missesPeer := unreached > 0 || len(g.expected) > 0 || g.hasUnfinishedPeer(peers, unfed)
 	isVouchedFor := g.synced && (len(unfed) == 0 || g.followsAll && !missesPeer)
-	mustWait := g.isOld && !isVouchedFor
+	mayLackOwn := g.isInDoubt || g.lacksProvedWrite()
+	mustWait := g.isOld && !isVouchedFor || mayLackOwn
 	if g.synced && !mustWait && g.vouchedAt.IsZero() {
 		g.vouchedAt = now
 	}
 	wait(g.awaitVouchers(now, peers, unfed, mustWait))
-	if isFetching || mustWait && missesPeer {
+	if isFetching || mayLackOwn || mustWait && missesPeer {
 		g.rounds = wire.MaxRounds
 	}
 	g.lagsUntil = time.Time{}
@@ -156,6 +182,34 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 		g.lagsUntil, again = again, time.Time{}
 	}
 	return again
+}
+
+// noteProofs remembers what members have proved. A proof lapses once its member has been caught up
+// with in that partition, since the write is then here, or has been cancelled and will not come.
+func (g *gate) noteProofs(peers []engine.PeerStatus) {
+	for _, p := range peers {
+		_, isKnown := g.proofs[p.Key]
+		if p.ProvedOwn && p.Member && (isKnown || len(g.proofs) < limit.AwaitedPeers) {
+			g.proofs[p.Key] = lostWrite{p.Proof.ID(), p.Proof.Partition, p.Proof.Seq}
+		}
+		if w, found := g.proofs[p.Key]; found && isLevel(p) && p.CaughtUpIn.Has(w.Partition) && !g.isUnsaved(w) {
+			delete(g.proofs, p.Key)
+		}
+	}
+	maps.DeleteFunc(g.proofs, g.isMoot)
+}
+
+// lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
+func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
+
+// delivering lists the peers that the gate is waiting for because they deliver.
+func (g *gate) delivering(now time.Time) (keys []op.Key) {
+	for k, w := range g.waits {
+		if !w.done && w.until.After(now) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
 }
 
 // hasUnfinishedPeer reports whether a peer has come, and has gone again or stalled before it was caught up with.
@@ -232,13 +286,18 @@ func (g *gate) roundsOnceOpen(now time.Time) (rounds int, until time.Time) {
 
 // isOverdue reports whether the peers that are still delivering have had their time. One that
 // has proved that the disk is old is waited for all the same, since a write would fork the key. So is
-// one that brings a group for which nobody has vouched, though a hub waits so only for another hub.
+// one that brings a group for which nobody has vouched, though a hub waits so only for another hub,
+// and a replica whose owner has accepted an old disk for none.
 func (g *gate) isOverdue(now time.Time, unfed []string) bool {
-	if g.vouchedAt.IsZero() || now.Sub(g.vouchedAt) <= limit.CatchUpOvertime {
+	since := g.vouchedAt
+	if g.isHurried {
+		since = g.startedAt
+	}
+	if since.IsZero() || now.Sub(since) <= limit.CatchUpOvertime {
 		return false
 	}
 	for _, w := range g.waits {
-		isOnlySource := slices.ContainsFunc(unfed, w.lists.Has) && (w.lists.All || !g.followsAll)
+		isOnlySource := !g.isHurried && slices.ContainsFunc(unfed, w.lists.Has) && (w.lists.All || !g.followsAll)
 		if (w.provedOwn || isOnlySource) && !w.done && w.until.After(now) {
 			return false
 		}
@@ -257,7 +316,7 @@ func (g *gate) holdsOwnChain(now time.Time, peers []engine.PeerStatus, unreached
 	if g.isReaching(unreached) && now.Before(g.reachBy) {
 		return false
 	}
-	if g.lacksCarrier && !g.soughtCarrier {
+	if g.lacksCarrier && !g.soughtCarrier || g.isInDoubt || g.lacksProvedWrite() {
 		return false
 	}
 	for _, p := range peers {
@@ -266,15 +325,15 @@ func (g *gate) holdsOwnChain(now time.Time, peers []engine.PeerStatus, unreached
 		}
 	}
 	// What a member says of this device while it is catching up may not be all.
-	isInDoubt, isConfirmed := g.isOld, false
+	needsWord, isConfirmed := g.isOld, false
 	for _, w := range g.waits {
 		if !w.done && !w.lacksOwn && w.until.After(now) {
 			return false
 		}
-		isInDoubt = isInDoubt || w.started && !w.startedReady
+		needsWord = needsWord || w.started && !w.startedReady
 		isConfirmed = isConfirmed || w.startedReady && w.lacksOwn && w.member
 	}
-	return !isInDoubt || isConfirmed && !g.lacksCarrier
+	return !needsWord || isConfirmed && !g.lacksCarrier
 }
 
 // mostAreDone reports whether it has caught up with more members than it is waiting for peers.

@@ -469,3 +469,91 @@ func TestAReplicaThatGaveUpVouchesForNothingWhileItFetchesABacklog(t *testing.T)
 		}
 	}
 }
+
+// A member proves to a hub's copy that it holds a write of the hub's which the copy lacks. Then its link breaks.
+func TestACopyWaitsForAWriteThatAMemberHasProved(t *testing.T) {
+	north, start := wire.Scope{Groups: []string{"north"}}, time.Unix(1e9, 0)
+	for name, test := range map[string]struct {
+		unsynced []string
+		refusal  string
+	}{
+		"another member has vouched for every group": {},
+		"the member's last word was a refusal":       {north.Groups, "not a member"},
+	} {
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.isOld, g.followsAll, g.unsynced = true, true, test.unsynced
+		peers := []engine.PeerStatus{
+			{Key: op.Key{1}, Member: true, CaughtUp: true},
+			{Key: op.Key{2}, Member: true, Started: true, Lists: north, Behind: 1, HasOwn: true, ProvedOwn: true},
+		}
+		for second := range 100 {
+			switch second {
+			case 1:
+				peers[1].Refusal = test.refusal
+			case 2:
+				peers = peers[:1]
+			}
+			if g.review(start.Add(time.Duration(second)*time.Second), peers, 0, holding{ops: 1}).IsZero() {
+				t.Errorf("%s: the copy answers after %d s", name, second)
+				break
+			}
+		}
+	}
+}
+
+// Nothing else says that the disk is old. The member that has the write goes away for a long time.
+func TestAProofKeepsAnyWaryReplicaWaitingUntilItsMemberIsCaughtUpWith(t *testing.T) {
+	start, other := time.Unix(1e9, 0), engine.PeerStatus{Key: op.Key{1}, Member: true, Started: true, CaughtUp: true}
+	for name, test := range map[string]struct{ isWary, isMember, waits bool }{
+		"a member":                           {true, true, true},
+		"a stranger":                         {true, false, false},
+		"the owner has accepted an old disk": {false, true, false},
+	} {
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.isWary = test.isWary
+		prover := engine.PeerStatus{Key: op.Key{2}, Member: test.isMember, Started: true, Behind: 1, HasOwn: true, ProvedOwn: true}
+		g.review(start, []engine.PeerStatus{other, prover}, 0, holding{ops: 1})
+		later, peers := start.Add(time.Hour), []engine.PeerStatus{other}
+		waits := !g.review(later, peers, 0, holding{ops: 1}).IsZero()
+		if waits != test.waits || g.holdsOwnChain(later, peers, 0) == test.waits || (g.rounds > 0) != test.waits {
+			t.Errorf("%s: it waits: %t, with %d rounds", name, waits, g.rounds)
+		}
+		prover.CaughtUp = true
+		if !g.review(later, append(peers, prover), 0, holding{ops: 1}).IsZero() {
+			t.Errorf("%s: it waits though the member has no more to give", name)
+		}
+	}
+}
+
+// A liar is the only source of the root or of a group, and delivers 25 back-dated operations a second.
+func TestAnOwnerWhoAcceptsAnOldDiskEndsTheWaitForTheOnlySource(t *testing.T) {
+	const rate, never = 25, 1000
+	honest := []engine.PeerStatus{{Key: op.Key{1}, Member: true, CaughtUp: true}}
+	for name, test := range map[string]struct {
+		others    []engine.PeerStatus
+		groups    []string
+		provedOwn bool
+		opens     int
+	}{
+		"of the root":                 {opens: 61},
+		"of a group":                  {others: honest, groups: []string{"north"}, opens: 61},
+		"of a write of this device's": {others: honest, provedOwn: true, opens: never},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.unsynced, g.isHurried = test.groups, true
+		second := 0
+		for ; second < never; second++ {
+			got := rate * second
+			liar := engine.PeerStatus{Key: op.Key{0xff}, Member: true, Behind: 1e6 - got, Fetched: uint64(got)}
+			liar.Lists, liar.ProvedOwn = wire.Scope{Groups: test.groups}, test.provedOwn
+			peers := append([]engine.PeerStatus{liar}, test.others...)
+			if g.review(start.Add(time.Duration(second)*time.Second), peers, 0, holding{1 + got, 100 * got}).IsZero() {
+				break
+			}
+		}
+		if second != test.opens || second < never && g.lagsUntil.IsZero() {
+			t.Errorf("the only source %s: it answers after %d s, and lags until %v", name, second, g.lagsUntil)
+		}
+	}
+}

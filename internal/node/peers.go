@@ -4,18 +4,22 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -23,33 +27,40 @@ const peersFile = "peers.json"
 
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
-	Keys  []op.Key             `json:"keys"`            // members it had links with, so it waits for them
-	Addrs []transport.Addr     `json:"addrs"`           // for discovery to start from
-	Added []transport.Addr     `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
-	Lost  []transport.LostPeer `json:"lost,omitempty"`  // for discovery to look for
+	Keys    []op.Key             `json:"keys"`              // members it had links with, so it waits for them
+	Keepers []op.Key             `json:"keepers,omitempty"` // those of them that have acknowledged something
+	Addrs   []transport.Addr     `json:"addrs"`             // for discovery to start from
+	Added   []transport.Addr     `json:"added,omitempty"`   // given to AddPeer, each with the member who answered there
+	Lost    []transport.LostPeer `json:"lost,omitempty"`    // for discovery to look for
 
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 
-	Restored bool `json:"restored,omitempty"` // see peerWatch
+	Restored bool                 `json:"restored,omitempty"` // see peerWatch
+	Proofs   map[op.Key]lostWrite `json:"proofs,omitempty"`   // see gate
+	Dropped  []string             `json:"dropped,omitempty"`  // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
 type peerWatch struct {
 	gate     *gate // nil once it has nothing more to decide
-	changed  bool  // a link has come or gone
+	doubt    doubt
+	changed  bool // a link has come or gone
 	reviewed time.Time
 
-	seen   map[op.Key]time.Time // when each member last had a link
-	addrs  []transport.Addr
-	lost   []transport.LostPeer
-	added  []transport.Addr // given to AddPeer; the key is zero until a member has answered
-	unsaid bool             // seen has changed since it was saved
-	saving chan struct{}    // wakes rememberPeers
+	seen    map[op.Key]time.Time // when each member last had a link
+	keepers map[op.Key]bool      // those of them that have acknowledged something, and so may have what a copy lacks
+	addrs   []transport.Addr
+	lost    []transport.LostPeer
+	added   []transport.Addr // given to AddPeer; the key is zero until a member has answered
+	unsaid  bool             // seen has changed since it was saved
+	saving  chan struct{}    // wakes rememberPeers
 
 	knewPeers bool // when it started
 	// restored is set from when a file brings operations of this device's that the log lacked, until the replica has caught up.
 	restored bool
+	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
+	dropped []string
 	// writing is held while the file is written, so that the last to be made is the one that stays.
 	writing *sync.Mutex
 
@@ -83,6 +94,10 @@ func (n *Node) watchPeers(damaged bool) {
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
+	n.peers.keepers = map[op.Key]bool{}
+	for _, k := range saved.Keepers {
+		n.peers.keepers[k] = true
+	}
 	n.recallAdded(saved.Added)
 	if access := n.replica.Ledger.AccessBy(n.key, nil); !access.Member && access.Until == 0 {
 		n.recallAdded(n.config.inviter) // the join was cut before the grant had arrived
@@ -100,10 +115,19 @@ func (n *Node) watchPeers(damaged bool) {
 	// An empty folder has yet to meet whoever has the database.
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && !n.config.Offline && !n.config.AcceptOldDisk
+	maps.Copy(n.peers.gate.proofs, saved.Proofs)
+	n.peers.gate.isMoot, n.peers.gate.isUnsaved = n.isMoot, n.isUnsaved
+	n.peers.gate.isHurried = n.config.AcceptOldDisk && n.replica.Log.Len() > 0
+	if !alone {
+		n.peers.doubt = doubt{level: wire.MaxDoubt, remembered: saved.Keepers}
+	}
 	n.readiness.update(func(s *readyState) {
 		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, n.config.Copied || saved.Restored
 	})
 	n.engine.SetRounds(n.peers.gate.rounds)
+	n.engine.SetDoubt(n.peers.doubt.level)
+	n.peers.dropped = saved.Dropped
+	n.engine.SetDropped(now, saved.Dropped)
 	n.busy.Go(n.rememberPeers)
 }
 
@@ -148,10 +172,15 @@ func (n *Node) noteAdded() {
 // was mistyped, or whose owner has gone for good, does not slow every start.
 func (w *peerWatch) toSave() savedPeers {
 	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
-	return savedPeers{
+	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
-		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored,
+		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
 	}
+	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
+	if w.gate != nil {
+		saved.Proofs = maps.Clone(w.gate.proofs)
+	}
+	return saved
 }
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
@@ -161,12 +190,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if due := w.reviewed.Add(time.Second); w.gate == nil && n.synced() && !w.changed && now.Before(due) {
 		return due
 	}
-	peers := n.engine.Peers()
-	n.members.noteOutsiders(peers)
-	for i := range peers { // the engine may learn of a grant a step later
-		_, member := n.members.group(peers[i].Key)
-		peers[i].Member = peers[i].Member || member
-	}
+	peers := n.linkedPeers()
 	w.changed, w.reviewed = false, now
 	n.noteAcks(now, peers)
 	n.notePeers(now, peers)
@@ -174,13 +198,18 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 
 	next := was
 	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)
+	hasNewDoubt := n.reviewDoubt(now, peers, was)
 	if w.gate != nil {
 		again = n.reviewGate(now, peers, &next)
+	}
+	if hasNewDoubt {
+		again = now
 	}
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
 	shown := n.shown.position()
 	groupsShown := n.reviewGroups(peers, shown)
 	w.changed = w.changed || !groupsShown
+	n.reviewDropped(now)
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		return now
 	}
@@ -193,6 +222,96 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	return again
 }
 
+// linkedPeers is the engine's account of the links, with what the node knows better.
+func (n *Node) linkedPeers() []engine.PeerStatus {
+	peers := n.engine.Peers()
+	n.members.noteOutsiders(peers)
+	for i := range peers {
+		p := &peers[i]
+		_, member := n.members.group(p.Key) // The engine may learn of a grant a step later.
+		p.Member = p.Member || member
+		// A liar may show what the device has signed in another database, or in a group that it does not want.
+		p.ProvedOwn = p.ProvedOwn && p.Proof.DB == n.replica.Ledger.DB() && n.follows(p.Proof.Partition)
+	}
+	return peers
+}
+
+func (n *Node) follows(partition string) bool {
+	return partition == schema.Root || n.history.Keeps(partition)
+}
+
+// reviewDoubt reports whether the peers have to be told of a change in it.
+func (n *Node) reviewDoubt(now time.Time, peers []engine.PeerStatus, s readyState) (changed bool) {
+	d := &n.peers.doubt
+	if d.level == 0 {
+		return false
+	}
+	d.isCopy = !s.waited && s.wary && s.copied
+	d.remembered = slices.DeleteFunc(d.remembered, n.isRevoked)
+	d.review(now, peers, n.unreached(), n.following.Load().groups)
+	return n.engine.SetDoubt(d.level)
+}
+
+// unreached counts the addresses that the replica is trying to reach.
+func (n *Node) unreached() int {
+	if n.mesh == nil {
+		return 0
+	}
+	// The mesh counts a link as reached while news of it is still in the inbox.
+	// Links come and go meanwhile, so look on both sides of asking.
+	return n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
+}
+
+// reviewProofs has the gate take in what members have proved, and has that saved.
+func (n *Node) reviewProofs(peers []engine.PeerStatus) {
+	g := n.peers.gate
+	before := maps.Clone(g.proofs)
+	g.noteProofs(peers)
+	n.peers.unsaid = n.peers.unsaid || !maps.Equal(before, g.proofs)
+}
+
+// isMoot reports whether a write that a member has proved is no reason to wait.
+func (n *Node) isMoot(member op.Key, w lostWrite) bool {
+	// If the chain is as long here, the write has come, or the key has forked already.
+	chain, found := n.history.AuthorIn(n.key, w.Partition)
+	isPassed := found && n.history.Top(chain) >= w.Seq && !n.isUnsaved(w)
+	return isPassed || !n.follows(w.Partition) || n.isRevoked(member) || n.isRevoked(n.key)
+}
+
+// isUnsaved reports whether a write is admitted and not saved, or may have been lost again with a save that failed.
+func (n *Node) isUnsaved(w lostWrite) bool {
+	i := n.history.Find(w.Op)
+	return i > n.history.Saved() || i == 0 && n.saves.failing
+}
+
+// whyWaiting names the peers that keep the gate shut, for an owner who has to decide whether to go on without them.
+func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
+	const most = 4
+	list := func(keys []op.Key) string {
+		slices.SortFunc(keys, op.Key.Compare)
+		var names []string
+		for _, k := range keys[:min(len(keys), most)] {
+			names = append(names, k.Short())
+		}
+		return strings.Join(names, ", ")
+	}
+	g := n.peers.gate
+	switch missing := n.peers.doubt.missing(peers); {
+	case g.lacksProvedWrite():
+		return fmt.Sprintf("%s has shown a write of this device that this folder lacks; to go on without it, and so fork the key, "+
+			"start with --accept-old-disk", list(slices.Collect(maps.Keys(g.proofs))))
+	case g.isInDoubt && len(missing) > 0:
+		return "it has yet to catch up with " + list(missing)
+	case g.isInDoubt && n.unreached() > 0:
+		return "it has yet to reach an address that it was given"
+	case g.isInDoubt && len(peers) > 0:
+		return "its peers have yet to catch up with peers of their own"
+	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
+		return list(g.delivering(now)) + " is still delivering; if that is not to be trusted, start with --accept-old-disk"
+	}
+	return ""
+}
+
 // isCaughtUp reports whether the replica has had all that a member had, who had itself caught up.
 func isCaughtUp(p engine.PeerStatus) bool {
 	return p.Member && p.CaughtUp && p.Rounds == 0 && p.Refusal == ""
@@ -200,20 +319,18 @@ func isCaughtUp(p engine.PeerStatus) bool {
 
 // reviewGate sets what the gate decides. It returns when it must review again, or zero.
 func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyState) (again time.Time) {
-	var unreached int
-	if n.mesh != nil {
-		// The mesh counts a link as reached while news of it is still in the inbox.
-		// Links come and go meanwhile, so look on both sides of asking.
-		unreached = n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
-	}
-	g, held := n.peers.gate, n.holding()
+	g, held, unreached := n.peers.gate, n.holding(), n.unreached()
 	following := n.following.Load()
 	// What others have written in the root is no sign that the replica has its own groups.
 	g.current = !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
 	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
 	g.unsynced, g.followsAll = following.unsynced, following.All
-	g.isOld = !s.waited && s.wary && (s.copied || s.damaged)
+	g.isWary = !s.waited && s.wary
+	g.isOld = g.isWary && (s.copied || s.damaged)
+	g.isInDoubt = g.isWary && s.copied && n.peers.doubt.level > 0
+	n.reviewProofs(peers)
 	again = g.review(now, peers, unreached, held)
+	s.awaited = n.whyWaiting(now, peers)
 	s.waited = s.waited || again.IsZero() && held.ops > 0
 	isLagging := !g.lagsUntil.IsZero()
 	s.caughtUp, s.inTouch = g.synced && !isLagging, s.inTouch && !isLagging
@@ -249,6 +366,7 @@ func (n *Node) changeReadiness(now time.Time, was, next readyState, shown histor
 		w.unsaid = w.unsaid || next.inTouch != was.inTouch
 		n.readiness.update(func(s *readyState) {
 			s.waited, s.caughtUp, s.inTouch, s.ownChain = next.waited, next.caughtUp, next.inTouch, next.ownChain
+			s.awaited = next.awaited
 		})
 	}
 	if next.waited && !was.waited {
@@ -281,8 +399,14 @@ func (m *milestone) reached(n *Node, state readyState, shown history.Pos) bool {
 // noteAcks copies the acknowledgements from the links, and has those of own writes saved now and then.
 func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
+	for _, r := range n.engine.TakeRetractions() {
+		w.unsaid = w.acks.takeBack(r) || w.unsaid
+	}
 	for _, p := range peers {
 		w.newAcks = w.acks.note(p) || w.newAcks
+		if _, isSeen := w.seen[p.Key]; isSeen && p.Acked > 0 && !w.keepers[p.Key] {
+			w.keepers[p.Key], w.unsaid = true, true
+		}
 	}
 	if w.newAcks && now.Sub(w.savedAt) > limit.AckSaveGap {
 		w.unsaid = true
@@ -309,8 +433,9 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	}
 	// A replica that is cut off forgets nobody.
 	for k, last := range w.seen {
-		if linked && now.Sub(last) > limit.PeerMemory {
+		if linked && now.Sub(last) > limit.PeerMemory && !w.doubt.awaits(k) {
 			delete(w.seen, k)
+			delete(w.keepers, k)
 			w.unsaid = true
 		}
 	}

@@ -87,7 +87,9 @@ func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapsh
 		return Rows{}, nil, err
 	}
 	position, generation := snapshot.Position(), snapshot.View().Generation
-	return newRows(result, position, covered.of(snapshot.View().Following)), func(s *replica.Snapshot) bool {
+	covered = covered.of(snapshot.View().Following)
+	covered.Synced = covered.Synced && !reads.Unsynced
+	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
 		switch {
 		case s.Position() <= position:
 			return false

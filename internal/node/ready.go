@@ -17,7 +17,7 @@ var (
 	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
 	errOwnChain   = fmt.Errorf("%w: the peers may hold writes of this device that it has lost; try again in a moment", ErrCatchingUp)
-	errCopied     = fmt.Errorf(`%w: the folder is a copy, and may lack what this device wrote later, so it waits for a peer; `+
+	errCopied     = fmt.Errorf(`%w: the folder is a copy, and may lack what this device wrote later, so it waits for its peers; `+
 		`read with "stale", or start it with --accept-old-disk if the copy is the latest`, ErrCatchingUp)
 	errRepairing = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again; "+
 		"if no peer can be reached, start it with --accept-old-disk", ErrCatchingUp)
@@ -36,6 +36,8 @@ type readyState struct {
 	inTouch  bool // that is so of a member to whom it has a link now
 	damaged  bool // operations that were cut from the log may still be missing
 	salvaged bool // all the same, it has tried the salvage file since the gate opened
+
+	awaited string // names the peers that keep the gate shut, if that is worth telling
 
 	// These may outlast damaged, since no peer need have what this device wrote.
 	lacksOwn    bool // some of the device's own operations that were cut from the log are not back
@@ -93,9 +95,18 @@ func (n *Node) CatchingUp() error {
 	case n.shown.position() == 0:
 		return errNoDatabase
 	case s.copied && s.wary:
-		return errCopied
+		return s.explain(errCopied)
+	default:
+		return s.explain(errBehind)
 	}
-	return errBehind
+}
+
+// explain adds to a refusal whom the replica is waiting for.
+func (s readyState) explain(refusal error) error {
+	if s.awaited == "" {
+		return refusal
+	}
+	return fmt.Errorf("%w (%s)", refusal, s.awaited)
 }
 
 // mayReadStale is CatchingUp for a read that takes whatever the replica holds.
@@ -110,7 +121,7 @@ func (n *Node) mayReadStale() error {
 func (n *Node) mayWriteStale() error {
 	err := n.CatchingUp()
 	switch {
-	case err != errBehind && err != errCopied:
+	case !errors.Is(err, errBehind) && !errors.Is(err, errCopied):
 		return err
 	case n.readiness.get().ownChain:
 		return nil

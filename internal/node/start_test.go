@@ -2,10 +2,14 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -95,4 +99,43 @@ func TestTheFirstStartRepairsALargeLog(t *testing.T) {
 		}
 		started.Close()
 	}
+}
+
+// Nothing says that b's disk is old. It hears a's proof while it can save nothing, and is then started with a away.
+func TestAProvedWriteIsAwaitedAfterARestart(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	old := b.fs.Kill()
+	a.enrol() // A grant is admitted only by a save, and the write comes after it.
+	b.wantNotes("first", a.note("first"))
+	a.wantNotes("firstown", b.note("own"))
+	b.Close()
+
+	var isFailing atomic.Bool
+	old.SetHook(func(c disktest.Call) error {
+		if isFailing.Load() && c.Name == logFile && c.Kind == disktest.Write {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	must(0, a.Pause())
+	b = startHost(t, old, b.config)
+	isFailing.Store(true)
+	must(0, errors.Join(a.Resume(), a.AddPeer(must(b.Status()).Addrs[0])))
+	b.eventually("the proof is saved", func() bool {
+		text, _ := disk.ReadFile(old, peersFile)
+		return bytes.Contains(text, []byte("proofs"))
+	})
+	must(0, a.Pause())
+	b.Close()
+	isFailing.Store(false)
+
+	b = startHost(t, old, b.config)
+	brief, cancel := context.WithTimeout(t.Context(), limit.CatchUpPatience+time.Second)
+	defer cancel()
+	if b.WaitReady(brief) == nil || !strings.Contains(b.CatchingUp().Error(), a.key.Short()) {
+		t.Fatalf("it lacks its own write, and says: %v", b.CatchingUp())
+	}
+	must(0, errors.Join(a.Resume(), a.AddPeer(must(b.Status()).Addrs[0]), b.WaitReady(b.ctx())))
+	b.wantNotes("firstown")
 }

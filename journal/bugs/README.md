@@ -10,7 +10,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` is deleted, a command trusts a name that a device chose for itself
-- [given-up-peer-vouches](given-up-peer-vouches.md): a peer that has given up on its own peers ends the wait of a copy
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
@@ -19,11 +18,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation in a row that more keys wrote than a change has anchors
-- [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
 - [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
-- [proved-write-forgotten](proved-write-forgotten.md): a copy can answer though a peer that has gone had proved that it lacks a write of its own
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [reused-key-inherits-children](reused-key-inherits-children.md): a key whose only insert was cancelled inherits its children and counts when it is used again
 - [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
@@ -283,6 +280,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token †
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation †
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant †
+- [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy †
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
@@ -303,6 +301,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL †
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
+- [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out †
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands †
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
@@ -313,6 +312,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first †
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
+- [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own †
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound

@@ -4,12 +4,14 @@
 
 **How it showed.** A laptop acknowledged a write and then dropped its group. The writer still listed it, though the guarantees say that the write is on the disk of each honest peer there. Another follower had confirmed that it has the write, so nothing was lost.
 
-**Cause.** An acknowledgement is never taken back.
+**Cause.** An acknowledgement was never taken back.
 
-**What was tried.** Nothing was built; two ways were reasoned about. A message that takes it back reaches only the writers who are linked, and the writer is often away. And a device that keeps all that it has acknowledged frees nothing by a drop. While drops exist, the promise can hold only for as long as the peer keeps the group.
+**Fix.** In part. The new message `Dropped` takes back a device's acknowledgements in a group. It sends that before it deletes anything, and waits up to a second for its linked peers to have had it. It keeps the group's name in `peers.json`, and says so again on every later link until it has fetched the group anew. `TestADropTakesBackItsAcknowledgements` in drop_test.go has the first reproduction, and a writer that comes back. It fails without the fix with "acked_by names a peer that has deleted the write". What is left is a writer that was away during the drop, until it next links to that device.
 
-**Test.** `TestBugAckedByNamesAPeerThatHasDroppedTheGroup` in bug_acked_by_outlasts_drop_test.go, which is expected to fail.
+**Why no fix is possible.** A writer that is away gets no message. It cannot tell a run in which its peer drops the group from one in which it does not, and in the second it has to name that peer, connected or not. So in the first the peer would have to keep the write, or refuse the drop until that writer is back, which may be never. A device acknowledges to each peer all that the peer has written, so either way most drops would free nothing, and freeing the space is all that a drop is for. The write itself is safe: a drop needs a follower's word that it has it.
 
-**Cost.** None.
+**Test.** `TestBugAckedByNamesAPeerThatHasDroppedTheGroup` in bug_acked_by_outlasts_drop_test.go, which is expected to fail. Its writer is now away during the drop.
+
+**Cost.** Protocol: one message. A drop may take a second longer, and fails if `peers.json` cannot be written.
 
 **Attempts to break it.** None yet.

@@ -1,15 +1,15 @@
-# narrowed-device-lacks-role: `has_role()` denies a grant that the device holds in a group that `--follow` leaves out
+# narrowed-device-lacks-role: `has_role()` denied a grant that the device held in a group that `--follow` left out
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** An observer of every group was also a volunteer of the south. Once it was narrowed to the north, `has_role('volunteer', 'south')` and `has_role('volunteer')` gave 0, though its grant was live.
 
-**Cause.** In a statement, `has_role()` reads `tidewatch_grants`. Since the fix of [unfollowed-grants-show](unfollowed-grants-show.md) that leaves out the groups that are not followed. The old bug was worse, since it called a revoked grant live, so that fix stays.
+**Cause.** In a statement, `has_role()` read only `tidewatch_grants`. Since the fix of [unfollowed-grants-show](unfollowed-grants-show.md) that leaves out the groups that are not followed.
 
-**What was tried.** Nothing was built, since it was found too late to test a fix. The function could ask the ledger for the device's own grants. The device would then have to keep hearing of their revocations in a group that it does not follow.
+**Fix.** The function also looks at the device's own grants in those groups, which the ledger has. The device does not hear of their revocations, so a query whose answer rests on one says `"synced": false`. Otherwise the old bug would be back, of a revoked grant that is called live in an answer that is synced. A grant in a group that the device has dropped, or has never fetched, is one that it does not have: that group reads as empty.
 
-**Test.** `TestBugANarrowedDeviceDeniesARoleThatItHolds` in bug_narrowed_device_lacks_role_test.go, which is expected to fail.
+**Test.** `TestANarrowedDeviceHasTheRolesThatItHoldsInOtherGroups` in groups_agree_test.go, which is the first reproduction with a check of `synced`. Without the fix it gets `[[0 0]]`.
 
-**Cost.** None.
+**Cost.** On such a device, a live query that calls `has_role()` may run again at every save.
 
 **Attempts to break it.** None yet.

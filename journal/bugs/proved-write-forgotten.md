@@ -1,12 +1,16 @@
-# proved-write-forgotten: a copy can answer though a peer that has gone had proved that it lacks a write of its own
+# proved-write-forgotten: a copy could answer though a peer that had gone had proved that it lacked a write of its own
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A reviewer found it while attacking the fix of [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md). A member proves that it holds a write of this device, and its link breaks.
-The copy still answers after 5 s if another member has vouched for every group, or if the first one's last word was a refusal. A write could then fork its key. This was shown at the gate, and not with whole replicas.
+**How it showed.** A reviewer found it while attacking the fix of [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md). A member proved that it held a write of this device, and its link broke.
+The copy still answered after 5 s if another member had vouched for every group, or if the first one's last word was a refusal. A write could then fork its key.
 
-**Cause.** The gate keeps that proof only as a property of one peer's wait, which `hasUnfinishedPeer` in internal/node/gate.go passes over after a refusal, and which is not consulted once every group is vouched for.
+**Cause.** The gate kept that proof only as a property of one peer's wait, which ended with that peer's patience.
 
-**What was tried.** Nothing yet. The proof is a fact about this device, and should keep the gate shut until the write is here. That must not let one member make the wait endless, as in [sole-source-holds-gate](sole-source-holds-gate.md).
+**Fix.** The proof is kept as a fact about this device, in `peers.json` too, and keeps the gate shut whether or not anything else says that the disk is old. `Signed` now has the operation's whole header, so that a liar cannot hold a replica with a signature from another database, from a group that it does not follow, or from a branch that its chain has passed. A stranger's proof does not count. A member's lapses when that member is revoked, or has been caught up with, since the write may have been cancelled. The refusal names the member.
 
-**Test.** `TestBugACopyAnswersThoughItIsKnownToLackItsOwnWrite` in internal/node/bug_proved_write_forgotten_test.go, which is expected to fail.
+**Test.** `TestACopyWaitsForAWriteThatAMemberHasProved` in internal/node/gate_test.go is the first reproduction, and fails without the fix with "the copy answers after 5 s". `TestAProofKeepsAnyWaryReplicaWaitingUntilItsMemberIsCaughtUpWith` is beside it. `TestAProvedWriteIsAwaitedAfterARestart` in internal/node/start_test.go has whole replicas.
+
+**Cost.** Protocol: the layout of `Signed`. Availability: if the only holder of such a write stays away, or holds it back, the replica waits until its owner gives `--accept-old-disk`. A proof that comes after the replica has begun to answer does not stop it.
+
+**Attempts to break it.** None yet.

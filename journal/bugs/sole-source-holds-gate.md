@@ -8,12 +8,13 @@ another member vouches for that part. `stale` reads are answered throughout.
 
 **Cause.** An honest peer with a long backlog on a slow line sends just the same, and nothing tells back-dated operations from old ones.
 
-**Fix.** In part: see [held-gate](held-gate.md). A fixed time was considered and not built. It would have a restored device answer in the middle of an honest backlog and fork
-its key, which is the worse bug, and which `TestEndlessBacklog` is there to prevent.
+**Fix.** In part: see [held-gate](held-gate.md). The wait is no longer silent, or beyond the owner's reach. After a minute the refusal and the status name the peer that is still delivering. With `--accept-old-disk` the replica then answers, with `"synced": false`, unless that peer has proved that it has a write of this device's. `TestAnOwnerWhoAcceptsAnOldDiskEndsTheWaitForTheOnlySource` in internal/node/gate_test.go shows that.
+
+**Why no fix is possible.** Take two replicas with the same folder. The first is a snapshot of a whole disk, which nothing marks as a copy. Its original went on to save, show and acknowledge 100,000 writes of one member, who is now its only peer and sends them again at 25 a second. The second was merely switched off, and that member is a liar who signs the very same operations as it sends them. Both get the same bytes at the same times, since a signature does not show when it was made. The first has an old disk, and must not answer before it has caught up, which takes over an hour. The second is asked to answer within two minutes. No rule does both, and to answer from an old disk is the worse fault. With a proved write the disk is old for certain, and the first write would fork the key.
 
 **Test.** `TestBugTheOnlySourceKeepsAStartingReplicaFromAnswering` in internal/node/bug_sole_source_holds_gate_test.go is expected to fail, with "it is still catching up after
 3600 s".
 
-**Cost.** None known.
+**Cost.** A replica that is started with `--accept-old-disk` may answer in the middle of an honest backlog.
 
 **Attempts to break it.** None yet.

@@ -31,6 +31,9 @@ func (l *Ledger) SetFollower(key op.Key, only []string) {
 type Following struct {
 	Limited bool
 	Groups  []string // if Limited, those that it has beside the root, ascending
+
+	// HeldElsewhere is the device's own live grants that lie in other groups, as far as it has heard. It has no bearing on the set.
+	HeldElsewhere []schema.Held
 }
 
 // Has reports whether a partition is in the set.
@@ -50,7 +53,16 @@ func (l *Ledger) following() Following {
 	if all {
 		return Following{}
 	}
-	return Following{Limited: true, Groups: groups}
+	f := Following{Limited: true, Groups: groups}
+	if len(l.Narrowed()) == 0 {
+		return f
+	}
+	for id := range atMost(limit.ReadableGroups, l.authority.LiveGrants(l.follower.key)) {
+		if g, _ := l.authority.Grant(id); !f.Has(g.Partition) {
+			f.HeldElsewhere = append(f.HeldElsewhere, g.Held)
+		}
+	}
+	return f
 }
 
 // isNewcomer reports whether the key has never been known to hold a grant.

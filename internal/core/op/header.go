@@ -106,3 +106,17 @@ func (s *SignedHeader) ID() ID { return s.id(&s.Content) }
 
 // SignedHeader is the operation's header, with its author's signature.
 func (o *Op) SignedHeader() SignedHeader { return SignedHeader{o.Header(), o.content, o.Sig} }
+
+// Append appends the encoding that ReadSignedHeader reads.
+func (s *SignedHeader) Append(b []byte) []byte {
+	return append(append(s.appendTo(b), s.Content[:]...), s.Sig[:]...)
+}
+
+// ReadSignedHeader fails r unless a well-formed one is next. It does not check the signature.
+func ReadSignedHeader(r *codec.Reader) (s SignedHeader) {
+	s.Header = readHeader(r)
+	s.check(r)
+	r.Fill(s.Content[:])
+	r.Fill(s.Sig[:])
+	return s
+}

@@ -52,8 +52,7 @@ func Branches(headers []SignedHeader) int {
 func appendEvidence(b []byte, evidence []SignedHeader) []byte {
 	b = codec.AppendInt(b, len(evidence))
 	for i := range evidence {
-		s := &evidence[i]
-		b = append(append(s.appendTo(b), s.Content[:]...), s.Sig[:]...)
+		b = evidence[i].Append(b)
 	}
 	return b
 }
@@ -67,10 +66,7 @@ func (d *decoder) proofSeal(o *Op, body Proof) {
 	var last ID
 	for i := range o.Evidence {
 		s := &o.Evidence[i]
-		s.Header = readHeader(&d.Reader)
-		s.check(&d.Reader)
-		d.Fill(s.Content[:])
-		d.Fill(s.Sig[:])
+		*s = ReadSignedHeader(&d.Reader)
 		id := s.ID()
 		if cmp.Or(s.DB, id) != o.DB || s.Partition != o.Partition || s.Author != o.Evidence[0].Author {
 			d.Failf("a proof's signed headers must have one author, and its database and partition")

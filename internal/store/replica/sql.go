@@ -38,6 +38,8 @@ type sqlDevice struct {
 	finder         *tables.WriteFinder // nil until it is needed
 	readMergeState bool
 	askedSpent     bool
+	// askedElsewhere is set once HoldsElsewhere has had grants to look through, and foundElsewhere once one has fitted.
+	askedElsewhere, foundElsewhere bool
 }
 
 func (d *sqlDevice) version() sandbox.Version {
@@ -59,6 +61,14 @@ func (d *sqlDevice) MayDefine() error {
 }
 
 func (d *sqlDevice) FollowsAll() bool { return !d.snapshot.view.Following.Limited }
+
+func (d *sqlDevice) HoldsElsewhere(fits func(schema.Held) bool) bool {
+	following := d.snapshot.view.Following
+	found := slices.ContainsFunc(following.HeldElsewhere, fits)
+	d.askedElsewhere = d.askedElsewhere || len(following.HeldElsewhere) > 0
+	d.foundElsewhere = d.foundElsewhere || found
+	return found
+}
 
 func (d *sqlDevice) LastWrite(table schema.TableID, key []op.Value) (w sandbox.LastWrite, found bool, err error) {
 	log := d.snapshot.log
@@ -91,9 +101,10 @@ func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Res
 	if d.readMergeState {
 		reads = sandbox.Reads{} // its pages are not among them
 	}
-	if d.askedSpent {
-		reads = sandbox.Reads{} // Spending is in no page.
+	if d.askedSpent || d.askedElsewhere {
+		reads = sandbox.Reads{} // Those are in no page.
 	}
+	reads.Unsynced = d.foundElsewhere
 	return result, reads, err
 }
 

@@ -70,6 +70,8 @@ type Device interface {
 	MayDefine() error
 	// FollowsAll reports whether the tables have the rows of every group.
 	FollowsAll() bool
+	// HoldsElsewhere reports whether the device has a live grant that fits, and that tidewatch_grants leaves out with its group.
+	HoldsElsewhere(fits func(schema.Held) bool) bool
 	// Spent is what has been spent under a grant, which tidewatch_issued names by a local number.
 	Spent(grant int64) int64
 
@@ -83,6 +85,9 @@ type Reads struct {
 	set       pages.ReadSet
 	catalog   [32]byte
 	isOutline bool // it depends on nothing else
+
+	// Unsynced is set if it rests on a grant in a group that is not followed, and so may be out of date.
+	Unsynced bool
 }
 
 // Stale reports whether the query may give another result on v. It errs only

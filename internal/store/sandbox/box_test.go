@@ -52,8 +52,9 @@ type fixture struct {
 // founder is a Device that may do anything.
 type founder struct{ Device }
 
-func (founder) MayDefine() error { return nil }
-func (founder) FollowsAll() bool { return true }
+func (founder) MayDefine() error                           { return nil }
+func (founder) HoldsElsewhere(func(schema.Held) bool) bool { return false }
+func (founder) FollowsAll() bool                           { return true }
 
 func (f *fixture) version() Version { return Version{f.snap, f.catalog, founder{}} }
 

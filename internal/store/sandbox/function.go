@@ -94,12 +94,18 @@ func (c *conn) hasRole(args []op.Value) (op.Value, error) {
 			return op.Value{}, err
 		}
 	}
+	fits := func(held schema.Held) bool {
+		covers := len(args) == 1 || c.catalog.Covers(held.Scope, args[1].Text())
+		return covers && (held.Role == wanted || c.catalog.Outranks(held.Role, wanted))
+	}
 	for _, grant := range c.grants.Rows {
 		role, _ := c.catalog.Role(grant[0].Text())
-		covers := len(args) == 1 || c.catalog.Covers(grant[1].Text(), args[1].Text())
-		if covers && (role == wanted || c.catalog.Outranks(role, wanted)) {
+		if fits(schema.Held{Role: role, Scope: grant[1].Text()}) {
 			return op.Int(1), nil
 		}
+	}
+	if c.device.HoldsElsewhere(fits) {
+		return op.Int(1), nil
 	}
 	return op.Int(0), nil
 }

@@ -98,6 +98,7 @@ func (l *link) judge() {
 		l.updateShared()
 		e.news = true
 	}
+	l.tellDropped()
 }
 
 // onCredentials keeps what shows that the peer is a member, or once was, for as long as there is room.

@@ -105,7 +105,11 @@ type Engine struct {
 	leaf      bool   // as the owner has asked
 	strained  bool   // as the owner has said
 	rounds    uint64 // see SetRounds
+	doubt     uint64 // see SetDoubt
 	probes    uint64 // the number of the latest Probe
+
+	dropped     []string     // see SetDropped
+	retractions []Retraction // see TakeRetractions
 
 	links    []*link // oldest first
 	byNumber [missing.MaxLinks]*link

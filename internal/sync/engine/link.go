@@ -28,6 +28,7 @@ type link struct {
 	reading // in which it is the sender
 	questioning
 	noticing
+	retracting
 
 	out         outbox
 	share       *uplink.Link
@@ -81,6 +82,8 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.onNotice(m)
 	case *wire.Void:
 		l.onVoid(m)
+	case *wire.Dropped:
+		return l.onDropped(m)
 	default:
 		return l.fromSender(now, m)
 	}

@@ -77,9 +77,7 @@ func (e *Engine) AskRest(now time.Time, q *Question) {
 			q.Unasked++
 			continue
 		}
-		// The link's own permit is narrowed to what this replica follows.
-		access := e.history.Access(l.peer.Key, l.hello.Rules, l.credentials)
-		if access.Member && scopeOf(access.Groups, access.All).Has(q.group) {
+		if l.mayRead(q.group) {
 			l.question, l.lastAsking = q, this
 			q.Open++
 			l.out.add(q.message)

@@ -43,7 +43,7 @@ type believing struct {
 	revisedAt time.Time
 
 	// signed is an operation that this device has provably signed, and that it lacks and the peer has.
-	signed op.ID
+	signed *op.SignedHeader
 	// maySign is set from the start of a list until the peer has shown such a signature.
 	maySign bool
 }
@@ -56,6 +56,14 @@ func (e *Engine) SetRounds(rounds int) (changed bool) {
 	return changed
 }
 
+// SetDoubt says whether this replica may lack what an absent peer has, from wire.MaxDoubt down
+// to zero, which is how an Engine starts. It reports whether that is a change, which the next Flush sends.
+func (e *Engine) SetDoubt(doubt int) (changed bool) {
+	changed = e.doubt != uint64(doubt)
+	e.doubt = uint64(doubt)
+	return changed
+}
+
 // Probe asks every peer, and all that link later, to list what it has now. It returns a number,
 // which a peer's Probed reaches once all that is held here.
 func (e *Engine) Probe() uint64 {
@@ -65,21 +73,27 @@ func (e *Engine) Probe() uint64 {
 
 // warn tells the reader at once if this replica is further from having caught up than it has said.
 func (l *link) warn() {
-	if rounds := l.engine.rounds; rounds > l.stated.Rounds {
-		l.stated.Rounds = rounds
+	if e := l.engine; e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt {
+		l.stated.Rounds = max(l.stated.Rounds, e.rounds)
+		l.stated.Doubt = max(l.stated.Doubt, e.doubt)
 		l.out.add(new(l.stated))
 	}
 }
 
+// standing is this replica's at present.
+func (l *link) standing() wire.Standing {
+	return wire.Standing{Probe: l.probe, Rounds: l.engine.rounds, Doubt: l.engine.doubt}
+}
+
 // owesStanding reports whether the reader has yet to be told of this replica's present standing.
 func (l *link) owesStanding() bool {
-	return l.feed.Open() && l.permit.until == 0 && l.stated != wire.Standing{Probe: l.probe, Rounds: l.engine.rounds}
+	return l.feed.Open() && l.permit.until == 0 && l.stated != l.standing()
 }
 
 // sendStanding states this replica's standing, once the list has all that goes with it.
 func (l *link) sendStanding() {
 	e := l.engine
-	if present := (wire.Standing{Probe: l.probe, Rounds: e.rounds}); present != l.next {
+	if present := l.standing(); present != l.next {
 		l.next, l.nextAfter = present, e.history.Len()
 	}
 	if l.owesStanding() && l.feed.HasListed(l.nextAfter) {
@@ -104,6 +118,7 @@ func (l *link) onStanding(m *wire.Standing) error {
 	}
 	l.claimed, l.claimedAfter = *m, l.list.End()
 	l.believed.Rounds = max(l.believed.Rounds, m.Rounds)
+	l.believed.Doubt = max(l.believed.Doubt, m.Doubt)
 	l.engine.news = true
 	return nil
 }
@@ -159,7 +174,7 @@ func (l *link) sendSigned(latest dag.Index, terms feed.Terms) {
 		return
 	}
 	if o, err := history.Op(latest); err == nil { // The history remembers a failure.
-		l.out.add(&wire.Signed{ID: o.ID, Sig: o.Sig})
+		l.out.add(&wire.Signed{Header: o.SignedHeader()})
 	}
 }
 
@@ -168,17 +183,18 @@ func (l *link) onSigned(m *wire.Signed) error {
 		return errors.New("a signature that follows no start of a list")
 	}
 	l.maySign = false
-	if !(op.Signing{Key: &l.engine.config.Key, ID: &m.ID, Sig: &m.Sig}).IsGood() {
+	header, id := m.Header, m.Header.ID()
+	if header.Author != l.engine.config.Key || !(op.Signing{Key: &header.Author, ID: &id, Sig: &header.Sig}).IsGood() {
 		return op.ErrSignature
 	}
-	l.signed = m.ID
+	l.signed = &header
 	return nil
 }
 
 // provedOurs reports whether the peer has proved that this device lacks an operation of its own.
 func (l *link) provedOurs() bool {
-	if l.signed != (op.ID{}) && l.engine.history.Find(l.signed) != 0 {
-		l.signed = op.ID{}
+	if l.signed != nil && l.engine.history.Find(l.signed.ID()) != 0 {
+		l.signed = nil
 	}
-	return l.signed != op.ID{}
+	return l.signed != nil
 }

@@ -26,10 +26,13 @@ type PeerStatus struct {
 	HasOwn   bool   // it had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
 
-	// ProvedOwn is set if it has shown this device's signature of an operation that we still lack.
+	// ProvedOwn is set if it has shown this device's signature of an operation that we still lack. Proof is its header.
 	ProvedOwn bool
+	Proof     op.SignedHeader
 	// Rounds is zero if it had itself caught up by the time that CaughtUp speaks of. See SetRounds.
 	Rounds int
+	// Doubt is zero if by then it missed no peer that may have had more. See SetDoubt.
+	Doubt int
 	// Probed is the latest Probe for which we hold all that it had then.
 	Probed uint64
 
@@ -66,7 +69,10 @@ func (l *link) status() PeerStatus {
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(l.permit.scope),
-		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Probed: l.believed.Probe,
+		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
+	}
+	if status.ProvedOwn {
+		status.Proof = *l.signed
 	}
 	if view := l.list.View(); view != nil {
 		status.Lists = view.Scope().Intersect(l.permit.scope)

@@ -91,6 +91,7 @@ var makers = [tagLimit]func() Message{
 	tagHeard:         fresh[Heard],
 	tagNotice:        fresh[Notice],
 	tagVoid:          fresh[Void],
+	tagDropped:       fresh[Dropped],
 }
 
 func fresh[T any, M interface {

@@ -25,6 +25,7 @@ const (
 	MaxCredentials     = 64                     // operations in a Credentials or a Granted
 	MaxGranted         = 16                     // Granted messages on one link, and likewise Credentials
 	MaxRounds          = 8                      // in a Standing
+	MaxDoubt           = 16                     // in a Standing
 	MaxRuns            = 4096                   // in a Pull
 	MaxEntries         = 1024                   // in an Entries, an Identify or an IDs
 	MaxWanted          = 1024                   // ids in a WantAncestors, a WantLost or a Confirm
@@ -90,6 +91,7 @@ const (
 	tagHeard
 	tagNotice
 	tagVoid
+	tagDropped
 	tagLimit
 )
 
@@ -467,31 +469,25 @@ func (m *Probe) read(r *codec.Reader)   { m.Number = readNumber(r) }
 type Standing struct {
 	Probe  uint64 // they have all that the sender had when the Probe with this number came
 	Rounds uint64 // zero if it has caught up, and otherwise how far it is from that
+	Doubt  uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
 }
 
 func (m *Standing) Append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendInt(append(b, tagStanding), m.Probe), m.Rounds)
+	b = codec.AppendInt(append(b, tagStanding), m.Probe)
+	return codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
 }
 
 func (m *Standing) read(r *codec.Reader) {
 	m.Probe = readNumber(r)
 	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
+	m.Doubt = r.AtMost(MaxDoubt, "a doubt")
 }
 
-// Signed has the reader's own signature of an operation that the sender holds.
-type Signed struct {
-	ID  op.ID
-	Sig op.Signature
-}
+// Signed has the signed header of an operation of the reader's own that the sender holds.
+type Signed struct{ Header op.SignedHeader }
 
-func (m *Signed) Append(b []byte) []byte {
-	return append(append(append(b, tagSigned), m.ID[:]...), m.Sig[:]...)
-}
-
-func (m *Signed) read(r *codec.Reader) {
-	r.Fill(m.ID[:])
-	r.Fill(m.Sig[:])
-}
+func (m *Signed) Append(b []byte) []byte { return m.Header.Append(append(b, tagSigned)) }
+func (m *Signed) read(r *codec.Reader)   { m.Header = op.ReadSignedHeader(r) }
 
 func readNumber(r *codec.Reader) uint64 { return r.AtMost(maxNumber, "a number") }
 

@@ -51,3 +51,9 @@ func (m *Confirmed) Append(b []byte) []byte {
 }
 
 func (m *Confirmed) read(r *codec.Reader) { m.Yes = r.AtMost(1, "a yes or no") == 1 }
+
+// Dropped takes back all that the reader has acknowledged in a group, which it is deleting or has deleted.
+type Dropped struct{ Group string }
+
+func (m *Dropped) Append(b []byte) []byte { return codec.AppendBytes(append(b, tagDropped), m.Group) }
+func (m *Dropped) read(r *codec.Reader)   { m.Group = string(r.Bytes(limit.NameBytes, "a group's name")) }

@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file has how a device that drops a group takes back what it has acknowledged there.
+// A peer remembers acknowledgements after the link has closed, so it is told on every later link too.
+
+// A Retraction is a peer's word that it no longer holds what it has acknowledged in a group.
+type Retraction struct {
+	Peer  op.Key
+	Group string
+}
+
+// retracting is a link's part in that.
+type retracting struct {
+	droppedTold []string // the groups of which the peer has been told
+	droppedSeen int      // the number of the peer's Dropped messages
+}
+
+// SetDropped names the groups in which this replica takes back its acknowledgements. Each
+// peer that may read one of them is told, before any question that is asked afterwards.
+func (e *Engine) SetDropped(now time.Time, groups []string) {
+	e.dropped = slices.Clone(groups)
+	for _, l := range e.links {
+		l.tellDropped()
+	}
+	e.wakeBy(now)
+}
+
+// Receipt asks those who may read a group for any answer, which shows that they have had all that was sent before.
+func Receipt(group string) *Question { return Confirmation(group, []op.ID{{}}) }
+
+// TakeRetractions returns those that have come since the last call.
+func (e *Engine) TakeRetractions() []Retraction {
+	taken := e.retractions
+	e.retractions = nil
+	return taken
+}
+
+func (l *link) tellDropped() {
+	for _, group := range l.engine.dropped {
+		isDue := l.greeted() && len(l.droppedTold) < wire.MaxGroups && !slices.Contains(l.droppedTold, group)
+		if isDue && l.mayRead(group) {
+			l.droppedTold = append(l.droppedTold, group)
+			l.out.add(&wire.Dropped{Group: group})
+		}
+	}
+}
+
+// mayRead reports whether the peer's grants cover a group. The link's own permit is narrowed to what this replica follows.
+func (l *link) mayRead(group string) bool {
+	access := l.engine.history.Access(l.peer.Key, l.hello.Rules, l.credentials)
+	return access.Member && scopeOf(access.Groups, access.All).Has(group)
+}
+
+func (l *link) onDropped(m *wire.Dropped) error {
+	l.droppedSeen++
+	if l.droppedSeen > wire.MaxGroups || m.Group == schema.Root {
+		return errors.New("too many dropped groups, or the root among them")
+	}
+	l.engine.retractions = append(l.engine.retractions, Retraction{l.peer.Key, m.Group})
+	l.engine.news = true
+	return nil
+}
