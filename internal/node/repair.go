@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,7 +30,9 @@ func (n *Node) sleep(d time.Duration) bool {
 
 // scrub reads the log slowly, to find decay while peers still have good copies.
 func (n *Node) scrub() {
-	for next, pause := replica.Pos(1), limit.ScrubGap; n.sleep(pause); {
+	next := scrubStart(n.shown.position())
+	isPartial := next > 1
+	for pause := limit.ScrubGap; n.sleep(pause); {
 		latest := n.shown.current()
 		latest.Release()
 		var err error
@@ -39,9 +42,18 @@ func (n *Node) scrub() {
 		}
 		pause = limit.ScrubGap
 		if next > latest.Position() {
-			next, pause = 1, limit.ScrubRest
+			if !isPartial {
+				pause = limit.ScrubRest
+			}
+			next, isPartial = 1, false
 		}
 	}
+}
+
+// scrubStart is where in a log of that length the first pass begins. It is random, so
+// that a device which only ever runs briefly does not check just the beginning.
+func scrubStart(length replica.Pos) replica.Pos {
+	return 1 + rand.N(max(length, 1))/limit.ScrubOps*limit.ScrubOps
 }
 
 // A repair follows a cut of the log. Peers bring back what they have, and the

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -151,6 +152,23 @@ func TestARequestIDOutlastsAPowerCutAndARepair(t *testing.T) {
 	b.eventually("the repair ends", b.synced)
 	if again := must(b.noteOnce("request", insert)); *again.Op != *first.Op {
 		t.Error("the retry wrote again")
+	}
+}
+
+// The write's own record decays after a power cut, and the peer's copy has no request id.
+func TestARequestIDOutlastsAPowerCutAndTheLossOfItsWrite(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	first := must(b.noteOnce("request", `INSERT INTO notes VALUES ('decays', NULL)`))
+	a.wantNotes("decays", *first.Op)
+	left := b.fs.Crash(nil)
+	b.Close()
+	decay(left, "decays")
+
+	b = startHost(t, left, b.config)
+	b.eventually("the repair ends", b.synced)
+	if again, err := b.noteOnce("request", `INSERT INTO notes VALUES ('again', NULL)`); err != nil || *again.Op != *first.Op {
+		t.Errorf("the retry wrote again, or failed: %v", err)
 	}
 }
 
@@ -374,4 +392,17 @@ func tearImitation(t *testing.T, a *host, frame func(member *host) []byte) (vict
 	must(0, file.Close())
 
 	return startHost(t, torn, Config{Signer: victim.config.Signer, Peers: must(a.Status()).Addrs})
+}
+
+func TestBriefRunsScrubEveryPartOfALongLog(t *testing.T) {
+	const parts = 10
+	starts := map[replica.Pos]bool{}
+	for range 1000 {
+		starts[scrubStart(parts*limit.ScrubOps)] = true
+	}
+	for part := range replica.Pos(parts) {
+		if !starts[1+part*limit.ScrubOps] || len(starts) != parts || scrubStart(0) != 1 {
+			t.Fatalf("the passes begin only at %v", starts)
+		}
+	}
 }

@@ -80,9 +80,10 @@ func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 // requests remembers the latest answers, in a file used as a ring.
 //
 // No operation may be durable without its answer, or a retry would write twice.
-// Row changes carry theirs into the log as a memo, so a write takes no fsync here. The
-// ring catches up before the log has grown by lag, and Open reads that much of the
-// log's end. The other answers are rare, and are fsynced before the log is.
+// Row changes carry theirs into the log as a memo, and the ring is fsynced just after
+// it, since damage to the log would take the memo. If that fails, the ring catches up
+// before the log has grown by lag, and Open reads that much of the log's end. The other
+// answers are fsynced before the log is.
 type requests struct {
 	folder   disk.FS
 	file     disk.File // nil until the first save
@@ -319,8 +320,8 @@ func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())
 	return nil
 }
 
-// afterCommit remembers the answers that the log has saved. They are written at
-// once, so that the ring has them if the log's end is damaged.
+// afterCommit remembers the answers that the log has saved. They are fsynced at
+// once, so that the ring has them if the log's end is damaged, also after a power cut.
 func (r *requests) afterCommit(answers []answer, aside func(func())) {
 	first := len(r.unsynced)
 	for _, a := range answers {
@@ -328,8 +329,17 @@ func (r *requests) afterCommit(answers []answer, aside func(func())) {
 			r.unsynced = append(r.unsynced, r.add(a))
 		}
 	}
-	if first < len(r.unsynced) {
-		aside(func() { _ = r.write(r.unsynced[first:]) }) // if it fails, beforeCommit tries again
+	if first == len(r.unsynced) {
+		return
+	}
+	var err error
+	aside(func() {
+		if err = r.write(r.unsynced); err == nil {
+			err = r.file.Sync()
+		}
+	})
+	if err == nil { // Otherwise a later commit tries again.
+		r.unsynced = nil
 	}
 }
 

@@ -1,0 +1,15 @@
+# destroyed-write-forgets-request-id: after a power cut and damage to a write's own record, its retry wrote again
+
+**Status:** fixed.
+
+**How it showed.** `TestNoAnsweredWriteIsLostWhicheverCallOfTheDiskFails` found it in about a third of its first 60 seeds. A write with a request id was answered, and reached a peer. The power failed, and a sector of that write turned to zeros. The repair brought the write back, and its retry made a second one.
+
+**Cause.** The only durable copy of the request id was a note on the write's own record. The file `requests` was written at once, and fsynced only much later. A peer's copy has no note.
+
+**Fix.** `requests` is fsynced after the log, and before the answer. If that fails the write still counts, and the next one tries again. The retry of a write whose record was destroyed has its operation and its count of rows, and still no `results`, whose only copy was in that record.
+
+**Test.** `TestARequestIDOutlastsAPowerCutAndTheLossOfItsWrite` in internal/node/repair_test.go. It fails without the fix with "the retry wrote again".
+
+**Cost.** One more fsync for each save that has a write with a request id, which makes three.
+
+**Attempts to break it.** None yet.
