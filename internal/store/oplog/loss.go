@@ -1,6 +1,7 @@
 package oplog
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,7 +13,9 @@ import (
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
-// lossFile holds a Loss. It counts only while SalvageFile exists.
+// lossFile holds a Loss. It counts only while SalvageFile exists. It is the only record of what has been destroyed,
+// and is on a disk that decays. So it has two equal halves of whole sectors, each a lossCopy and then spaces.
+// If the disk has no room for that, it is just one lossCopy.
 const lossFile = SalvageFile + ".json"
 
 // mostLost bounds each list of a Loss.
@@ -33,6 +36,23 @@ type Loss struct {
 	Mended bool `json:"mended,omitempty"`
 }
 
+// A lossCopy is an encoded Loss with its checksum.
+type lossCopy struct {
+	Sum  uint32          `json:"sum"`
+	Loss json.RawMessage `json:"loss"`
+}
+
+// decodeLoss reads the first sound half of lossFile.
+func decodeLoss(text []byte) (loss Loss, ok bool) {
+	for _, half := range [][]byte{text[:len(text)/2], text[len(text)/2:], text} {
+		var c lossCopy
+		if json.Unmarshal(half, &c) == nil && c.Sum == checksum(c.Loss, 0) && json.Unmarshal(c.Loss, &loss) == nil {
+			return loss, true
+		}
+	}
+	return Loss{}, false
+}
+
 // ReadLoss returns what the cuts since the last repair have lost. It reports false if that is not known.
 func ReadLoss(folder disk.FS) (loss Loss, known bool) {
 	const tries = 16 // A fault may pass, and one that does not must not hold up the repair.
@@ -45,8 +65,8 @@ func ReadLoss(folder disk.FS) (loss Loss, known bool) {
 		if found && err != nil && !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if found && err == nil && json.Unmarshal(text, &loss) == nil {
-			return loss, true
+		if found && err == nil {
+			return decodeLoss(text)
 		}
 		break
 	}
@@ -68,7 +88,15 @@ func (l Loss) Save(folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(folder, lossFile, text)
+	one, err := json.Marshal(lossCopy{checksum(text, 0), text})
+	if err != nil {
+		return err
+	}
+	half := slices.Concat(one, bytes.Repeat([]byte(" "), atomicBytes-len(one)%atomicBytes))
+	if err := disk.WriteFile(folder, lossFile, slices.Concat(half, half)); !disk.IsFull(err) {
+		return err
+	}
+	return disk.WriteFile(folder, lossFile, one)
 }
 
 // latest adds to a list the ids that it lacks, and keeps the last mostLost.

@@ -96,7 +96,7 @@ func (r *recovery) offerOwnRecords() error {
 
 // roomToCut is about how many free bytes the least salvage takes, with all else that a cut writes.
 func (r *recovery) roomToCut() int64 {
-	const lesserFiles = 1 << 20
+	const lesserFiles = 2 << 20
 	room := byteCounter(lesserFiles)
 	if r.sectors.hides(r.end) {
 		room += byteCounter(r.end % r.opts.partBytes)

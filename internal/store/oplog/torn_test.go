@@ -286,3 +286,16 @@ func TestALostSectorWithOneBitSetIsNotTakenForDamage(t *testing.T) {
 	equal(t, "the damage with a sector lost at", space, after.Damage(), nil)
 	equal(t, "the length with a sector lost at", space, after.Len(), l.Len()-1)
 }
+
+func TestTheRecordOfALossOutlastsAnyBadBit(t *testing.T) {
+	folder, want := disktest.New(), Loss{Kept: 1, Had: 3, Own: []op.ID{{1}}, Others: []op.ID{{2}}}
+	check(t, errors.Join(disk.WriteFile(folder, SalvageFile, nil), want.Save(folder)))
+	text, err := disk.ReadFile(folder, lossFile)
+	check(t, err)
+	for bit := range uint(8 * len(text)) {
+		decayed := folder.Kill()
+		decayed.Flip(lossFile, int64(bit/8), bit%8)
+		got, _ := ReadLoss(decayed)
+		equal(t, "the loss with the bad bit", bit, got, want)
+	}
+}
