@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	firstRun = flag.Uint64("first-run", 0, "the first seed of TestRandomRunsWithGroups")
+	firstRun = flag.Uint64("first-run", 0, "the first seed of the random runs with groups")
 	runs     = flag.Uint64("runs", 3, "how many seeds it tries")
 )
 
@@ -56,12 +56,19 @@ type randomDevice struct {
 	options     tidewatch.Options
 	paused      bool
 	restored    bool // so it may have lost what it acknowledged
+
+	// These are about all that has happened to it, whether or not that still stands.
+	scopes     []string
+	granters   []*randomDevice
+	wasRevoked bool
+	hasActed   bool // it has granted, revoked, withdrawn or submitted
 }
 
 type randomWrite struct {
 	op     tidewatch.ID
 	group  string
 	author *randomDevice
+	id     int
 }
 
 type randomRun struct {
@@ -72,6 +79,9 @@ type randomRun struct {
 	writes      []randomWrite
 	revocations []tidewatch.ID
 	barriers    []tidewatch.ID // revocations, withdrawals and policy changes
+
+	barredDigits []int
+	claims       *claims // nil unless every claim is checked
 }
 
 func pick[T any](r *randomRun, among []T) T { return among[r.random.IntN(len(among))] }
@@ -94,6 +104,7 @@ func newRandomRun(t *testing.T, seed uint64) *randomRun {
 			granted = must(r.hub.Grant(t.Context(), g))
 		}
 		await(t, r.hub.DB, granted)
+		d.scopes, d.granters, granter.hasActed = []string{g.Scope}, []*randomDevice{granter}, true
 		d.options.Peers = slices.Concat(r.hub.options.Listen, granter.options.Listen)
 		r.open(d)
 		must(0, d.Ready(t.Context()))
@@ -114,6 +125,7 @@ func (r *randomRun) note(d *randomDevice, what string, result tidewatch.Result, 
 
 func (r *randomRun) noteBarrier(d *randomDevice, what string, result tidewatch.Result, err error) {
 	r.note(d, what, result, err)
+	d.hasActed = d.hasActed || err == nil
 	r.barriers = append(r.barriers, result.Ops...)
 	if result.Op != nil {
 		r.barriers = append(r.barriers, *result.Op)
@@ -130,10 +142,14 @@ func (r *randomRun) step() {
 		g := tidewatch.Grant{Key: other.Key(), Role: pick(r, randomRoles[1:]), Scope: pick(r, randomGroups)}
 		result, err := actor.Grant(ctx, g)
 		r.note(actor, fmt.Sprint("grant ", g.Key.Short(), " ", g.Role, " ", g.Scope), result, err)
+		if err == nil {
+			other.scopes, other.granters, actor.hasActed = append(other.scopes, g.Scope), append(other.granters, actor), true
+		}
 	case choice < 12:
 		revocation := tidewatch.Revocation{Key: other.Key(), KeepNone: r.random.IntN(2) == 0}
 		result, err := actor.Revoke(ctx, revocation)
 		r.noteBarrier(actor, fmt.Sprint("revoke ", other.Key().Short(), " ", revocation.KeepNone), result, err)
+		other.wasRevoked = other.wasRevoked || err == nil
 		if err == nil && result.Op != nil {
 			r.revocations = append(r.revocations, *result.Op)
 		}
@@ -149,7 +165,9 @@ func (r *randomRun) step() {
 		if other.paused {
 			must(0, other.Pause())
 		} else {
+			r.claims.beforeLinking(other)
 			must(0, other.Resume())
+			r.claims.watch(other)
 		}
 	case choice == 17:
 		r.restart(other)
@@ -171,15 +189,19 @@ func (r *randomRun) write(d *randomDevice) {
 	result, err := d.Exec(r.t.Context(), sql, args...)
 	r.note(d, fmt.Sprint("write ", args), result, err)
 	if err == nil {
-		r.writes = append(r.writes, randomWrite{*result.Op, group, d})
+		r.writes = append(r.writes, randomWrite{*result.Op, group, d, id})
 	}
 }
 
 // propose has the founder change the policy or revoke a device, and submits that at two replicas.
 func (r *randomRun) propose(d *randomDevice) {
-	action := tidewatch.Action{Schema: fmt.Sprintf(randomSchema, r.random.IntN(10))}
+	digit := r.random.IntN(10)
+	action := tidewatch.Action{Schema: fmt.Sprintf(randomSchema, digit)}
 	if r.random.IntN(2) == 0 {
 		action = tidewatch.Action{Revoke: &tidewatch.Revocation{Key: d.Key(), KeepNone: true}}
+		d.wasRevoked = true
+	} else {
+		r.barredDigits = append(r.barredDigits, digit)
 	}
 	proposal, err := r.hub.Propose(r.t.Context(), action)
 	if err != nil {
@@ -206,7 +228,11 @@ func (r *randomRun) isLiveAtHub(id tidewatch.ID) bool {
 
 // restart may narrow a device, or restore it. If it is then synced, it must have what the hub had before.
 func (r *randomRun) restart(d *randomDevice) {
+	if d.backup != "" {
+		r.claims.beforeRestore(d)
+	}
 	must(0, d.Close())
+	r.claims.beforeLinking(d)
 	d.options.Follow = nil
 	if r.random.IntN(2) == 0 {
 		d.options.Follow = []string{pick(r, randomGroups)}
@@ -221,6 +247,7 @@ func (r *randomRun) restart(d *randomDevice) {
 	scopesBefore, began := r.scopesOf(d), time.Now()
 	r.open(d)
 	r.note(d, fmt.Sprint("restart ", d.options.Follow, d.backup == ""), tidewatch.Result{}, nil)
+	r.claims.watch(d)
 	must(0, d.Ready(r.t.Context()))
 
 	// A device may give up on a hub that is slow to answer, and be synced with another member.

@@ -7,6 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -16,12 +18,13 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 var (
-	firstDisaster = flag.Uint64("disaster-from", 0, "the first seed of TestNoAnsweredWriteIsLostInARunOfDisasters")
+	firstDisaster = flag.Uint64("disaster-from", 0, "the first seed of the runs of disasters")
 	disasters     = flag.Uint64("disasters", 12, "how many seeds it runs")
 )
 
@@ -42,9 +45,12 @@ type disaster struct {
 	phone  *host // nil while it cannot start
 	follow []string
 
+	backup *disktest.FS // an old copy of the phone's folder, or nil
+
 	notes    int
-	answered []op.ID  // the phone's writes
-	atHub    []string // the text of others' notes, which may decay on the phone
+	answered []op.ID          // the phone's writes
+	requests map[string]op.ID // those of them that this disk has answered, by request id
+	atHub    []string         // the text of others' notes, which may decay on the phone
 }
 
 // Bad bits, failed calls, a full disk and power cuts meet groups, drops, proposals, restores and cancelled parents.
@@ -55,26 +61,48 @@ func TestNoAnsweredWriteIsLostInARunOfDisasters(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			d := newDisaster(t, seed)
-			steps := []func(){
-				d.write, d.write, d.write, d.write, d.hear, d.hear, d.hear, d.submit, d.revoke, d.link, d.narrow, d.drop, d.restore,
-				d.decayLog, d.decayLog, d.decayCache, d.failCalls, d.fill, d.hideSector, d.mend, d.mend, d.cutPower, d.kill,
-			}
-			for range 40 {
-				if d.phone == nil || d.phone.life.Err() != nil {
-					d.restart()
-				}
-				if d.phone == nil {
-					d.mend()
-				}
-				steps[d.rng.IntN(len(steps))]()
-			}
-			d.check()
+			d.run(d.usualSteps())
 		})
 	}
 }
 
+// The same, with a fault at one chosen call of the disk, decay of the device's own writes, old folders and retries.
+func TestNoAnsweredWriteIsLostWhicheverCallOfTheDiskFails(t *testing.T) {
+	t.Parallel()
+	for seed := *firstDisaster; seed < *firstDisaster+*disasters; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			d := newDisaster(t, seed)
+			d.run(append(d.usualSteps(), d.cutPowerAtACall, d.cutPowerAtACall, d.cutPowerAtACall, d.failOneCall, d.failOneCall,
+				d.zeroASector, d.decayNotes, d.restoreFolder, d.narrowAndDrop, d.retry))
+			d.retry()
+		})
+	}
+}
+
+func (d *disaster) usualSteps() []func() {
+	return []func(){
+		d.write, d.write, d.write, d.write, d.hear, d.hear, d.hear, d.submit, d.revoke, d.link, d.narrow, d.drop, d.restore,
+		d.decayLog, d.decayLog, d.decayCache, d.failCalls, d.fill, d.hideSector, d.mend, d.mend, d.cutPower, d.kill,
+	}
+}
+
+func (d *disaster) run(steps []func()) {
+	for range 40 {
+		if d.phone == nil || d.phone.life.Err() != nil {
+			d.restart()
+		}
+		if d.phone == nil {
+			d.mend()
+		}
+		steps[d.rng.IntN(len(steps))]()
+	}
+	d.check()
+}
+
 func newDisaster(t *testing.T, seed uint64) *disaster {
 	d := &disaster{t: t, rng: rand.New(rand.NewPCG(seed, 26)), hub: foundWith(t, groupedNotes), signer: op.GenerateSigner(), fs: disktest.New()}
+	d.requests = map[string]op.ID{}
 	d.thief = startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
 	d.hub.grantStranger("north")
 	d.hub.grantStranger("south")
@@ -143,7 +171,7 @@ func (d *disaster) write() {
 	text, result, err := d.note(d.phone)
 	d.t.Log("write:", text, result.Op, err)
 	if err == nil {
-		d.answered = append(d.answered, *result.Op)
+		d.answered, d.requests[text] = append(d.answered, *result.Op), *result.Op
 	}
 }
 
@@ -206,6 +234,7 @@ func (d *disaster) restore() {
 	}
 	d.stop()
 	d.fs = disktest.New()
+	clear(d.requests)
 	d.mend()
 	if report := must(d.phone.Import(d.phone.ctx(), &backup, 0, nil)); report.Refused > 0 {
 		d.t.Fatalf("the backup is refused: %v", report.Refusals)
@@ -287,6 +316,132 @@ func (d *disaster) hideSector() {
 	if err == nil {
 		snapshot.Release()
 		r.Close()
+	}
+}
+
+// atACall does something that uses the disk, with a hook for one of the calls that it makes, of any kind.
+// The hook is also given the calls after that one. It reports whether there were so many.
+func (d *disaster) atACall(hook func(isFirst bool) error) (reached bool) {
+	actions := []func(){d.write, d.write, d.hear, d.submit, d.link, d.restart, d.restart, d.narrowAndDrop}
+	action, left := actions[d.rng.IntN(len(actions))], d.rng.IntN(4<<d.rng.IntN(7))
+	d.t.Log("at call", left)
+	var mu sync.Mutex
+	d.fs.SetHook(func(disktest.Call) error {
+		mu.Lock()
+		defer mu.Unlock()
+		left--
+		if left >= 0 {
+			return nil
+		}
+		return hook(left == -1)
+	})
+	action()
+	mu.Lock()
+	defer mu.Unlock()
+	reached = left < 0
+	if !reached {
+		left = math.MaxInt
+	}
+	d.t.Log("reached:", reached)
+	return reached
+}
+
+func (d *disaster) cutPowerAtACall() {
+	var left *disktest.FS
+	fs, rng := d.fs, rand.New(rand.NewPCG(d.rng.Uint64(), 0))
+	reached := d.atACall(func(isFirst bool) error {
+		if isFirst {
+			left = fs.Crash(rng)
+		}
+		return disktest.ErrInjected
+	})
+	if reached {
+		d.replaceDisk("power cut at a call", left)
+	}
+}
+
+func (d *disaster) failOneCall() {
+	d.atACall(func(isFirst bool) error {
+		if isFirst {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+}
+
+// narrowAndDrop is a drop that is likely to go ahead.
+func (d *disaster) narrowAndDrop() {
+	d.follow = []string{"north"}
+	d.restart()
+	if d.phone != nil {
+		d.drop()
+	}
+}
+
+// handOver leaves the phone whole, and the hub with all that the phone has.
+func (d *disaster) handOver() {
+	d.check()
+	d.await("the hub has taken the phone's export", func() bool { return carryAll(d.phone, d.hub) == nil })
+}
+
+// zeroASector follows a power cut, and often hits the last save. The hub has a copy of whatever is destroyed.
+func (d *disaster) zeroASector() {
+	const sector = 512
+	d.handOver()
+	d.write()
+	d.handOver()
+	left := d.fs.Crash(nil)
+	d.stop()
+	had, _ := d.peek(left)
+	file := must(left.Open(logFile))
+	size := int64(len(bytes.TrimRight(must(disk.ReadFile(left, logFile)), "\x00")))
+	at := []int64{size - 1, d.rng.Int64N(size)}[d.rng.IntN(2)] / sector * sector
+	_, err := file.WriteAt(make([]byte, min(sector, size-at)), at)
+	must(0, errors.Join(err, file.Sync(), file.Close()))
+	if has, isDamaged := d.peek(left); has < had && !isDamaged {
+		d.t.Fatalf("a sector of zeros at %d has cost %d operations, in silence", at, had-has)
+	}
+	d.replaceDisk(fmt.Sprint("zeros at ", at), left)
+}
+
+// peek opens a copy of a log.
+func (d *disaster) peek(fs *disktest.FS) (length oplog.Pos, isDamaged bool) {
+	log := must(oplog.Open(fs.Kill(), oplog.Options{Own: d.signer.Key()}))
+	defer log.Close()
+	return log.Len(), log.Damage() != nil
+}
+
+// decayNotes inverts a bit in one of the small files in which the replica notes its peers and its losses.
+func (d *disaster) decayNotes() {
+	d.stop()
+	name := []string{peersFile, "salvage.json", "first-received", "requests.results"}[d.rng.IntN(4)]
+	if text, _ := disk.ReadFile(d.fs.Kill(), name); len(text) > 0 {
+		d.t.Log("decay:", name)
+		d.fs.Flip(name, d.rng.Int64N(int64(len(text))), d.rng.UintN(8))
+	}
+}
+
+// restoreFolder copies the folder, or goes back to the copy. The phone catches up before it writes again.
+func (d *disaster) restoreFolder() {
+	d.handOver()
+	d.stop()
+	if d.backup == nil {
+		d.backup = d.fs.Kill()
+		return
+	}
+	d.t.Log("old folder")
+	d.fs, d.backup = d.backup, nil
+	clear(d.requests)
+	d.check()
+}
+
+// retry sends each answered write again. It may be refused, but must not write twice.
+func (d *disaster) retry() {
+	for _, text := range slices.Sorted(maps.Keys(d.requests)) {
+		again, err := d.phone.noteOnce(text, `INSERT INTO notes VALUES ('north', hex(randomblob(8)), NULL)`)
+		if err == nil && *again.Op != d.requests[text] {
+			d.t.Fatalf("the retry of %q has written again", text)
+		}
 	}
 }
 
