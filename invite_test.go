@@ -188,20 +188,15 @@ func TestInviterThatIsCutOffHonoursOnlyNewTickets(t *testing.T) {
 func TestADeviceRemembersWhichGrantItsTicketGave(t *testing.T) {
 	ctx, dir := t.Context(), t.TempDir()
 	founder, first := newInviter(t, t.TempDir())
-	carry := func(from, to *tidewatch.DB) {
-		var file bytes.Buffer
-		must(0, from.Export(ctx, &file, tidewatch.Holdings{}))
-		must(to.Import(ctx, &file, 0, nil))
-	}
 	offline := tidewatch.Options{DB: first.DB, Offline: true}
 	thief, lead := onLoopback(t, t.TempDir(), offline), onLoopback(t, t.TempDir(), offline)
 	must(founder.Grant(ctx, tidewatch.Grant{Key: thief.Key(), Role: "lead", Scope: "*"}, tidewatch.Grant{Key: lead.Key(), Role: "lead", Scope: "north"}))
-	carry(founder, thief)
-	carry(founder, lead)
+	carry(t, founder, thief)
+	carry(t, founder, lead)
 	must(0, lead.Resume())
 	vera := onLoopback(t, dir, offline)
 	must(thief.Grant(ctx, tidewatch.Grant{Key: vera.Key(), Role: "coordinator", Scope: "south"}, tidewatch.Grant{Key: vera.Key(), Role: "coordinator", Scope: "north"}))
-	carry(thief, vera)
+	carry(t, thief, vera)
 	must(vera.Join(ctx, must(lead.Invite(ctx, tidewatch.Invitation{Role: "coordinator", Scope: "north"}))))
 	if home := must(vera.Status()).Home; home != "north" {
 		t.Errorf("the device's home is %q", home)
@@ -213,13 +208,13 @@ func TestADeviceRemembersWhichGrantItsTicketGave(t *testing.T) {
 	}
 	must(0, vera.Close())
 	restored := onLoopback(t, restoredDir, tidewatch.Options{Offline: true, AcceptOldDisk: true})
-	carry(thief, restored)
-	carry(lead, restored)
+	carry(t, thief, restored)
+	carry(t, lead, restored)
 	if home := must(restored.Status()).Home; home != "north" {
 		t.Errorf("the restored device's home is %q", home)
 	}
 	must(restored.Exec(ctx, `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Gym', 50, 1, 1)`))
-	carry(restored, founder)
+	carry(t, restored, founder)
 	must(founder.Revoke(ctx, tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
 	if rows := must(founder.Query(ctx, "SELECT id FROM shelters")).Rows; len(rows) != 1 {
 		t.Error("the thief's revocation has cancelled her write")

@@ -141,3 +141,21 @@ func TestAnotherGroupCannotNameAnUnnamedDevice(t *testing.T) {
 		t.Errorf("the volunteer of the north is called %q", name)
 	}
 }
+
+func TestTheTableOfGrantsShowsWhichARaiseHasReached(t *testing.T) {
+	ctx := t.Context()
+	founder, ticket := newInviter(t, t.TempDir())
+	coordinator := onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB, Offline: true})
+	must(founder.Grant(ctx, tidewatch.Grant{Key: coordinator.Key(), Role: "coordinator", Scope: "north"}))
+	carry(t, founder, coordinator)
+	const raise = "ALTER ROLE volunteer ALLOWANCE 100 MB"
+	must(founder.Exec(ctx, raise))
+	must(coordinator.Grant(ctx, tidewatch.Grant{Key: founder.Key(), Role: "volunteer", Scope: "north"}))
+	carry(t, coordinator, founder)
+	for _, want := range []int64{4e6, 100e6} {
+		if got := must(founder.Query(ctx, "SELECT allowance FROM tidewatch_grants WHERE role = 'volunteer'")).Rows[0][0].Int(); got != want {
+			t.Errorf("the allowance is %d, want %d", got, want)
+		}
+		must(founder.Exec(ctx, raise))
+	}
+}

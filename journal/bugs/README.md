@@ -18,7 +18,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation in a row that more keys wrote than a change has anchors
-- [old-price](old-price.md): after an allowance is raised, a thief buys puppets at the old price
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
@@ -116,6 +115,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [keep-through-one-partition](keep-through-one-partition.md): naming a key's last honest operation cancelled its earlier work in other partitions
 - [merge-parent-rule](merge-parent-rule.md): nobody could write in a group, since the first merge broke the parent rule
 - [name-shadows-key-prefix](name-shadows-key-prefix.md): `revoke` with a key's prefix revoked a decoy of that name
+- [old-price](old-price.md): after an allowance was raised, a thief bought puppets at the old price †
 - [other-group-renames](other-group-renames.md): a thief in the south renamed a volunteer of the north
 - [planted-grant-before-top-up](planted-grant-before-top-up.md): a planted grant was used before an honest top-up, so honest work was cancelled
 - [planted-grants](planted-grants.md): planted grants cut a member off from its own groups

@@ -1,15 +1,19 @@
-# old-price: after an allowance is raised, a thief buys puppets at the old price
+# old-price: after an allowance was raised, a thief bought puppets at the old price
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** After the volunteers' allowance had been raised to 100 MB, a stolen coordinator with 512 MB left the raise out of its past, and gave its puppets 12,700 MB.
 
-**Cause.** A grant's price is read in its maker's catalog, and its allowance in its user's.
+**Cause.** A grant's price was read in its maker's catalog, and its allowance in its user's.
 
-**Fix.** None yet. Three were worked through on paper, and none was built. Limiting a grant to what was paid for it breaks the promise in schema.md that a raise holds for the grants that exist. Cancelling the grants that are concurrent with a raise would cancel honest enrolments made offline. Raising only the grants that the raise descends from, or marks, would keep both promises, but makes validity depend on a search of the past, and on marks.
+**Fix.** A grant that was paid for out of an allowance now has only the raises that are in its maker's past, and so were paid for, and those that list its maker. A raise lists every such operation that its drafter holds,
+among the operations that a schema change spares (`ledger/allowance.go`). So it still holds for the grants that exist, and validity needs no search of the past. A grant from a key with no allowance has every raise.
+`tidewatch_grants.allowance` and the status show what each grant has.
 
-**Test.** `TestBugPuppetsGainNothingAfterAnAllowanceIsRaised` in internal/core/ledger/bug_old_price_test.go, which is expected to fail.
+**Test.** `TestPuppetsGainNothingAfterAnAllowanceIsRaised` in internal/core/ledger/allowance_test.go is the first reproduction. It fails without the fix with "has given its puppets 12700 MB".
+`TestARaiseReachesTheGrantsThatExistOrPayForIt` spends each kind of grant to its end against the model, and `TestARaiseReachesMoreGrantsThanItCanList` has 16,385. `TestTheTableOfGrantsShowsWhichARaiseHasReached` is in renew_test.go.
 
-**Cost.** None known.
+**Cost.** Validity has changed. A raise takes 32 bytes for each operation that it lists, and a further schema change, or proposal, for each 16,384. It must be drafted on a device that follows every group.
+An honest grant that a coordinator made concurrently with the raise is the same bytes as a thief's, and so keeps the allowance that was paid for, until the raise is repeated.
 
 **Attempts to break it.** None yet.

@@ -199,7 +199,7 @@ type purse struct {
 // revoke keeps the last part of its allowance for that.
 func (p *purse) left(g authority.Grant) (left, reserve uint64) {
 	c := p.l.catalog()
-	allowance := c.Allowance(g.Role, p.partition)
+	allowance := p.l.allowanceOf(c, g, p.partition)
 	if allowance == schema.Unlimited {
 		return allowance, 0
 	}
@@ -216,7 +216,7 @@ func (p *purse) isShort(g authority.Grant) bool {
 
 func (p *purse) refusal(g authority.Grant) error {
 	c := p.l.catalog()
-	role, allowance := c.RoleName(g.Role), c.Allowance(g.Role, p.partition)
+	role, allowance := c.RoleName(g.Role), p.l.allowanceOf(c, g, p.partition)
 	if allowance == 0 {
 		return fmt.Errorf("%w: the role %s has no allowance in %s", schema.ErrForbidden, role, describePartition(p.partition))
 	}

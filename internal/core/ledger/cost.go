@@ -56,7 +56,7 @@ func handedOn(c *schema.Catalog, g authority.Terms) uint64 {
 func (l *Ledger) checkAllowance(v *Valid, grants []authority.Grant, prev Pos, ahead *Valid) error {
 	o := v.Op()
 	for _, g := range grants {
-		allowance := v.catalog.Allowance(g.Role, o.Partition)
+		allowance := l.allowanceOf(v.catalog, g, o.Partition)
 		if allowance == schema.Unlimited {
 			continue
 		}
@@ -140,7 +140,7 @@ func (l *Ledger) Spending(most int, keep func(key op.Key, spent, allowance uint6
 		}
 		for chain, account := range l.authority.Accounts(id) {
 			partition := l.source.Partition(chain)
-			allowance := l.catalog().Allowance(g.Role, partition)
+			allowance := l.allowanceOf(l.catalog(), g, partition)
 			if keep(g.Key, account.Live, allowance) {
 				all = append(all, Spender{Grant{Local: id}, partition, account.Live, allowance})
 			}
@@ -165,7 +165,7 @@ func (l *Ledger) SpendingOf(k op.Key) (all []Spender) {
 		described, used := l.view.grantAt(g.ID, &l.acts), false
 		for chain, account := range l.authority.Accounts(g.ID) {
 			partition := l.source.Partition(chain)
-			all = append(all, Spender{described, partition, account.Live, l.catalog().Allowance(g.Role, partition)})
+			all = append(all, Spender{described, partition, account.Live, l.allowanceOf(l.catalog(), g, partition)})
 			used = true
 		}
 		if !used {

@@ -250,10 +250,15 @@ func (h *history) marks(partition string, key *op.Key) (marks []op.Mark) {
 	return marks
 }
 
-// spares is a third of the row changes so far. It draws no random number, so a seed keeps its choices.
+// spares is a third of the row changes so far, and half of the grants. It draws no random number, so a seed keeps its choices.
 func (h *history) spares() (ids []op.ID) {
 	for i, o := range h.where(func(o *op.Op) bool { return o.Body.Kind() == op.KindRows }) {
 		if (i+len(h.valid))%3 == 0 {
+			ids = append(ids, o.ID)
+		}
+	}
+	for i, o := range h.where(func(o *op.Op) bool { return o.Body.Kind() == op.KindGrants }) {
+		if (i+len(h.valid))%2 == 0 {
 			ids = append(ids, o.ID)
 		}
 	}

@@ -19,12 +19,12 @@ import (
 // A schemaDraft is a schema change with its marks.
 type schemaDraft struct {
 	op.Schema
-	// ahead has the leftovers that it must spare and has no room to list. A change also spares what
+	// ahead has the operations that it must spare and has no room to list. A change also spares what
 	// those in its past do, so these go first, in changes that do nothing else.
 	ahead []op.ID
 }
 
-// draftSchema checks a schema change. If that can bar anything, it finds what to spare.
+// draftSchema checks a schema change. If that can bar anything, or raises an allowance, it finds what to spare.
 func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 	d := schemaDraft{Schema: change}
 	v, err := schema.Compile(l.catalog(), op.ID{}, math.MaxUint32, change.Text)
@@ -33,32 +33,50 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 		return d, err
 	case v.Raise > limit.Rules || l.UpgradeNeeded() != 0:
 		return d, ErrUpgradeNeeded
-	case change.Marks != nil || !v.IsBarrier() && v.Raise == 0:
+	case change.Marks != nil || !mayBar(v) && !v.RaisesAllowance():
 		return d, nil
+	case !mayBar(v) && !l.followsAllOf(schema.EveryScope):
+		return d, fmt.Errorf("%w: this device does not follow every group, so the raise would miss the grants in the others; use one that does", schema.ErrForbidden)
 	case !l.followsAllOf(schema.EveryScope):
 		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does", schema.ErrForbidden)
 	}
 	var room markRoom
+	var spared bitmap.Set
+	if mayBar(v) {
+		if err := l.markHeads(&d, &room); err != nil {
+			return d, err
+		}
+		every := versionSet{first: len(l.source.schemas.all)}
+		spared = l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v, every)
+	}
+	if v.RaisesAllowance() {
+		spared = spared.Union(l.awaitingRaise(v))
+	}
+	l.list(&d, spared, &room)
+	return d, nil
+}
+
+func mayBar(v *schema.Version) bool { return v.IsBarrier() || v.Raise != 0 }
+
+// markHeads has a draft mark the heads of every group.
+func (l *Ledger) markHeads(d *schemaDraft, room *markRoom) error {
 	for _, p := range l.Heads() {
 		group := l.source.partitionAt(p)
 		if group == schema.Root {
 			continue
 		}
 		if !room.take(group, 1) {
-			return d, fmt.Errorf("%w: the groups have more heads than a schema change can mark; try again when fewer devices are writing", op.ErrTooLarge)
+			return fmt.Errorf("%w: the groups have more heads than a schema change can mark; try again when fewer devices are writing", op.ErrTooLarge)
 		}
 		d.Marks = append(d.Marks, l.markAt(p))
 	}
-	every := versionSet{first: len(l.source.schemas.all)}
-	forbidden := l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v, every)
-	l.list(&d, forbidden, &room)
-	return d, nil
+	return nil
 }
 
-// list has a draft spare some leftovers by their ids.
-func (l *Ledger) list(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
+// list has a draft spare some operations by their ids.
+func (l *Ledger) list(d *schemaDraft, spared bitmap.Set, room *markRoom) {
 	d.Spares = slices.Clip(d.Spares)
-	for p := range leftovers.All() {
+	for p := range spared.All() {
 		if len(d.Spares) < limit.Spares && room.takeID() {
 			d.Spares = append(d.Spares, l.log.ID(p))
 		} else {
@@ -68,7 +86,7 @@ func (l *Ledger) list(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
 }
 
 // spareListText is the text of a schema change that only spares writes. It is what a signer reads.
-const spareListText = "-- This changes nothing. It spares cancelled writes from a policy change that is to follow.\n"
+const spareListText = "-- This changes nothing. It lists cancelled writes to spare, or grants to raise, for a change that is to follow.\n"
 
 // spareLists is the schema changes that spare some operations, and do nothing else.
 func spareLists(ids []op.ID) (lists []op.Schema) {
@@ -82,9 +100,6 @@ func spareLists(ids []op.ID) (lists []op.Schema) {
 // Write stages them itself, and Propose drafts the first in place of the change.
 func (l *Ledger) ListsAhead(change op.Schema) (int, error) {
 	l.settle()
-	if l.now.Leftover.Len() == 0 {
-		return 0, nil
-	}
 	d, err := l.draftSchema(change)
 	return len(spareLists(d.ahead)), cmp.Or(l.failure(), err)
 }

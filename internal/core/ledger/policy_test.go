@@ -250,7 +250,7 @@ func TestSpendingLeavesOutBarredWrites(t *testing.T) {
 // withLeftovers is a replica that holds that many cancelled reports of 400 arrivals, and the revocation that cancels them.
 func withLeftovers(t *testing.T, count int) (g *group, r *ledgertest.Replica, revocation op.Verified) {
 	g = newGroup()
-	g.add(g.founder.Next(op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB"}))
+	g.add(g.founder.Next(op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB", Spares: ledgertest.IDs(g.last())}))
 	g.add(g.volunteer.Next(op.Merge{}, g.last()))
 	for range count {
 		g.add(g.volunteer.Next(report("a", "1", 400)))

@@ -24,6 +24,7 @@ type act struct {
 	cost   uint64
 	body   op.Body // The ids in it may be zero.
 	forker op.Key  // of a proof: the key of the grant that it suspends
+	paid   *bool   // nil until isPaid has needed it
 }
 
 // A source reads the ledger's own marks and notes back from a prefix of a log. It is the

@@ -182,8 +182,18 @@ func (v *View) describeGrant(g authority.Grant, maker *act) Grant {
 	return Grant{
 		Ref: op.GrantRef{Op: maker.ID, Index: uint32(g.ID.Index())}, Local: g.ID, Pos: maker.Pos,
 		Key: g.Key, Role: v.Catalog.RoleName(g.Role), Scope: g.Scope, Partition: g.Partition,
-		Allowance: v.Catalog.Allowance(g.Role, schema.AnyGroup),
+		Allowance: v.source.allowance(v.Catalog, g.ID, g.Role, schema.AnyGroup, maker.isPaid(v)),
 		Granter:   maker.author, Time: maker.time, Status: v.grantStatus(g.ID),
+	}
+}
+
+// isPaid returns a test of whether the act uses a grant that has an allowance. The act keeps the answer, since it may make thousands of grants.
+func (a *act) isPaid(v *View) func(Pos) bool {
+	return func(p Pos) bool {
+		if a.paid == nil {
+			a.paid = new(v.Allowances().isPaid(p))
+		}
+		return *a.paid
 	}
 }
 

@@ -217,6 +217,7 @@ type Schema struct {
 	Marks []Mark // the heads of each group that its author had seen
 	// Spares lists row changes that neither this nor a change that follows it may bar. Unlike a parent
 	// or a mark, an entry does not make anybody fetch the operation, so it may name a cancelled one.
+	// It also lists the operations whose grants a raise of an allowance, in this or such a change, is to reach.
 	Spares []ID
 }
 

@@ -26,19 +26,42 @@ type allowance struct {
 
 func (a allowance) declared() bool { return a.each != 0 }
 
-// Allowance is how many bytes one grant of a role may spend in a partition, or
-// Unlimited. It is 0 for a role that the catalog lacks.
+// Allowance is how many bytes one grant of a role may spend in a partition, if every
+// raise reaches that grant, or Unlimited. It is 0 for a role that the catalog lacks.
 func (c *Catalog) Allowance(role RoleID, partition string) uint64 {
-	r := c.roleIDs[role]
+	if r := c.roleIDs[role]; r != nil {
+		return c.bytesIn(r.allowance, partition)
+	}
+	return 0
+}
+
+// FirstAllowance is Allowance as it was before any raise.
+func (c *Catalog) FirstAllowance(role RoleID, partition string) uint64 {
+	if r := c.roleIDs[role]; r != nil {
+		return c.bytesIn(r.firstAllowance, partition)
+	}
+	return 0
+}
+
+// RaisedAllowance is what a version raises a role's Allowance to, or 0 if it leaves that alone.
+func (c *Catalog) RaisedAllowance(v *Version, role RoleID, partition string) uint64 {
+	if a, raises := v.allowances[role]; raises {
+		return c.bytesIn(a, partition)
+	}
+	return 0
+}
+
+// RaisesAllowance reports whether the version has an ALTER ROLE.
+func (v *Version) RaisesAllowance() bool { return len(v.allowances) > 0 }
+
+func (c *Catalog) bytesIn(a allowance, partition string) uint64 {
 	switch {
-	case r == nil:
-		return 0
-	case !r.allowance.declared():
+	case !a.declared():
 		return Unlimited
 	case c.partitioned && partition == Root:
-		return r.allowance.root
+		return a.root
 	}
-	return r.allowance.each
+	return a.each
 }
 
 // HasAllowance reports whether what a role's grants may write is limited.
@@ -113,6 +136,11 @@ func (c *compiler) raiseAllowance(d allowanceDecl) {
 			"the allowance of %s cannot be lowered: its grants may have spent it already", r.Name)
 	}
 	id := r.ID
+	if c.version.allowances == nil {
+		c.version.allowances = map[RoleID]allowance{}
+	}
+	earlier := c.version.allowances[id]
+	c.version.allowances[id] = allowance{max(earlier.each, d.each), max(earlier.root, d.root)}
 	c.edit(func(c *Catalog) {
 		was := &c.roleIDs[id].allowance
 		was.each = max(was.each, d.each)

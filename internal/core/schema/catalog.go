@@ -121,8 +121,9 @@ type Role struct {
 	Name      string
 	GrantedBy []RoleID
 
-	above     []RoleID // every role that outranks it; fixed when it is made
-	allowance allowance
+	above          []RoleID // every role that outranks it; fixed when it is made
+	allowance      allowance
+	firstAllowance allowance // as CREATE ROLE declared it
 }
 
 // Held is a grant as a policy sees it.

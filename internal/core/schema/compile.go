@@ -190,7 +190,7 @@ func lookUpTable(c *Catalog, name token) *Table {
 }
 
 func (c *compiler) role(d roleDecl) {
-	r := Role{Name: d.name.text, allowance: d.allowance}
+	r := Role{Name: d.name.text, allowance: d.allowance, firstAllowance: d.allowance}
 	r.ID = c.declare(d.name, "role", c.catalog.hasRole(r.Name), len(c.catalog.Roles), limit.SchemaRoles)
 	for _, name := range d.grantedBy {
 		if granter := lookUpRole(c.catalog, name); !slices.Contains(r.GrantedBy, granter.ID) {

@@ -19,11 +19,12 @@ type Version struct {
 	Depth uint32
 	Raise uint32 // the rules number, if the version is a raise, and otherwise 0
 
-	past     []*Version
-	edits    []edit
-	barrier  bool
-	wordings map[policyID]*wording // of each policy that it makes, replaces or drops
-	joined   joinCache
+	past       []*Version
+	edits      []edit
+	barrier    bool
+	wordings   map[policyID]*wording // of each policy that it makes, replaces or drops
+	allowances map[RoleID]allowance  // of each role that it alters
+	joined     joinCache
 }
 
 // An edit is one checked declaration. It names things only by id, and cannot

@@ -201,14 +201,14 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 		partition string
 	}
 	catalog := s.ledger.Catalog()
-	grants, spent := map[schema.Held]map[op.GrantRef]bool{}, map[account]uint64{}
+	grants, spent := map[schema.Held]map[op.GrantRef]ledger.Grant{}, map[account]uint64{}
 	for _, use := range s.ledger.SpendingOf(key) {
 		role, _ := catalog.Role(use.Grant.Role)
 		held := schema.Held{Role: role, Scope: use.Grant.Scope}
 		if grants[held] == nil {
-			grants[held] = map[op.GrantRef]bool{}
+			grants[held] = map[op.GrantRef]ledger.Grant{}
 		}
-		grants[held][use.Grant.Ref] = true
+		grants[held][use.Grant.Ref] = use.Grant
 		spent[account{held, use.Partition}] += use.Spent
 		if catalog.Partitioned() {
 			// A grant that was made in the root has an allowance in its group before it is used there.
@@ -220,7 +220,10 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 		if each == schema.Unlimited || each == 0 {
 			continue
 		}
-		total := each * uint64(len(grants[a.Held]))
+		var total uint64
+		for _, g := range grants[a.Held] {
+			total += s.ledger.AllowanceIn(g, a.partition)
+		}
 		b := &Budget{total - min(total, bytes), each, a.Held}
 		if least == nil || cmp.Or(cmp.Compare(b.share(), least.share()), cmp.Compare(b.Each, least.Each)) < 0 {
 			least = b

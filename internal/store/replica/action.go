@@ -110,7 +110,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	}
 	lists, err := r.Ledger.ListsAhead(change)
 	if lists > 0 {
-		p.unfinished = fmt.Sprintf("this proposal does not change the schema yet: it only spares cancelled writes that the new policies forbid, "+
+		p.unfinished = fmt.Sprintf("this proposal does not change the schema yet: it only spares cancelled writes that the new policies forbid, or grants that a raise must reach, "+
 			"which are too many to list with them; submit it, and propose the schema again (%d proposals in all)", lists+1)
 	}
 	return p, err

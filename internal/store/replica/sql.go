@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -36,6 +37,7 @@ func (r *Replica) noteFounders() {
 type sqlDevice struct {
 	snapshot       *Snapshot
 	finder         *tables.WriteFinder // nil until it is needed
+	allowances     *ledger.Allowances  // likewise
 	readMergeState bool
 	askedSpent     bool
 	// askedElsewhere is set once HoldsElsewhere has had grants to look through, and foundElsewhere once one has fitted.
@@ -51,6 +53,13 @@ func (d *sqlDevice) Key() op.Key { return d.snapshot.box.key }
 func (d *sqlDevice) Spent(grant int64) int64 {
 	d.askedSpent = true
 	return int64(min(d.snapshot.view.Spent(authority.GrantID(grant)), math.MaxInt64))
+}
+
+func (d *sqlDevice) Allowance(grant int64, role schema.RoleID) int64 {
+	if d.allowances == nil {
+		d.allowances = d.snapshot.view.Allowances()
+	}
+	return int64(min(d.allowances.Of(authority.GrantID(grant), role), math.MaxInt64))
 }
 
 func (d *sqlDevice) MayDefine() error {

@@ -74,6 +74,8 @@ type Device interface {
 	HoldsElsewhere(fits func(schema.Held) bool) bool
 	// Spent is what has been spent under a grant, which tidewatch_issued names by a local number.
 	Spent(grant int64) int64
+	// Allowance is what such a grant, which is of that role, may spend in each group.
+	Allowance(grant int64, role schema.RoleID) int64
 
 	// These are called only by a query outside a transaction, which fails with their error.
 	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)

@@ -64,6 +64,11 @@ func (c *conn) defineFunctions() (err error) {
 	define(totalFunction, 2, c.checkTotal)
 	define("author", 0, func(arguments) (op.Value, error) { return op.Text(c.device.Key().String()), nil })
 	define("tidewatch_spent", 1, func(args arguments) (op.Value, error) { return op.Int(c.device.Spent(args[0].Int())), nil })
+	define("tidewatch_allowance", 2, func(args arguments) (op.Value, error) {
+		var role schema.RoleID
+		copy(role[:], args[1].Text())
+		return op.Int(c.device.Allowance(args[0].Int(), role)), nil
+	})
 	define("has_role", 1, c.hasRole)
 	define("has_role", 2, c.hasRole)
 	define("tidewatch_author", -1, func(args arguments) (op.Value, error) { return c.lastWrite(args, authorOf) })

@@ -19,7 +19,7 @@ import (
 // One operation can make or revoke thousands of grants, and one revocation can cancel any
 // number of operations. So what an operation says is stored once, when it is first needed,
 // and a verdict changes only its row in tidewatch_local_acts. Spending changes with every
-// write, so it is not stored: a function asks the ledger.
+// write, so it is not stored: a function asks the ledger. Another asks which raises reach a grant.
 const createAuthority = `
 	CREATE TABLE tidewatch_local_acts (
 		pos INTEGER PRIMARY KEY, status TEXT, ends INTEGER, op TEXT, author TEXT, time INTEGER
@@ -40,7 +40,7 @@ const createAuthority = `
 		WHERE a.status IS NOT NULL;
 	CREATE VIEW tidewatch_grants AS SELECT id, op, key, role, scope, granted_by, time, status,
 		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name,
-		allowance, tidewatch_spent(local) AS spent
+		iif(allowance IS NULL, NULL, tidewatch_allowance(local, role_id)) AS allowance, tidewatch_spent(local) AS spent
 		FROM tidewatch_issued g ORDER BY id;
 	CREATE VIEW tidewatch_revocations AS SELECT op, id AS grant_id, key, role, scope, author AS revoked_by, time,
 		(SELECT cut FROM tidewatch_local_cuts WHERE pos = e.pos) AS keep_through, status

@@ -123,7 +123,7 @@ func (j *judge) inForce(n *node) bool {
 
 // concurrent holds if the policy barrier v is concurrent with n.
 func (j *judge) concurrent(v, n *node) bool {
-	if n.past.has(v) || j.spares(v, n) {
+	if n.past.has(v) || j.h.spares(v, n) {
 		return false
 	}
 	if n.Partition == schema.Root {
@@ -139,8 +139,8 @@ func (j *judge) concurrent(v, n *node) bool {
 }
 
 // spares holds if the schema change v, or one in its past, lists n as spared.
-func (j *judge) spares(v, n *node) bool {
-	return slices.ContainsFunc(j.h.barriers, func(b *node) bool {
+func (h *History) spares(v, n *node) bool {
+	return slices.ContainsFunc(h.barriers, func(b *node) bool {
 		change, _ := b.Body.(op.Schema)
 		return (b == v || v.past.has(b)) && slices.Contains(change.Spares, n.ID)
 	})

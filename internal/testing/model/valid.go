@@ -318,6 +318,23 @@ func cost(n *node) uint64 {
 	return total
 }
 
+// allowance is what a grant may spend, as n's past has it.
+func (h *History) allowance(n *node, ref op.GrantRef) uint64 {
+	g, _ := h.grant(ref)
+	maker := h.byID[ref.Op]
+	isLimited := func(payer schema.Held) bool { return n.catalog.HasAllowance(payer.Role) }
+	if !slices.ContainsFunc(h.held(maker), isLimited) {
+		return n.catalog.Allowance(g.Role, n.Partition)
+	}
+	most := maker.catalog.Allowance(g.Role, n.Partition)
+	for _, v := range h.barriers {
+		if v.version != nil && n.past.has(v) && h.spares(v, maker) {
+			most = max(most, n.catalog.RaisedAllowance(v.version, g.Role, n.Partition))
+		}
+	}
+	return most
+}
+
 func (h *History) validSpending(n *node) error {
 	n.spent = map[op.GrantRef]uint64{}
 	for _, ref := range n.Uses {
@@ -329,7 +346,7 @@ func (h *History) validSpending(n *node) error {
 		if last != nil {
 			n.spent[ref] += last.spent[ref]
 		}
-		if g, _ := h.grant(ref); n.spent[ref] > n.catalog.Allowance(g.Role, n.Partition) {
+		if n.spent[ref] > h.allowance(n, ref) {
 			return errors.New("it overspends a grant")
 		}
 	}

@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/model"
+)
+
+// TestPuppetsGainNothingAfterAnAllowanceIsRaised has a coordinator be stolen after the volunteers'
+// allowance was raised. The thief leaves the raise out of its past, and so pays the old price for
+// its puppets.
+func TestPuppetsGainNothingAfterAnAllowanceIsRaised(t *testing.T) {
+	genesis := ledgertest.Genesis(examples.Flood, 1, ledgertest.Signer("founder"))
+	founder := ledgertest.Founder(ledgertest.Signer("founder"), genesis)
+	thief, thiefGrant := founder.Enrol(ledgertest.Signer("thief"), "coordinator", "a")
+	r := ledgertest.New(t, genesis, thiefGrant)
+	r.Do(founder.Signer, op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 100 MB"})
+
+	var puppets op.Grants
+	for i := range 127 {
+		puppets = append(puppets, op.Grant{Key: ledgertest.Signer("puppet", i).Key(), Role: "volunteer", Scope: "a"})
+	}
+	if _, err := r.Submit(thief.Next(puppets)); err != nil {
+		return
+	}
+	r.Save()
+	var handedOn uint64
+	for g := range r.View().Grants() {
+		if g.Granter == thief.Key() {
+			handedOn += g.Allowance
+		}
+	}
+	if handedOn > 512e6 {
+		t.Errorf("a coordinator with 512 MB, and one branch, has given its puppets %d MB", handedOn/1e6)
+	}
+}
+
+// Each observer writes until it is refused. Its first allowance is 256 KB.
+func TestARaiseReachesTheGrantsThatExistOrPayForIt(t *testing.T) {
+	for _, partition := range []string{schema.Root, "north"} {
+		g, scope := newGroupIn(partition)
+		coordinator := in(partition, g.enrol(g.lead, "second coordinator", "coordinator", scope))
+		observers := map[string]*ledgertest.Author{"before": g.enrol(coordinator, "before", "observer", scope)}
+		r := g.replica(t)
+		raise := r.Do(g.founder.Signer, op.Schema{Text: "ALTER ROLE observer ALLOWANCE 300 KB"})
+		enrol := func(by *ledgertest.Author, name string, parents ...op.Verified) {
+			observer, made := by.Enrol(signer(name), "observer", scope, parents...)
+			observers[name] = observer
+			r.Add(made)
+		}
+		enrol(coordinator, "at the old price")
+		enrol(g.lead, "by a key with no allowance")
+		enrol(coordinator, "at the new price", raise)
+		other := r.Do(g.founder.Signer, op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 5 MB"})
+		r.Restart()
+
+		m := must(model.Of(opsOf(r.Ops())))
+		for name, observer := range observers {
+			observer, spent := in(partition, observer), uint64(0)
+			for {
+				v := observer.Next(op.Merge{}, other)
+				_, err := r.Submit(v)
+				if modelErr := m.Add(v.Op()); (err == nil) != (modelErr == nil) {
+					t.Fatalf("%s: the ledger says %v, and the model %v", name, err, modelErr)
+				}
+				if errors.Is(err, ledger.ErrAllowanceSpent) {
+					break
+				}
+				spent += m.Cost(must(v, err).Op().ID)
+			}
+			r.Save()
+			want := uint64(300_000)
+			if strings.Contains(name, "old price") {
+				want = 256_000
+			}
+			if shown := r.SpendingOf(observer.Key())[0]; spent > want || spent < want-1000 || shown.Allowance != want || shown.Grant.Allowance != want {
+				t.Errorf("in %q, a grant made %s has spent %d, and shows %d; want %d", partition, name, spent, shown.Allowance, want)
+			}
+		}
+	}
+}
+
+func opsOf(all []op.Verified) (ops []*op.Op) {
+	for _, v := range all {
+		ops = append(ops, v.Op())
+	}
+	return ops
+}
+
+func TestARaiseReachesMoreGrantsThanItCanList(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	var coordinator *ledgertest.Author
+	for i := range limit.Spares + 1 {
+		if i%1000 == 0 {
+			coordinator = g.enrol(g.lead, fmt.Sprint("coordinator", i), "coordinator", "a")
+			r.Stage(g.last())
+		}
+		r.Stage(coordinator.Next(op.Grants{{Key: g.volunteer.Key(), Role: "observer", Scope: "a"}}))
+	}
+	r.Save()
+	r.Do(g.founder.Signer, op.Schema{Text: "ALTER ROLE observer ALLOWANCE 300 KB"})
+	isMissed := func(g ledger.Grant) bool { return g.Role == "observer" && g.Allowance != 300_000 }
+	if slices.ContainsFunc(slices.Collect(r.View().Grants()), isMissed) {
+		t.Error("the raise has missed a grant")
+	}
+}
