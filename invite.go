@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -151,6 +152,13 @@ func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	offer := invite.Offer{Rights: rights, Label: "replaces " + r.Key.Short(), Replaces: r.Key}
 	if replica.CheckName(names[r.Key]) == nil { // a liar may have written one that will not do
 		offer.Name = names[r.Key]
+		namesakes, err := db.Named(ctx, offer.Name)
+		if err != nil {
+			return Result{}, Ticket{}, err
+		}
+		// The list is short, and a thief may have crowded the device out of it.
+		namesakes = slices.DeleteFunc(namesakes, func(n Namesake) bool { return n.Key != r.Key })
+		offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, func(n Namesake) bool { return n.Asked })
 	}
 	if r.RequestID != "" {
 		offer.ForRequest(r.RequestID)

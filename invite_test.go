@@ -220,3 +220,28 @@ func TestADeviceRemembersWhichGrantItsTicketGave(t *testing.T) {
 		t.Error("the thief's revocation has cancelled her write")
 	}
 }
+
+// A command acts without a question on a name that this device wrote, unless that is marked as asked for.
+func TestAChosenNameStaysMarkedUntilItIsCorrected(t *testing.T) {
+	dir, ctx := t.TempDir(), t.Context()
+	inviter, ticket := newInviter(t, dir)
+	wantAsked := func(when string, want bool) {
+		t.Helper()
+		if first := must(inviter.Named(ctx, "Vera"))[0]; first.Asked != want || first.Status != "live" {
+			t.Errorf("%s, the name is %+v", when, first)
+		}
+	}
+	join := func(ticket tidewatch.Ticket) tidewatch.Key {
+		device := onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB, Offline: true})
+		return must(device.JoinAs(ctx, ticket, "Vera")).Key
+	}
+	impostor := join(ticket)
+	wantAsked("after a join", true)
+	must(0, os.Remove(filepath.Join(dir, "invites.json")))
+	wantAsked("after the tickets are voided", true)
+	_, ticket, err := inviter.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: impostor}})
+	successor := join(must(ticket, err))
+	wantAsked("after a replacement", true)
+	must(inviter.Rename(ctx, successor, "Vera"))
+	wantAsked("after the inviter has named it", false)
+}

@@ -17,7 +17,7 @@ type Namesake struct {
 	Scope   string `json:"scope"`
 	Status  string `json:"status"` // of the grant: live, revoked or cancelled
 	NamedBy Key    `json:"named_by"`
-	// Asked is set if the device chose the name itself, when it joined with a ticket of this one's.
+	// Asked is set if the device chose the name itself, when it joined with a ticket.
 	Asked bool `json:"asked"`
 }
 

@@ -120,7 +120,7 @@ func TestAnotherGroupCannotRenameAVolunteer(t *testing.T) {
 	role := must(carla.Query(ctx, `SELECT role FROM tidewatch_names`)).Rows[0][0]
 	c.receive(backdater.Next(op.Grants{{Key: vera, Role: "volunteer", Scope: "south"}}), backdater.Next(op.Rows{{
 		Table: 4095, Verb: op.Insert, Key: []op.Value{op.Text(vera.String()), role, op.Text("south"), op.Text("")},
-		Sets: []op.Set{{Column: 4, Value: op.Text("Carla Moreno")}},
+		Sets: []op.Set{{Column: 4, Value: op.Text("Carla Moreno")}, {Column: 5, Value: op.Int(0)}},
 	}}))
 	wantName()
 

@@ -112,6 +112,7 @@ func (n *Node) addressTicket(offer invite.Offer, addrs []string) (invite.Ticket,
 }
 
 func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {
+	a.NamesAsked = offer.NameAsked
 	for _, right := range offer.Rights {
 		a.Grants = append(a.Grants, replica.Grant{Key: key, Role: right.Role, Scope: right.Scope, Name: offer.Name})
 	}

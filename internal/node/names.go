@@ -28,11 +28,7 @@ func (n *Node) Named(ctx context.Context, name string) ([]replica.Namesake, erro
 			return nil, err
 		}
 		defer latest.Release()
-		found, err := latest.Named(ctx, name)
-		for i := 0; i < len(found) && err == nil; i++ {
-			found[i].Asked, err = n.invites.AskedFor(found[i].Key, found[i].Name)
-		}
-		return found, err
+		return latest.Named(ctx, name)
 	})
 }
 

@@ -1,11 +1,15 @@
-# asked-name-forgotten: after `invites.json` is deleted, a command trusts a name that a device chose for itself
+# asked-name-forgotten: after `invites.json` was deleted, a command trusted a name that a device chose for itself
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A device joined with a ticket for thirty under the name `Vera  Lind`, and `grant Vera lead north` was refused. The inviter deleted `invites.json`, which is a documented way to void tickets that have leaked. The same command then made that device a lead without a question, though docs/api.md says that such a name does not count.
+**How it showed.** A device joined with a ticket for thirty under the name `Vera  Lind`, and `grant Vera lead north` was refused. The inviter deleted `invites.json`, which is a documented way to void tickets that have leaked. The same command then made that device a lead without a question.
 
-**Cause.** Only the book of tickets knows that a name was asked for (`Book.AskedFor`). The history says that the inviter wrote it. [name-shadows-key-prefix](name-shadows-key-prefix.md) lists this as a cost, as it does the pruning of the book.
+**Cause.** Only the book of tickets knew that a name was asked for. The history said that the inviter wrote it.
 
-**What was tried.** No fix yet. The mark should last as long as the name does: in the grant itself, which changes the format, or in a file of its own that voiding and pruning leave alone.
+**Fix.** The mark is a column of the table of names, and is written together with the name. So it outlasts the book, and a restore from the key alone. A replacement hands it on with the name, and `rename` clears it.
 
-**Test.** `TestBugVoidingTicketsMakesAChosenNameTrusted` in bug_asked_name_forgotten_test.go, which is expected to fail.
+**Test.** `TestAChosenNameStaysMarkedUntilItIsCorrected` in invite_test.go begins with the first reproduction, which failed with "a name that the device chose now counts as the inviter's choice".
+
+**Cost.** The format has changed: a naming sets one more column.
+
+**Attempts to break it.** None yet.

@@ -16,28 +16,31 @@ import (
 // NamesNumber is the table's number in a change.
 const NamesNumber = limit.Tables - 1
 
-// The table's columns. All but the last are its primary key.
+// The table's columns. All but the last two are its primary key.
 const (
 	nameKey = iota
 	nameRole
 	nameScope
 	namePartition
 	nameText
+	nameAsked // 1 if the holder chose the name itself, and otherwise 0
 )
 
 func (c *Catalog) addNames() {
 	t := &Table{Number: NamesNumber, Name: "tidewatch_names", catalog: c}
 	copy(t.ID[:], "tidewatch names")
-	for number, name := range []string{"key", "role", "scope", "partition", "name"} {
+	for number, name := range []string{"key", "role", "scope", "partition", "name", "asked"} {
 		column := &Column{Name: name, Type: op.TypeText, NotNull: true, declared: declaration{typeName: "TEXT", notNull: true}}
 		copy(column.ID[:], name)
 		t.Columns = append(t.Columns, column)
-		if number != nameText {
+		if number < nameText {
 			t.Key = append(t.Key, number)
 		}
 	}
 	t.Columns[nameRole].Type, t.Columns[nameRole].declared.typeName = op.TypeBlob, "BLOB"
 	t.Columns[nameText].Default = op.Text("")
+	t.Columns[nameAsked].Type, t.Columns[nameAsked].declared.typeName = op.TypeInt, "INTEGER"
+	t.Columns[nameAsked].Default = op.Int(0)
 	t.all = slices.Clone(t.Columns)
 	t.lay()
 	c.Names, c.tableIDs[t.ID] = t, t
@@ -57,12 +60,16 @@ func (c *Catalog) TableByNumber(number int) *Table {
 // Stored lists every table that has rows: the app's, and then the table of names.
 func (c *Catalog) Stored() []*Table { return append(slices.Clip(c.Tables), c.Names) }
 
-// Naming is the change that names the holder of a grant in a partition.
-func Naming(key op.Key, grant Held, partition, name string) op.Change {
+// Naming is the change that names the holder of a grant in a partition. Asked says that the holder chose the name.
+func Naming(key op.Key, grant Held, partition, name string, asked bool) op.Change {
+	mark := op.Int(0)
+	if asked {
+		mark = op.Int(1)
+	}
 	return op.Change{
 		Table: NamesNumber, Verb: op.Insert,
 		Key:  []op.Value{op.Text(key.String()), op.Blob(grant.Role[:]), op.Text(grant.Scope), op.Text(partition)},
-		Sets: []op.Set{{Column: nameText, Value: op.Text(name)}},
+		Sets: []op.Set{{Column: nameText, Value: op.Text(name)}, {Column: nameAsked, Value: mark}},
 	}
 }
 
@@ -86,6 +93,8 @@ func (c *Catalog) misfitName(ch *op.Change) string {
 		return fmt.Sprintf("a scope has 1 to %d bytes", limit.NameBytes)
 	case partition != Root && (partition != grant.Scope || partition == EveryScope || !c.partitioned):
 		return "a name is in the root, or in its scope's group"
+	case len(ch.Sets) == 1:
+		return "a name is set together with whether it was asked for"
 	case len(ch.Sets) > 0 && !isName(ch.Sets[0].Value.Text()):
 		return fmt.Sprintf("a name has 1 to %d bytes", limit.NameBytes)
 	}

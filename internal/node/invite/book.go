@@ -53,6 +53,8 @@ type Offer struct {
 	Expires time.Time `json:"expires"`
 	Label   string    `json:"label,omitempty"` // for the inviter's own list
 	Name    string    `json:"name,omitempty"`  // for the new device
+	// NameAsked says that a device chose Name: the one that claims a place, or the one that is replaced.
+	NameAsked bool `json:"name_asked,omitempty"`
 	// Replaces is a lost device, whose rows pass to the new one.
 	Replaces op.Key `json:"replaces,omitzero"`
 	// Request stands for the id of the request that made the ticket, if it had one. The
@@ -276,7 +278,7 @@ func (b *Book) Redeem(now time.Time, s Secret, key op.Key, name string, grant Gr
 		p := e.Places[i]
 		if !p.settled() {
 			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited}
-			c.Name = p.Name
+			c.Name, c.NameAsked = p.Name, e.NameAsked || p.Name != e.Name
 			if p.Op, p.Key, err = grant(c); err != nil {
 				return Enrolment{}, err
 			}
@@ -306,22 +308,6 @@ func (b *Book) Refuse(s Secret, key op.Key) error {
 		return nil
 	}
 	return ErrRevoked
-}
-
-// AskedFor reports whether a device chose a name for itself when it joined.
-func (b *Book) AskedFor(key op.Key, name string) (bool, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err := b.load(); err != nil {
-		return false, err
-	}
-	for _, e := range b.entries {
-		chose := func(p place) bool { return p.Key == key && p.Name == name && name != e.Name }
-		if slices.ContainsFunc(e.Places, chose) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // claim binds a place to a key, and returns its number with a copy of the entry.

@@ -41,6 +41,9 @@ type Action struct {
 	Withdraw *op.ID // a revocation
 	Schema   string // the whole new schema
 
+	// NamesAsked says that the holders of Grants chose their names themselves.
+	NamesAsked bool
+
 	After     []op.ID // first wait until these are visible
 	RequestID string  // a retry with the same one gets the first answer
 	Warning   string  // what the answer must warn of, besides what the action itself does
@@ -74,7 +77,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	case len(a.Grants) > limit.Grants:
 		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
-		return r.planGrants(a.Grants)
+		return r.planGrants(a.Grants, a.NamesAsked)
 	case a.TopUp != nil:
 		return r.planTopUp(*a.TopUp)
 	case a.Rename != nil:
@@ -130,9 +133,9 @@ func (r *Replica) planRaise(rules uint32) plan {
 	return plan{bodies: []op.Body{op.Schema{Text: schema.RaiseText(rules)}}, steps: []string{step}}
 }
 
-func (r *Replica) planGrants(grants []Grant) (plan, error) {
+func (r *Replica) planGrants(grants []Grant, namesAsked bool) (plan, error) {
 	byPartition := map[string]op.Grants{}
-	var names namings
+	names := namings{asked: namesAsked}
 	for i, partition := range r.placeGrants(grants) {
 		g := grants[i]
 		role, ok := r.Ledger.Catalog().Role(g.Role)
@@ -161,7 +164,7 @@ func (r *Replica) planTopUp(device op.Key) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	p, err := r.planGrants(grants)
+	p, err := r.planGrants(grants, false)
 	p.warning = warning
 	return p, err
 }

@@ -41,8 +41,9 @@ func CheckName(name string) error {
 
 // namings collects changes to the table of names, one for each row.
 type namings struct {
-	rows op.Rows
-	seen map[namedGrant]bool
+	rows  op.Rows
+	seen  map[namedGrant]bool
+	asked bool // the holders chose these names
 }
 
 type namedGrant struct {
@@ -57,7 +58,7 @@ func (n *namings) add(key op.Key, grant schema.Held, partition, name string) {
 	}
 	if row := (namedGrant{key, grant, partition}); !n.seen[row] {
 		n.seen[row] = true
-		n.rows = append(n.rows, schema.Naming(key, grant, partition, name))
+		n.rows = append(n.rows, schema.Naming(key, grant, partition, name, n.asked))
 	}
 }
 
@@ -93,7 +94,7 @@ func (r *Replica) planRename(to Rename) (plan, error) {
 	}
 	var names namings
 	for _, grant := range theirs {
-		naming := schema.Naming(to.Key, grant.Held, grant.partition, to.Name)
+		naming := schema.Naming(to.Key, grant.Held, grant.partition, to.Name, false)
 		if len(names.rows) < limit.Grants && catalog.Allows(&naming, self, own) == nil {
 			names.add(to.Key, grant.Held, grant.partition, to.Name)
 		}
@@ -157,13 +158,13 @@ type Namesake struct {
 	Scope   string `json:"scope"`
 	Status  string `json:"status"` // of the grant
 	NamedBy op.Key `json:"named_by"`
-	Asked   bool   `json:"asked"` // the device chose the name itself, when it joined with a ticket of this one's
+	Asked   bool   `json:"asked"` // the device chose the name itself, when it joined with a ticket
 }
 
 // namesakes is the most that Named lists.
 const namesakes = 50
 
-const namedSQL = `SELECT n.key, n.role, n.scope, n.partition, n.name, g.role, iif(max(g.status = 'live'), 'live', max(g.status)) AS best
+const namedSQL = `SELECT n.key, n.role, n.scope, n.partition, n.name, g.role, iif(max(g.status = 'live'), 'live', max(g.status)) AS best, n.asked
 	FROM tidewatch_names n JOIN tidewatch_issued g ON (g.key, g.role_id, g.scope) = (n.key, n.role, n.scope)
 	WHERE n.name = ?1 COLLATE NOCASE OR substr(n.name, 1, length(?1) + 1) = ?1 || ' ' COLLATE NOCASE
 	GROUP BY 1, 2, 3, 4 ORDER BY best <> 'live', n.name, n.key LIMIT ?2`
@@ -181,7 +182,7 @@ func (s *Snapshot) Named(ctx context.Context, name string) ([]Namesake, error) {
 		if err != nil {
 			return nil, err
 		}
-		n := Namesake{Name: row[4].Text(), Role: row[5].Text(), Scope: row[2].Text(), Status: row[6].Text()}
+		n := Namesake{Name: row[4].Text(), Role: row[5].Text(), Scope: row[2].Text(), Status: row[6].Text(), Asked: row[7].Int() != 0}
 		n.Key, _ = op.ParseKey(row[0].Text())
 		if i := slices.IndexFunc(writes, func(w RowWrite) bool { return len(w.Sets) > 0 && w.Sets[0].Won }); i >= 0 {
 			n.NamedBy = writes[i].Author

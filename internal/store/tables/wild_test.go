@@ -221,7 +221,7 @@ func (g wild) rows(c *schema.Catalog, partition string) (rows op.Rows) {
 		if partition != schema.Root {
 			scope = partition
 		}
-		rows = append(rows, schema.Naming(founder.Key(), schema.Held{Role: c.Roles[1].ID, Scope: scope}, partition, g.of("Ann", "Bob")))
+		rows = append(rows, schema.Naming(founder.Key(), schema.Held{Role: c.Roles[1].ID, Scope: scope}, partition, g.of("Ann", "Bob"), false))
 	}
 	for range 8 * min(len(c.Tables), 1) {
 		t := pick(g.Rand, c.Tables...)
