@@ -22,6 +22,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [reused-key-inherits-children](reused-key-inherits-children.md): a key whose only insert was cancelled inherits its children and counts when it is used again
 - [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
+- [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge

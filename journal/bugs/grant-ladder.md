@@ -12,7 +12,7 @@ enrolled within a cut is the revocation that keeps the enrolment, so a writer na
 A prev's lineage is not looked at, or a puppet's owner could never write under a new grant.
 
 Two simpler rules were rejected. Counting a key's own branches in the past of its own operations stops the ladder, but not a write that names a thousand puppets side by side. Looking for the revocation anywhere in the past
-would need a search as long as the log after every start, for every write that follows a recruit's.
+would need a search as long as the log after every start, for every write that follows a recruit's. What a second key that can revoke adds is open as [revocations-carry-branches](revocations-carry-branches.md), and what is stored behind an invalid operation as [liars-quota-grows](liars-quota-grows.md).
 
 **Test.** `TestPuppetsCarryInFewBranchesOfTheirGranter` in internal/testing/liar/exempt_test.go is the first reproduction. It fails without the fix with "the replica stores 6001 operations". internal/core/ledger/lineage_test.go holds the rule
 against the model, for puppets side by side, their own puppets and proofs, and shows that recruits go on writing when every granter above them has forked.

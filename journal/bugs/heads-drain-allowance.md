@@ -6,7 +6,19 @@
 
 **Cause.** A writer must name every head, pays a byte for each, and pays for its merges.
 
-**Fix.** None yet. Two were worked through on paper, and neither was built. Making parents or merges free would take away the bound on what a thief can store. Leaving heads unnamed breaks causal reads, unless the history also holds them back unseen, which needs a bound for each sponsor that cannot refuse for ever. A top-up restores the volunteer.
+**Fix.** None. Making parents free was built and measured, and then taken out. The reproduction passes with it, but only because it is short: with 60 rounds of heads in place of 12, the merges alone spend the allowance after 51 writes.
+And it breaks the bound on what a thief can store. An observer with 256 KB, who names a thousand heads in each operation, then gets 1,280 operations and 1,282,559 parents into every log, where it now gets 212 and 212,423. Making merges free as well leaves no bound at all.
+
+**Why no fix is possible.** Three promises meet here.
+
+1. Replicas converge once writes stop. So the volunteer's replica must show the 7,600 operations: until their sponsor is revoked, they are the same bytes as the offline work of as many honest recruits, and the thief can wait for each round to show.
+2. Reads are causal, so her next write descends from all that her replica shows. Where nobody else has written since, only her own operations can name those heads, and every replica stores at least a byte for each.
+3. A grant can write only its allowance.
+
+Take the history in which she has made so many such writes that their parents fill her allowance, and the coordinator has then been revoked. If she is honest, this bug asks that her next write be valid. If her key is the thief's accomplice, the third promise asks that it be invalid.
+The two histories are the same bytes. A refund at the revocation fails in the same way, and any coordinator could give one by revoking its own puppets.
+
+What is left is not silent. Her status and her superiors' warn while the allowance runs low, the write is refused with `allowance_spent`, nothing is lost, and a top-up restores her. Only the first honest writers to see a round of heads pay for it.
 
 **Test.** `TestBugAThiefsHeadsUseUpAnHonestAllowance` in internal/core/ledger/bug_heads_drain_allowance_test.go, which is expected to fail.
 
