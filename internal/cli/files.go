@@ -38,6 +38,19 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 	return disk.Replace(folder, filepath.Base(path), fill)
 }
 
+// replaceOutput is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.
+func replaceOutput(path string, fill func(io.Writer) error) error {
+	exists := func(path string) bool {
+		_, err := os.Lstat(path)
+		return err == nil
+	}
+	dir := filepath.Dir(path)
+	if exists(path) && exists(filepath.Join(dir, "key")) && exists(filepath.Join(dir, "ops.log")) {
+		return fmt.Errorf("%s is in a replica's folder, and may be one of its own files; name a new file, or one elsewhere", path)
+	}
+	return replaceFile(path, fill)
+}
+
 func writeFile(path string, data []byte) error {
 	return replaceFile(path, func(w io.Writer) error {
 		_, err := w.Write(data)
@@ -125,7 +138,7 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 		return err
 	}
 	var ops int64
-	err = replaceFile(file, func(w io.Writer) (err error) {
+	err = replaceOutput(file, func(w io.Writer) (err error) {
 		ops, err = copyOps(w, body)
 		return err
 	})

@@ -57,7 +57,11 @@ func (g *globals) propose(ctx context.Context, c *client.Client, r request, file
 	if err != nil {
 		return err
 	}
-	if err := writeFile(file, p.File); err != nil {
+	fill := func(w io.Writer) error {
+		_, err := w.Write(p.File)
+		return err
+	}
+	if err := replaceOutput(file, fill); err != nil {
 		return err
 	}
 	return g.show(p, func() {

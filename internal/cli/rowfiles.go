@@ -37,7 +37,7 @@ func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file strin
 	}
 	defer body.Close()
 	var size int64
-	err = replaceFile(file, func(w io.Writer) (err error) {
+	err = replaceOutput(file, func(w io.Writer) (err error) {
 		size, err = io.Copy(w, body)
 		return err
 	})

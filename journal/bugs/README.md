@@ -277,6 +277,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that had been dropped had no `results` †
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index †
+- [export-overwrites-key](export-overwrites-key.md): `export` replaced a replica's key or log, if that was the file that was named †
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token †
