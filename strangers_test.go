@@ -3,12 +3,10 @@ package tidewatch_test
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"io"
 	"net"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,8 +19,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
 // callWithJunk makes one link under a fresh key that has no grant. It sends a frame that is no
@@ -123,72 +119,6 @@ func TestAMemberWithANewGrantGetsInThroughABusyPeer(t *testing.T) {
 	for began := time.Now(); second(hq.Op(ctx, *granted.Op)) != nil; time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > 35*time.Second {
 			t.Fatalf("after 35 s the volunteer has %d peers, and its grant has reached nobody", len(must(phone.Status()).Peers))
-		}
-	}
-}
-
-// callWithPass makes a link under a fresh key, as a former member can: it has a pass, and no credentials to show.
-func callWithPass(ctx context.Context, addr string, db tidewatch.ID, nonce []byte, called tidewatch.Key) {
-	socket, err := net.Dial("tcp", addr)
-	if err != nil {
-		return
-	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	key, public, _ := crypto.GenerateEd25519Key(nil)
-	security, _ := noise.New(noise.ID, key, nil)
-	session, _ := security.WithSessionOptions(noise.DisablePeerIDCheck())
-	if mss.SelectProtoOrFail(noise.ID, socket) != nil {
-		return
-	}
-	c, err := session.SecureOutbound(ctx, socket, "")
-	if err != nil || mss.SelectProtoOrFail("/tidewatch/link/1/"+db.String(), c) != nil {
-		return
-	}
-	pass := sha256.Sum256(slices.Concat([]byte("tidewatch pass\x00"), nonce, must(public.Raw()), called[:]))
-	c.Write(slices.Concat([]byte{0, 33, 5}, pass[:], []byte{0, 1, 7}))
-}
-
-// The former member keeps hanging up and calling again, from the address of a volunteer who was enrolled offline.
-func TestAMemberGetsInPastAFormerOneThatHoldsEverySlot(t *testing.T) {
-	ctx, dir := t.Context(), t.TempDir()
-	id := must(tidewatch.Init(dir, examples.Flood))
-	hq := onLoopback(t, dir, tidewatch.Options{})
-	addr := must(hq.Status()).Addrs[0]
-	carry := func(from, to *tidewatch.DB) []byte {
-		var file bytes.Buffer
-		must(0, from.Export(ctx, &file, tidewatch.Holdings{}))
-		must(to.Import(ctx, bytes.NewReader(file.Bytes()), 0, nil))
-		return file.Bytes()
-	}
-	coordinator := onLoopback(t, t.TempDir(), tidewatch.Options{DB: id, Offline: true})
-	phone := onLoopback(t, t.TempDir(), tidewatch.Options{DB: id, Offline: true})
-	must(hq.Grant(ctx, tidewatch.Grant{Key: coordinator.Key(), Role: "coordinator", Scope: "north"}))
-	genesis := must(opfile.NewReader(bytes.NewReader(carry(hq, coordinator))).Next()).Body.(op.Genesis)
-	granted := must(coordinator.Grant(ctx, tidewatch.Grant{Key: phone.Key(), Role: "volunteer", Scope: "north"}))
-	carry(coordinator, phone)
-
-	attack, stop := context.WithCancel(ctx)
-	var callers sync.WaitGroup
-	defer callers.Wait()
-	defer stop()
-	var calls atomic.Int64
-	for range 12 {
-		callers.Go(func() {
-			for attack.Err() == nil {
-				held, hangUp := context.WithTimeout(attack, 50*time.Millisecond)
-				callWithPass(held, addr, id, genesis.Nonce[:], hq.Key())
-				<-held.Done()
-				hangUp()
-				calls.Add(1)
-			}
-		})
-	}
-	eventually(t, "the attack is under way", func() bool { return calls.Load() > 100 })
-	must(0, phone.AddPeer(addr))
-	must(0, phone.Resume())
-	for began := time.Now(); second(hq.Op(ctx, *granted.Op)) != nil; time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 30*time.Second {
-			t.Fatal("after 30 s the volunteer's grant has reached nobody")
 		}
 	}
 }

@@ -10,7 +10,7 @@
 called. A caller who is vouched for in this way displaces any other stranger, and none of those displaces it. That is done for a free slot too, since an attacker could leave one as bait.
 
 **Test.** `TestAFormerMemberCannotKeepTheStrangersSlots` in internal/transport/slots_test.go takes the reproduction's place, in which the member and the attacker were one and the same value. It uses real links, and fails with "the member was turned away" if credentials count for nothing.
-`TestAMemberGetsInPastAFormerOneThatHoldsEverySlot` in strangers_test.go does the same with whole replicas.
+`TestOnlyAMembersOwnCredentialsVouchForIt` in internal/node/vouch_test.go has real grants.
 
 **Cost.** Two notes, and one more round trip for an unknown member at a busy replica. Credentials of over 48 KiB, as when a thousand keys were granted at once, are not shown this early, and their holder has only its pass.
 A former member who floods the lobby instead is dealt with as in [neighbour-fills-lobby](neighbour-fills-lobby.md).

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -35,7 +36,6 @@ type Notice struct {
 	held     []schema.Held // its author's grants
 	sponsors []op.Key      // from the founder through whom those came, down to its author
 	logged   bool          // it is in the log, which has the last word on it
-	denied   bool          // a follower of its group has said that it is void
 }
 
 func (n *Notice) revocation() *op.Op { return n.ops[len(n.ops)-1] }
@@ -111,7 +111,7 @@ func (ns *Notices) sweep() (void []op.ID) {
 		if errors.Is(err, ErrNoticeVoid) {
 			void = append(void, n.revocation().ID)
 		}
-		if err != nil || doubtful && n.denied {
+		if err != nil || doubtful && ns.denied[n.revocation().ID] {
 			ns.remove(n)
 		}
 	}
@@ -169,21 +169,13 @@ func (ns *Notices) Take(ops []op.Verified, vouched bool) error {
 	if doubtful && !vouched || !ns.add(n) {
 		return ErrNoticePutOff
 	}
-	for _, other := range ns.denials() {
-		ns.Deny(other) // The new notice may have revoked its author.
-	}
-	return nil
-}
-
-// denials is the notices that a follower has called void, and whose authors have grants in a group.
-func (ns *Notices) denials() (ids []op.ID) {
-	for _, n := range ns.byID {
-		if n.denied && len(n.ops) > 1 {
-			ids = append(ids, n.revocation().ID)
+	// The new notice may have revoked the author of one that was denied, if that author's grant was made in a group.
+	for _, id := range slices.SortedFunc(maps.Keys(ns.denied), op.ID.Compare) {
+		if denied := ns.byID[id]; len(denied.ops) > 1 {
+			ns.Deny(id)
 		}
 	}
-	slices.SortFunc(ids, op.ID.Compare)
-	return ids
+	return nil
 }
 
 // GroupOf is the group of a notice that is held, or the root if there is none.
@@ -200,18 +192,14 @@ func (ns *Notices) Deny(id op.ID) {
 	if n == nil {
 		return
 	}
-	n.denied = true
+	ns.denied[id] = true
 	if doubtful, _ := ns.judge(n); doubtful {
 		ns.remove(n)
 	}
 }
 
 // Affirm takes the word of a follower of its group that a notice stands after all.
-func (ns *Notices) Affirm(id op.ID) {
-	if n := ns.byID[id]; n != nil {
-		n.denied = false
-	}
-}
+func (ns *Notices) Affirm(id op.ID) { delete(ns.denied, id) }
 
 // SpeaksFor reports whether a key holds a grant in the root that lets it follow a group.
 func (ns *Notices) SpeaksFor(k op.Key, group string) bool {

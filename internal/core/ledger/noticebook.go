@@ -28,6 +28,7 @@ type noticeBook struct {
 	byGrant map[op.GrantRef][]*Notice
 	chains  []*NoticeChain // by Tag
 	shares  noticeShare
+	denied  map[op.ID]bool // those that a follower of their group has called void
 
 	changes    uint64 // counts additions and removals
 	overflowed bool   // one has been left out since the last removal
@@ -41,7 +42,7 @@ type noticeShare struct {
 }
 
 func newNoticeBook() noticeBook {
-	return noticeBook{byID: map[op.ID]*Notice{}, byGrant: map[op.GrantRef][]*Notice{}}
+	return noticeBook{byID: map[op.ID]*Notice{}, byGrant: map[op.GrantRef][]*Notice{}, denied: map[op.ID]bool{}}
 }
 
 // Changes is greater whenever a notice has come or gone.
@@ -130,6 +131,7 @@ func (b *noticeBook) remove(n *Notice) {
 		b.chains = slices.Delete(b.chains, at, at+1)
 	}
 	delete(b.byID, n.revocation().ID)
+	delete(b.denied, n.revocation().ID)
 	for _, ref := range n.revoked() {
 		b.byGrant[ref] = slices.DeleteFunc(b.byGrant[ref], isIt)
 		if len(b.byGrant[ref]) == 0 {

@@ -41,6 +41,8 @@ const (
 	firstAskGap, lastAskGap = 250 * time.Millisecond, 30 * time.Second
 	// noticeQueueBytes is how much may be queued on a link before notices wait.
 	noticeQueueBytes = 32 << 10
+	// strangersChains is how much of a Heard is kept for a peer that is not known to be a member.
+	strangersChains = 2048
 )
 
 // updateNotices takes in the revocations that have been saved, and tells the peers of any notice that those make void.
@@ -85,8 +87,12 @@ func (l *link) askForNotices(now time.Time) {
 
 func (l *link) onHeard(now time.Time, m *wire.Heard) {
 	l.spendReads(now, openingReads+len(m.Chains))
-	l.heard, l.noticedAt = make(map[uint64]toldChain, len(m.Chains)), 0
-	for _, chain := range m.Chains {
+	chains := m.Chains
+	if !l.permit.member { // To leave some out only has more sent, should it prove to be one.
+		chains = chains[:min(len(chains), strangersChains)]
+	}
+	l.heard, l.noticedAt = make(map[uint64]toldChain, len(chains)), 0
+	for _, chain := range chains {
 		l.heard[chain.Tag] = toldChain{sum: chain.Sum, isFull: chain.Sum == 0}
 	}
 }

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// The judge is offline, and so has not heard of the newcomer's grant.
+func TestOnlyAMembersOwnCredentialsVouchForIt(t *testing.T) {
+	founder := foundHost(t)
+	judge, former := founder.enrol(), founder.enrol()
+	old := former.credentialsFor(judge.key)
+	must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: former.key}}))
+	judge.eventually("the revocation has come", func() bool { return !judge.vouch(former.key, old) })
+	must(0, judge.Pause())
+
+	newcomer := founder.enrol()
+	credentials := newcomer.credentialsFor(judge.key)
+	if !judge.vouch(newcomer.key, credentials) {
+		t.Error("a newcomer's grant does not vouch for it")
+	}
+	fresh := op.GenerateSigner().Key()
+	if judge.vouch(fresh, credentials) || judge.vouch(fresh, old) || judge.vouch(newcomer.key, credentials[:len(credentials)-1]) {
+		t.Error("another key's credentials, or broken ones, vouch for a caller")
+	}
+	if newcomer.credentialsFor(former.key) != nil {
+		t.Error("a former member is shown a later grant")
+	}
+}
