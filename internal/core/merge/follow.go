@@ -46,7 +46,8 @@ func (t Timing) NotBefore(time int64) Timing {
 // A lead is a write that is ahead of the writer's clock, and the anchor that follows it.
 type lead struct {
 	op.Anchor
-	own    int64  // the time for which the write's own author answers. To is at least this
+	own    int64 // the time for which the write's own author answers. To is at least this
+	depth  uint32
 	author uint32 // 0 if the write is not held
 	live   bool
 	inPast bool // of the change, so that whoever holds the change holds this write
@@ -105,6 +106,7 @@ func (r *Row) leads(now int64, a Archive, log AuthorLog) ([]lead, error) {
 			}
 		}
 	}
+	slices.SortStableFunc(list.leads, func(a, b lead) int { return cmp.Compare(a.depth, b.depth) })
 	return slices.DeleteFunc(list.leads, func(l lead) bool { return l.To <= now }), err
 }
 
@@ -114,16 +116,17 @@ type leadList struct {
 	log    AuthorLog
 	leads  []lead
 	places map[writeName]int // in leads
+	unheld int               // how many of the leads are of writes that are not held
 	reach  map[uint32]int64  // the latest time for which each author answers
 }
 
 // lead finds or adds the lead of a write, which is not held if it has no position.
-func (list *leadList) lead(name writeName, p bitmap.Pos) *lead {
+func (list *leadList) lead(name writeName, write Stamp) *lead {
 	if place, found := list.places[name]; found {
 		return &list.leads[place]
 	}
-	l := lead{Anchor: op.Anchor{Time: name.time, Op: name.id, To: name.time}, own: name.time}
-	if p != 0 {
+	l := lead{Anchor: op.Anchor{Time: name.time, Op: name.id, To: name.time}, own: name.time, depth: write.Depth}
+	if p := write.Pos; p != 0 {
 		l.author, l.live, l.inPast = list.log.Author(p), list.log.Live(p), !list.log.IsLeftover(p)
 	}
 	if !l.inPast && l.To > list.now {
@@ -138,7 +141,7 @@ func successor(time int64) int64 { return min(time, math.MaxInt64-1) + 1 }
 // blame notes that the row may have a time for as long as a write is live, by its author's doing.
 func (list *leadList) blame(write Stamp, time int64) {
 	if time > list.now {
-		l := list.lead(writeName{write.Time, list.log.ID(write.Pos)}, write.Pos)
+		l := list.lead(writeName{write.Time, list.log.ID(write.Pos)}, write)
 		l.own, l.To = max(l.own, time), max(l.To, time)
 		list.reach[l.author] = max(list.reach[l.author], time)
 	}
@@ -147,15 +150,32 @@ func (list *leadList) blame(write Stamp, time int64) {
 // inherit takes over a write's anchor if an honest writer could have made it. Otherwise that write
 // answers for the time, or a thief could hang its clock on an honest write.
 func (list *leadList) inherit(write Stamp, anchor op.Anchor, named Stamp) {
-	l := list.lead(writeName{anchor.Time, anchor.Op}, named.Pos)
+	if named.Pos == 0 {
+		list.inheritUnheld(write, anchor)
+		return
+	}
+	l := list.lead(writeName{anchor.Time, anchor.Op}, named)
 	isCovered := anchor.To <= max(l.To, successor(anchor.Time))
-	isAnothers := l.author != 0 && l.author != list.log.Author(write.Pos)
-	isStillSuspect := !l.live || l.own > list.now
-	isCombined := isAnothers && isStillSuspect && anchor.To <= successor(list.reach[l.author])
+	isAnothers := l.author != list.log.Author(write.Pos)
+	isCombined := isAnothers && anchor.To <= successor(list.reach[l.author])
 	if isCovered || isCombined {
 		l.To = max(l.To, anchor.To)
 	} else {
 		list.blame(write, anchor.To)
+	}
+}
+
+// inheritUnheld is inherit for an anchor on a write that is not held. That may be another
+// device's leftover, but a liar can make up any number, so only a few count.
+func (list *leadList) inheritUnheld(write Stamp, anchor op.Anchor) {
+	if anchor.To > successor(anchor.Time) {
+		list.blame(write, anchor.To)
+		return
+	}
+	if list.unheld < mostDormant && list.log.Live(write.Pos) {
+		before := len(list.leads)
+		list.lead(writeName{anchor.Time, anchor.Op}, Stamp{})
+		list.unheld += len(list.leads) - before
 	}
 }
 
