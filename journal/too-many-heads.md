@@ -80,6 +80,7 @@ The second trial also lets a liar who trickles operations, and claims a backlog,
 The benchmark makes this worse than the field would. Only its real replicas choose which held operations to name, so a dozen of them cover about 400 a second, where 40,000 devices would cover 60,000. The scaled simulator, in which every writer chooses, recovered in 98 s.
 
 What to try next: write held operations to the log without showing them, so that the window is no bound; and let each of the benchmark's writers make its own choice.
+Held operations have since been paged out to a scratch file, which makes the window five times as large: see [peak-backlog](bugs/peak-backlog.md).
 
 ## What it costs
 

@@ -188,23 +188,32 @@ func (h *History) depthIfOrdinary(w *waiting) uint32 {
 
 // checkAhead validates an operation whose parents need not be in the log. Prev is zero if it has none.
 func (h *History) checkAhead(w *waiting, parents []Index, prev Index) error {
+	var prevsOp op.Verified
+	if before := h.window.at(prev); before != nil {
+		prevsOp = h.opOf(before)
+	}
 	h.latest.enter(h.ledger.Era())
 	h.indexes = h.latest.telling(h.indexes, parents)
 	if prev != 0 && !slices.Contains(h.indexes, prev) {
 		h.indexes = append(h.indexes, prev)
 	}
-	err := h.checkAheadBy(w, h.indexes)
+	err := h.checkAheadBy(w, h.indexes, prevsOp)
 	if errors.Is(err, ledger.ErrNeedsAllParents) {
-		return h.checkAheadBy(w, parents)
+		return h.checkAheadBy(w, parents, prevsOp)
 	}
 	return err
 }
 
-func (h *History) checkAheadBy(w *waiting, parents []Index) (err error) {
+// checkAheadBy takes the operation of prev too, if that is waiting, since it may be paged out.
+func (h *History) checkAheadBy(w *waiting, parents []Index, prev op.Verified) (err error) {
 	logged, others := h.locate(parents)
 	h.ahead = h.ahead[:0]
 	for _, parent := range others {
-		h.ahead = append(h.ahead, &parent.valid)
+		valid := &parent.valid
+		if valid.Op() == nil && parent.ID == w.op.Op().Prev {
+			valid = new(valid.WithOp(prev))
+		}
+		h.ahead = append(h.ahead, valid)
 	}
 	w.valid, err = h.ledger.CheckAhead(w.op, logged, h.ahead)
 	return err
@@ -224,6 +233,10 @@ func (h *History) checkInLog(w *waiting, parents []Index, end chainEnd) (err err
 	if h.window.holding && !hasMarks && h.extendsChain(w.op.Op(), end) {
 		h.chooseAncestors(parents)
 		err = h.stage(isChosen)
+	} else if h.window.paged > 0 { // Those would not all fit in memory for one save.
+		h.Hurry(h.Len())
+		h.deferred = true
+		return ErrLater
 	} else {
 		err = h.stage(isAny)
 	}
@@ -282,7 +295,13 @@ func (h *History) StageAllNeeded(isNeeded func(costly *op.Op) bool) error {
 func (h *History) StageBefore(o *op.Op) error {
 	isOfChain := func(other *op.Op) bool { return chainOf(other) == chainOf(o) || other.Accuses(o) }
 	for w := range h.window.all {
-		if isOfChain(w.op.Op()) {
+		var isInTheWay bool
+		if w.isPagedOut() {
+			isInTheWay = chainOf(o) == chainName{key: h.KeyOf(w.Author)}
+		} else {
+			isInTheWay = isOfChain(w.op.Op())
+		}
+		if isInTheWay {
 			return h.StageAllNeeded(isOfChain)
 		}
 	}
@@ -299,10 +318,13 @@ func (h *History) stage(chosen func(*waiting) bool) (err error) {
 	for _, w := range window.unstaged {
 		var positions []Pos
 		goes := err == nil && (window.rolledBack || chosen(w))
+		if goes && h.pageIn(w) != nil {
+			goes, err = false, h.Err()
+		}
 		if goes {
 			var unlogged []*waiting
 			positions, unlogged = h.locate(h.parentsOf(w))
-			goes = len(unlogged) == 0
+			goes = len(unlogged) == 0 && h.pager.err == nil
 		}
 		if goes && window.rolledBack {
 			w.valid, err = h.ledger.CheckFully(w.op, positions)
@@ -356,6 +378,9 @@ func (h *History) Settle() {
 	h.horizon = 0
 	h.heads = h.ledger.Heads()
 	h.order.spill()
+	if window.paged == 0 {
+		h.pager.empty()
+	}
 }
 
 // takeBack returns the staged operations to the window, after the log has dropped them.

@@ -150,6 +150,9 @@ func (h *History) StageUpTo(now time.Time, most int) (more bool, err error) {
 		window.holding = false
 		t.unfinished, err = h.stageSome(most, func(w *waiting) bool { return t.isDue(now, w) })
 	}
+	if window.holding && err == nil {
+		h.pageOut()
+	}
 	t.staged, t.next = now, time.Time{}
 	for _, w := range window.unstaged {
 		if w.due.After(now) { // the others wait for a parent, which is among these
@@ -168,7 +171,7 @@ func (h *History) stageSome(most int, isReady func(*waiting) bool) (more bool, e
 		if !ready || more {
 			return false
 		}
-		bulk += w.op.Op().Bulk()
+		bulk += w.weight() - 1
 		return true
 	})
 	return more, err

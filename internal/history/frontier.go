@@ -25,6 +25,8 @@ import (
 // is behind catches up only if its writes are cheaper than usual, and an old parent costs every replica
 // several times as much as a recent one. There is no threshold, so a short hiccup holds nothing back.
 //
+// What is held may be paged out (paging.go).
+//
 // Nothing is held while few operations come, or for longer than limit.HoldTime. Only the root
 // partition counts, since a group has few writers.
 
@@ -87,7 +89,10 @@ func (h *History) mayOverflow(now time.Time, most int) bool {
 // headLimit is how wide the frontier may be. It falls with the square of the lag, since a
 // replica sees only its own part of the delay when a whole network is behind.
 func (h *History) headLimit(now time.Time) int {
-	const usualLag = 600 * time.Millisecond // a pull takes less, even if a packet is lost
+	const usualLag = 600 * time.Millisecond           // a pull takes less, even if a packet is lost
+	if now.Sub(h.timing.admitted) > limit.ShowAfter { // Whatever backlog there was has ended.
+		return h.mostHeads
+	}
 	lateness := float64(max(h.lag.at(now), usualLag)) / float64(usualLag)
 	heads := int(limit.ShownHeads / (lateness * lateness))
 	return min(h.mostHeads, max(heads, limit.BehindHeads))
@@ -196,6 +201,6 @@ func (h *History) chooseAncestors(ops []Index) (weight int) {
 
 // parentsOf is valid until the next call.
 func (h *History) parentsOf(w *waiting) []Index {
-	h.indexes = w.parents.AppendTo(h.indexes[:0])
+	h.indexes = h.parentSetOf(w).AppendTo(h.indexes[:0])
 	return h.indexes
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"math/bits"
 	"slices"
@@ -40,6 +41,7 @@ type History struct {
 	notices *ledger.Notices
 
 	order   *order
+	pager   pager
 	locator locator
 	latest  latest
 	window  window
@@ -72,7 +74,7 @@ type History struct {
 }
 
 // New makes the history of a ledger in which nothing is staged. Own is the device's key.
-// The history keeps a scratch file in the folder, until Close.
+// The history keeps scratch files in the folder, until Close.
 func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 	log := l.Log()
 	return &History{
@@ -81,6 +83,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 		ledger: l, log: log, own: own, mostHeads: limit.ShownHeads,
 		notices: ledger.NewNotices(l),
 		order:   newOrder(folder, log.Len()),
+		pager:   pager{folder: folder},
 		locator: locator{first: Index(log.Len()) + 1},
 		latest:  newLatest(Index(log.Len())),
 		window:  newWindow(Index(log.Len())),
@@ -89,12 +92,12 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 	}
 }
 
-// Close removes the scratch file.
-func (h *History) Close() error { return h.order.close() }
+// Close removes the scratch files.
+func (h *History) Close() error { return errors.Join(h.order.close(), h.pager.close()) }
 
-// Err is the first failure to read the log or the scratch file. Lookups return no error:
+// Err is the first failure to read the log or a scratch file. Lookups return no error:
 // one that fails returns zeros, and the owner must then open the replica again.
-func (h *History) Err() error { return cmp.Or(h.log.Err(), h.order.err) }
+func (h *History) Err() error { return cmp.Or(h.log.Err(), h.order.err, h.pager.err) }
 
 // Ledger is the ledger, for questions about grants. Only the owner may write to it.
 func (h *History) Ledger() *ledger.Ledger { return h.ledger }
@@ -212,11 +215,16 @@ type Record struct {
 // Rest is valid only until the next call.
 func (h *History) Record(spare []Index, i Index) (Record, error) {
 	if w := h.window.at(i); w != nil {
-		o := w.op.Op()
+		var page heldPage
+		if w.isPagedOut() {
+			page = h.pager.read(w.paging)
+		} else {
+			page = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents}
+		}
 		return Record{
-			Author: w.Author, Seq: w.Seq, Depth: w.Depth, Catalog: o.Catalog,
-			Prev: w.prev, Parents: w.parents.AppendTo(spare[:0]), Rest: o.Rest(),
-		}, nil
+			Author: w.Author, Seq: w.Seq, Depth: w.Depth, Catalog: page.catalog,
+			Prev: w.prev, Parents: page.parents.AppendTo(spare[:0]), Rest: page.rest,
+		}, h.pager.err
 	}
 	at := h.PosOf(i)
 	r, err := h.log.Peek(h.positions, at)
@@ -241,12 +249,17 @@ func (h *History) Op(i Index) (*op.Op, error) {
 	if w == nil {
 		return h.log.Op(h.PosOf(i))
 	}
-	ids := h.AppendIDs(nil, w.parents.AppendTo(nil))
-	return w.op.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()
+	v := h.opOf(w)
+	if v.Op() == nil {
+		return nil, h.Err()
+	}
+	ids := h.AppendIDs(nil, h.parentSetOf(w).AppendTo(nil))
+	return v.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()
 }
 
 // Heads lists the operations that have no child in their own partition, ascending. It goes through
 // the whole window, which is largest when the replica is behind, so it takes parents a word at a time.
+// It reads no page, so it may also list a head of the log whose only children are paged out.
 func (h *History) Heads() []Index {
 	heads := map[Index]uint64{} // the words of a bitmap, by their first Index
 	add := func(i Index) { heads[i-i%64] |= 1 << (i % 64) }
@@ -254,7 +267,9 @@ func (h *History) Heads() []Index {
 		add(h.order.indexOf(p))
 	}
 	for w := range h.window.all {
-		add(w.index)
+		if !w.hasPagedChild {
+			add(w.index)
+		}
 		for _, word := range w.parents {
 			for named := word.Bits & heads[word.First]; named != 0; named &= named - 1 {
 				bit := bits.TrailingZeros64(named)

@@ -20,19 +20,27 @@ type waiting struct {
 	op      op.Verified
 	valid   ledger.Valid
 	size    int // the memory that all this takes
+	// paging is set once it is paged out. It then has no parents here, and no op until it is staged: see paging.go.
+	paging paging
 
 	due time.Time // when it may be shown, if its parents are
 	pos Pos       // where it is staged in the log, or zero
 
-	chosen       bool // the next Stage appends it, due or not, as it does all its ancestors
-	held         bool // it came due when the frontier had no room for it
-	hasHeldChild bool // so it will be shown along with that child
+	chosen        bool // the next Stage appends it, due or not, as it does all its ancestors
+	held          bool // it came due when the frontier had no room for it
+	hasHeldChild  bool // so it will be shown along with that child
+	hasPagedChild bool // so it is no head
 }
 
 // weight is how many small operations would take as long to show.
-func (w *waiting) weight() int { return 1 + w.op.Op().Bulk() }
+func (w *waiting) weight() int {
+	if w.isPagedOut() {
+		return 1
+	}
+	return 1 + w.op.Op().Bulk()
+}
 
-func (w *waiting) isInRoot() bool { return w.op.Op().Partition == schema.Root }
+func (w *waiting) isInRoot() bool { return w.isPagedOut() || w.op.Op().Partition == schema.Root }
 
 // A window holds the waiting operations by Index.
 type window struct {
@@ -41,6 +49,7 @@ type window struct {
 	byID  map[op.ID]Index
 
 	count, bytes int // of the waiting operations
+	paged        int // those of them that are paged out
 
 	// Each is in one of these.
 	unstaged []*waiting // those that go to the log when they are due, by Index
@@ -77,7 +86,7 @@ func (w *window) all(yield func(*waiting) bool) {
 func (w *window) isFuller(divisor int) bool {
 	ops, bytes := limit.WindowOps/divisor, limit.WindowBytes/divisor
 	if w.holding {
-		ops, bytes = ops*limit.HoldingFactor, bytes*limit.HoldingFactor
+		ops, bytes = limit.HeldOps/divisor, bytes*limit.HoldingFactor
 	}
 	if len(w.costly) > 0 { // The slots of all that have been saved since it came are still there.
 		return w.count >= ops || w.bytes >= bytes
@@ -91,6 +100,12 @@ func (w *window) add(o *waiting) {
 	w.byID[o.ID] = o.index
 	w.count++
 	w.bytes += o.size
+}
+
+// resize notes how much memory an operation now takes.
+func (w *window) resize(o *waiting, size int) {
+	w.bytes += size - o.size
+	o.size = size
 }
 
 // noteStaged puts an operation among the staged ones. Its place is nearly always the last, but
@@ -119,6 +134,9 @@ func (w *window) remove(o *waiting) {
 	delete(w.byID, o.ID)
 	w.count--
 	w.bytes -= o.size
+	if o.isPagedOut() {
+		w.paged--
+	}
 	for len(w.slots) > 0 && w.slots[0] == nil {
 		w.slots = w.slots[1:]
 		w.base++

@@ -6,7 +6,22 @@
 
 **Cause.** This is what is left of [cancelled-hops](cancelled-hops.md). A replica fetches the whole cancelled past before it can judge the descendant, and offers nothing until it has. Each hop takes about nine seconds.
 
-**Fix.** None, and none was built. Passing ancestors on before the verdict would let one liar fill the whole network, and not only its own peers.
+**Fix.** None. A trace of one hop shows 18 MB of full forms taking 7 s on a lossy link of 50 Mbit/s, in seven answers, and 2 s of admitting. Three changes were built, each on top of the last.
+
+| change | five hops |
+| --- | --- |
+| none | 46 s |
+| ancestors are admitted in batches four times as large | 41 s |
+| answers grow 32-fold, to 10 MiB | 46 s, since some no longer fit in memory and are fetched twice |
+| answers grow 128-fold, to 18 MiB, so that one has nearly all | 35 s |
+
+None was kept. The last has the sender plan 50,000 reads in one step, and lets one link take all the memory for ancestors. Shorter forms might bring these five hops under 30 s, but this test
+charges nothing for signatures or validation, and a sixth hop would miss again.
+
+**Why no fix is possible.** Take two histories. In one the write is valid. In the other a liar offers the first replica the same operations, and withholds the last ancestor. Until that replica has its verdict,
+every replica has seen just the same in both. In the second, [the guarantees](../../docs/guarantees.md#what-it-can-cost) let only the liar's own peer store the ancestors, and an operation can be validated only against a stored past.
+So the next replica cannot begin to validate until the first has ended, and likewise at each hop. Each takes at least the processor time for all the ancestors, which is 5 s for 50,000 at 100 µs.
+Any cure gives up the bound on how far a liar's operations spread, or makes the write invalid.
 
 **Test.** `TestBugFiftyThousandCancelledAncestorsTakeTooLongOverFiveHops` in internal/sync/engine/bug_hops_add_up_test.go is expected to fail.
 

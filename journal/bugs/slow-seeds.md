@@ -11,8 +11,14 @@ devices that passed nothing on.
 none failed, and 113 took over 30 s, which is the same 11% as before. The command now prints that number, and what the links had to carry.
 Giving forked and revoked readers no spare bytes, no renewed turns and one turn in nine was tried. Over 200 runs on phones' lines, 42 took over 30 s in place of
 46, and the total time fell by 7%. That was not kept, since an honest device that was once restored has forked too.
-No order of serving can cure the rest. A member who reads and passes nothing on looks just like an honest device that has no other peer, so among n such readers
-the honest one may be the last, and waits for n copies.
+
+The eleven were then run with a count of who got the honest replicas' bytes. Nine took 37 to 152 s. In six of those, forked and revoked keys got under 8%, so serving them last cannot cure it. In the other three, keys that had forked and were not revoked got 26 to 58%.
+The rest went to honest devices, and to members that had neither forked nor been revoked. The simulator's clock also starts while thieves are still sending their writes. Counted from the last write to reach
+the replicas that it compares, three of the nine are within 30 s.
+
+**Why no fix is possible.** A phone has 1 MB, which its uplink carries in 11 s, and six readers that are live members and have no other peer. All pull alike. Take six histories: in each, another of them is the honest one,
+and the other five are thieves that run the ordinary program. The phone sees the very same in all six. In 30 s it can send under three copies, so in at least four of those histories the honest reader waits longer.
+In a seventh all six are honest, and the uplink needs 66 s.
 
 **Test.** `TestBugThievesTakeMostOfAPhonesUplink` in internal/sync/engine/bug_slow_seeds_test.go is expected to fail, with "until the last reader has it:
 1m23.73s". So is `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s.

@@ -13,7 +13,7 @@ one ran a needlessly slow statement, one let its last write grow too old, one si
 
 **Cost.** None.
 
-**What is left.** `TestLiarsCutOffFewDevices` still passes only on some seeds, its own among them, and is unchanged. Six tests ran out of time with a fifth of a core or less, and their limits are unchanged too.
-`TestChaos` draws some seeds at random, so it can meet the open bug [slow-seeds](slow-seeds.md).
+**What is left.** `TestLiarsCutOffFewDevices` still passes only on some seeds, its own among them, and is unchanged: that is a fault of the system, [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md). Six tests ran out of time with a fifth of a core or less, and their limits are unchanged too.
+`TestChaos` draws some seeds at random, and about one in twelve takes over 30 s, as in [slow-seeds](slow-seeds.md). Its bound allows for that: of 1,495 fresh seeds none failed, and none used more than 44% of its bound.
 
 **Attempts to break it.** None yet.

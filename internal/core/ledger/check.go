@@ -53,6 +53,16 @@ type Valid struct {
 // Op is the operation.
 func (v *Valid) Op() *op.Op { return v.op.Op() }
 
+// WithOp returns the verdict with another copy of its operation, or with none if that is zero. Without
+// one it cannot be appended, and can be a parent in CheckAhead but for the child's prev.
+func (v Valid) WithOp(o op.Verified) Valid {
+	v.op = o
+	if o.Op() != nil {
+		v.op = o.Whole()
+	}
+	return v
+}
+
 // Catalog is the schema of the operation's own past.
 func (v *Valid) Catalog() *schema.Catalog { return v.catalog }
 
@@ -283,7 +293,7 @@ func (l *Ledger) findPrev(v *Valid, ahead []*Valid) (Pos, *Valid) {
 		}
 	}
 	for _, parent := range ahead {
-		if parent.seq != o.Seq-1 {
+		if parent.seq != o.Seq-1 || parent.Op() == nil {
 			continue
 		}
 		if prev := parent.Op(); prev.ID == o.Prev && prev.Author == o.Author && prev.Partition == o.Partition {

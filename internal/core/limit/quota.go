@@ -39,8 +39,14 @@ const (
 	BusyRate = 256
 	// HoldTime is the longest that an operation is held back.
 	HoldTime = time.Minute
-	// HoldingFactor is how many times as large the window may be meanwhile. At half of that, all are shown.
+	// HoldingFactor is how many times as much memory the window may take meanwhile. At half of that, all are shown.
 	HoldingFactor = 8
+	// HeldOps is how many operations it may then have. At half of that too, all are shown.
+	HeldOps = 1 << 19
+	// HeldResidentBytes is the memory beyond which held operations are paged out to a scratch file.
+	HeldResidentBytes = 8 << 20
+	// HeldFileBytes is the size at which that file takes no more, until all in it have been shown.
+	HeldFileBytes = 1 << 30
 	// OrderPages is how many pages of the order of admitting stay in memory, at 1,024 operations and 8 KB each.
 	OrderPages = 128
 )

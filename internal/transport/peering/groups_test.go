@@ -48,8 +48,10 @@ type network struct {
 
 // newNetwork makes one device in a hundred a hub, and spreads the rest by Zipf's
 // law over groups of 66 on average. Each knows one address, an honest device's.
-func newNetwork(size int, liars float64) *network {
-	n := &network{rand: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), byKey: map[op.Key]*device{}}
+func newNetwork(size int, liars float64) *network { return newSeededNetwork(1, size, liars) }
+
+func newSeededNetwork(seed uint64, size int, liars float64) *network {
+	n := &network{rand: rand.New(rand.NewPCG(seed, 2)), now: time.Unix(1e9, 0), byKey: map[op.Key]*device{}}
 	zipf := rand.NewZipf(n.rand, 1.1, 1, uint64(size*600/40_000-1))
 	member := func(k op.Key) (string, bool) { return scopeOf(k), true }
 	var honest []op.Key

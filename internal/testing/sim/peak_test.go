@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
@@ -76,14 +75,15 @@ func (r *peakBacklogRun) converge(t *testing.T, length time.Duration) {
 			r.Run(tick)
 		}
 	}
-	if took := r.Now().Sub(start); took > convergeWithin || r.err != nil {
-		t.Errorf("%d writes needed %d merges, and had all shown %v after the last: %v", r.written, r.made-r.written, took, r.err)
+	took := r.Now().Sub(start)
+	t.Logf("%d writes needed %d merges, and had all shown %v after the last", r.written, r.made-r.written, took)
+	if took > convergeWithin || r.err != nil {
+		t.Errorf("the promise is %v: %v", convergeWithin, r.err)
 	}
 }
 
-// The window gives way after 13 s of four times the peak. Each write then needs dozens of merges.
-func TestBugASurgeAmongManyWritersIsNotMadeUpInTime(t *testing.T) {
-	knownbug.Expect(t, "peak-backlog")
+// Four times the peak leaves over 130,000 operations held back. If the window gave way, each write would need dozens of merges.
+func TestASurgeAmongManyWritersIsMadeUpInTime(t *testing.T) {
 	const surge, length, mostUnshown = 20 * time.Second, 80 * time.Second, 140_000
 	r := newPeakBacklogRun(t, length, mostUnshown)
 	r.Poisson(3*peakBacklogRate, r.Now().Add(surge), func() { r.writeUpTo(mostUnshown) })
@@ -91,8 +91,7 @@ func TestBugASurgeAmongManyWritersIsNotMadeUpInTime(t *testing.T) {
 }
 
 // The rate never exceeds the peak, and the writes stop as the partition heals.
-func TestBugAPartitionAtPeakIsNotMadeUpInTime(t *testing.T) {
-	knownbug.Expect(t, "peak-backlog")
+func TestAPartitionAtPeakIsMadeUpInTime(t *testing.T) {
 	const length = 90 * time.Second
 	r := newPeakBacklogRun(t, length, 200_000)
 	sides := map[*simnet.Host]int{}

@@ -1,0 +1,206 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// This file pages the operations that are held back out to a scratch file.
+//
+// A replica that is behind must hold its whole backlog until later writes cover it (frontier.go). If the
+// window gives way first, it shows tens of thousands of heads, and each write then needs dozens of merges.
+// An operation with hundreds of old parents takes 3 KB, so the oldest leave their bytes and their parents
+// in the file. What stays is their verdict, and what the sync protocol asks about most.
+//
+// The file is never fsynced, since nothing in the window has been acknowledged. If it cannot be written,
+// the operations stay in memory. If it cannot be read, History.Err says so.
+
+// heldFile has the pages. No run reads what another wrote there.
+const heldFile = "ops.held"
+
+// pagedBytes is about the memory that an operation takes while it is paged out.
+const pagedBytes = 600
+
+// A pager has the scratch file.
+type pager struct {
+	folder disk.FS
+	file   disk.File // nil until it is needed
+	end    int64     // the bytes that have been written since it was last emptied
+	err    error     // the first failure to read it
+}
+
+// A paging says where an operation is in the file. It is zero for one that is all in memory.
+type paging struct {
+	offset int64
+	length int32
+	stub   op.Stub
+}
+
+// A heldPage is what the file has of one operation. It is encoded in this order, after a checksum.
+type heldPage struct {
+	catalog [32]byte
+	rest    []byte
+	parents bitmap.Sparse[Index]
+}
+
+func (w *waiting) isPagedOut() bool { return w.paging.length != 0 }
+
+// mayPageOut is for small operations only, so that one read never takes long. Only those of the root are ever held.
+func (w *waiting) mayPageOut() bool { return w.held && !w.chosen && !w.isPagedOut() && w.weight() == 1 }
+
+// pageOut pages out the oldest held operations, while the others take too much memory.
+func (h *History) pageOut() {
+	const mostBatchBytes = 1 << 20
+	window, p := &h.window, &h.pager
+	excess := window.bytes - window.paged*pagedBytes - limit.HeldResidentBytes
+	var chosen []*waiting
+	var ends []int
+	var b []byte
+	for _, w := range window.unstaged {
+		if excess <= 0 || len(b) >= mostBatchBytes {
+			break
+		}
+		if w.mayPageOut() {
+			b = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents}.appendTo(b)
+			chosen, ends = append(chosen, w), append(ends, len(b))
+			excess -= w.size
+		}
+	}
+	if len(b) == 0 || p.end > limit.HeldFileBytes || p.write(b) != nil {
+		return
+	}
+	start := 0
+	for n, w := range chosen {
+		for _, i := range h.parentsOf(w) {
+			if parent := window.at(i); parent != nil {
+				parent.hasPagedChild = true
+			}
+		}
+		w.paging = paging{p.end + int64(start), int32(ends[n] - start), w.op.Stub()}
+		w.op, w.valid, w.parents = op.Verified{}, w.valid.WithOp(op.Verified{}), nil
+		window.resize(w, pagedBytes)
+		window.paged++
+		start = ends[n]
+	}
+	p.end += int64(len(b))
+	if len(b) >= mostBatchBytes {
+		h.pageOut()
+	}
+}
+
+// opOf returns a waiting operation, from the file if need be. It is zero after a failure to read.
+// It uses the History's scratch space.
+func (h *History) opOf(w *waiting) op.Verified {
+	if w.op.Op() != nil {
+		return w.op
+	}
+	page := h.pager.read(w.paging)
+	header := op.Header{DB: h.DB(), Author: h.KeyOf(w.Author), Seq: w.Seq, Depth: w.Depth, Catalog: page.catalog}
+	if w.prev != 0 {
+		header.Prev = h.ID(w.prev)
+	}
+	parents := op.AppendSorted(nil, h.AppendIDs(nil, page.parents.AppendTo(nil)))
+	o, err := op.SkimParts(header, parents, page.rest)
+	var v op.Verified
+	if err == nil {
+		v, err = w.paging.stub.Restore(o)
+	}
+	h.pager.fail(err)
+	return v
+}
+
+// pageIn brings an operation back for staging. Its parents stay in the file until it is saved.
+func (h *History) pageIn(w *waiting) error {
+	if w.op.Op() != nil {
+		return nil
+	}
+	v := h.opOf(w)
+	if err := h.Err(); err != nil {
+		return err
+	}
+	w.op, w.valid = v, w.valid.WithOp(v)
+	h.window.resize(w, sizeOf(w.valid.Op(), nil))
+	return nil
+}
+
+// parentSetOf is a waiting operation's parents. It is empty after a failure to read.
+func (h *History) parentSetOf(w *waiting) bitmap.Sparse[Index] {
+	if w.isPagedOut() {
+		return h.pager.read(w.paging).parents
+	}
+	return w.parents
+}
+
+func (page heldPage) appendTo(b []byte) []byte {
+	start := len(b)
+	b = append(binary.LittleEndian.AppendUint32(b, 0), page.catalog[:]...)
+	b = codec.AppendBytes(b, page.rest)
+	for _, word := range page.parents {
+		b = binary.LittleEndian.AppendUint64(codec.AppendInt(b, word.First), word.Bits)
+	}
+	binary.LittleEndian.PutUint32(b[start:], crc32.ChecksumIEEE(b[start+crc32.Size:]))
+	return b
+}
+
+func (p *pager) write(b []byte) (err error) {
+	if p.file == nil {
+		if p.file, err = p.folder.Open(heldFile); err != nil {
+			return err
+		}
+	}
+	_, err = p.file.WriteAt(b, p.end)
+	return err
+}
+
+func (p *pager) read(at paging) (page heldPage) {
+	b := make([]byte, at.length)
+	if n, err := p.file.ReadAt(b, at.offset); n < len(b) {
+		p.fail(err)
+		return page
+	}
+	if binary.LittleEndian.Uint32(b) != crc32.ChecksumIEEE(b[crc32.Size:]) {
+		p.fail(errors.New("a checksum is wrong"))
+		return page
+	}
+	r := codec.NewReader(b[crc32.Size:])
+	r.Fill(page.catalog[:])
+	page.rest = r.Bytes(limit.OpBytes, "an operation's length")
+	for r.Len() > 0 && r.Err() == nil {
+		page.parents = append(page.parents, bitmap.Word[Index]{First: Index(r.Uvarint()), Bits: r.Uint64()})
+	}
+	p.fail(r.Finish())
+	return page
+}
+
+// fail notes an error, unless that is nil.
+func (p *pager) fail(err error) {
+	if err != nil {
+		p.err = cmp.Or(p.err, fmt.Errorf("%w: reading %s: %w", oplog.ErrDamaged, heldFile, err))
+	}
+}
+
+// empty is for when nothing is paged out.
+func (p *pager) empty() {
+	if p.end > 0 {
+		p.end = 0
+		_ = p.file.Truncate(0) // only to give the space back
+	}
+}
+
+func (p *pager) close() error {
+	var err error
+	if p.file != nil {
+		err = p.file.Close()
+	}
+	return errors.Join(err, p.folder.Remove(heldFile))
+}

@@ -1,0 +1,149 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+// holdBack has a writer build on a write that is held, and so on nothing that shows, so many times.
+// It returns those writes, each of which also names an earlier one.
+func (c crowd) holdBack(count int) (writes []op.Verified) {
+	_, held := c.split()
+	last := held[0]
+	for n := range count {
+		author := c.others[1+n%2]
+		writes = append(writes, author.Next(report(), last))
+		last = writes[n]
+		c.Widespread(c.admit(last))
+		if n%limit.BusyRate == 0 {
+			c.wantSaved(50*time.Millisecond, true)
+		}
+	}
+	return writes
+}
+
+// pagedCount is enough for half to be paged out.
+const pagedCount = 2 * limit.HeldResidentBytes / 1200
+
+func TestABacklogOfHeldOperationsDoesNotFillTheWindow(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, op.Key{})
+	writes := c.holdBack(140_000) // as twenty seconds at four times the peak rate leave
+	if c.IsSaved(c.Find(writes[0].Op().ID)) {
+		t.Fatal("the window has given way")
+	}
+	c.wantHeads(fewHeads)
+	if _, bytes := c.Waiting(); bytes > limit.HoldingFactor*limit.WindowBytes/2 {
+		t.Errorf("%d bytes are waiting", bytes)
+	}
+}
+
+func TestWhatIsPagedOutIsServedAndShownAsBefore(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	writes := c.holdBack(pagedCount)
+	first := c.Find(writes[0].Op().ID)
+	if !c.window.at(first).isPagedOut() {
+		t.Fatal("nothing is paged out")
+	}
+	for _, v := range writes[:100] {
+		i := c.Find(v.Op().ID)
+		o, err := c.Op(i)
+		if err != nil || !bytes.Equal(o.Encode(), v.Op().Encode()) {
+			t.Fatalf("operation %d differs: %v", i, err)
+		}
+		r, err := c.Record(nil, i)
+		if err != nil || !bytes.Equal(r.Rest, o.Rest()) || r.Catalog != o.Catalog || !slices.Equal(op.AppendSorted(nil, c.AppendIDs(nil, r.Parents)), o.Parents) {
+			t.Fatalf("the record of operation %d differs: %v", i, err)
+		}
+		if slices.Contains(c.Heads(), i) {
+			t.Fatalf("operation %d passes for a head", i)
+		}
+	}
+
+	// A save that fails has them checked again.
+	c.Hurry(c.Len())
+	c.replica.FS.FailAt(1, errors.New("the disk is full"))
+	if err := c.Stage(c.now); err != nil {
+		t.Fatal(err)
+	}
+	c.replica.Abort()
+	c.Settle()
+	c.replica.FS.SetHook(nil)
+	c.wantSaved(2*time.Second, true, first, c.Len())
+	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged != 0 || c.pager.end != 0 {
+		t.Errorf("%d operations of %d bytes are left, and %d bytes in the file", ops, bytes, c.pager.end)
+	}
+}
+
+// A chain's last operation may be paged out when its next comes, or an import of the chain.
+func TestAChainGoesOnFromWhatIsPagedOut(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	_, held := c.split()
+	early := c.others[3].Next(report(), held[0])
+	c.Widespread(c.admit(early))
+	c.holdBack(pagedCount)
+	if !c.window.at(c.Find(early.Op().ID)).isPagedOut() {
+		t.Fatal("it is not paged out")
+	}
+	next := c.admit(c.others[3].Next(report(), held[1]))
+	if err := c.StageBefore(early.Op()); err != nil {
+		t.Fatal(err)
+	}
+	c.wantSaved(0, true, next)
+}
+
+func TestAForkWaitsUntilWhatIsPagedOutHasBeenSavedInSlices(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	twin := *c.others[1]
+	twin.Time++
+	c.holdBack(pagedCount)
+	fork := twin.Next(op.Merge{})
+	c.Appending(func() {
+		if _, err := c.offer(fork, Arrival{}); !errors.Is(err, ErrLater) || len(c.window.staged) > 0 {
+			t.Fatalf("%d operations are staged at once: %v", len(c.window.staged), err)
+		}
+	})
+	c.wantSaved(0, true, c.Len())
+	c.Appending(func() { c.admit(fork) })
+}
+
+func TestHeldOperationsStayInMemoryIfTheyCannotBePagedOut(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	c.replica.FS.SetHook(func(call disktest.Call) error {
+		if call.Name == heldFile {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	c.holdBack(pagedCount)
+	c.wantSaved(2*time.Second, true, c.Len())
+}
+
+func TestADamagedPageIsAnErrorAndIsNotShown(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	first := c.Find(c.holdBack(pagedCount)[0].Op().ID)
+	at := c.window.at(first).paging
+	if _, err := c.pager.file.WriteAt([]byte("damage"), at.offset+int64(at.length)/2); err != nil {
+		t.Fatal(err)
+	}
+	c.Hurry(c.Len())
+	if err := c.Stage(c.now); !errors.Is(err, oplog.ErrDamaged) || c.window.at(first).pos != 0 {
+		t.Errorf("staging gave %v", err)
+	}
+}
+
+// The lag of a backlog says nothing once that has ended.
+func TestTheFrontierWidensSoonAfterABacklog(t *testing.T) {
+	f := newFixture(t)
+	indexes := f.admitRounds(8, 4*limit.BehindHeads, time.Minute)
+	f.wantSaved(2*limit.ShowAfter, true, indexes[len(indexes)-1]...)
+}

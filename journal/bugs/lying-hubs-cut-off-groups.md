@@ -1,0 +1,28 @@
+# lying-hubs-cut-off-groups: where 30% lie, a fifth of the devices of small groups have no honest path to the rest
+
+**Status:** open.
+
+**How it showed.** `TestLiarsCutOffFewDevices` allows 9% to be cut off after a minute, and passes on its own seed. It failed on seven of the seeds 1 to 10. Over those ten,
+24% were cut off in groups of 4 to 15, and 20% in groups of 16 to 63. So it is the system that falls short, and the test is unchanged.
+Nothing is lost, but those devices sync only with each other until their links change. [groups.md](../../docs/groups.md#running-hubs) has the figures for 40,000 devices.
+
+**Cause.** The bound supposes that each of a device's two hubs lies with the liars' share. But a liar introduces only liars, and an honest device introduces all, so liars are chosen more often than that.
+Most who were cut off knew of no honest hub. In one run the honest hubs had not found each other either. A hub that passes nothing on looks like one whose group is quiet, so nobody leaves it.
+
+**Fix.** None. Four changes were built, and run on those ten networks of 1,200 devices.
+
+| change | cut off in groups of 4 to 15 | of 16 to 63 | seeds that fail |
+| --- | --- | --- | --- |
+| none | 24% | 20% | 7 |
+| a device with few fellows keeps three hubs | 10% | 8% | 4 |
+| it keeps two, but goes on asking for more, and moves towards its own random choice | 9% | 8% | 6 |
+| both | 11% | 8% | 5 |
+| three hubs, and a hub that lacks other hubs calls four times as many outsiders | 8% | 6% | 5 |
+
+The last was run on 8,000 devices too. It cut off 25% and 20% there, in place of 30% and 24%, for half as many dials again. And with no liars it left a device cut off, where there had been none. So none was kept.
+
+**Test.** `TestBugLiarsCutOffManyDevicesOfSmallGroups` in internal/transport/peering/bug_lying_hubs_cut_off_groups_test.go is expected to fail.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
