@@ -1223,7 +1223,7 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [upgrade_needed, suspended, forked, low_allowance, heavy_writer, carrier]}
+        kind: {type: string, enum: [upgrade_needed, suspended, forked, low_allowance, rival_top_ups, heavy_writer, carrier]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}

@@ -12,15 +12,16 @@ In each, the thief's revocation cancels honest work. (4) A renewer that fetched 
 - A restored device puts the grant that its key began with, in any partition, ahead of every grant that is not in the past of that first write (`ledger/home.go`). An honest write descends from all that its device held, so this recovers the order that the device first saw.
 - If two concurrent grants reached a renewer within an hour of each other, and one includes the other, it renews the lesser and warns of the greater (`ledger/renew.go`).
 - A grant that a device got by spending a ticket goes before any other, but for the one that it began with. So a top-up that is handed over as a ticket is used before whatever a thief has planted.
+- A device that holds fresh top-ups from two keys, and a ticket for neither, says so in the alert `rival_top_ups`.
 
 **Why no fix is possible.** This is for the first two cases, where nobody has said which grant is meant. Two keys, A and B, each give the volunteer a grant, and her first is spent. In one history A is stolen, and in the other B is.
 The operations are the same bytes in both, and arrive in the same order, since a thief can run the honest code. Her next write must use B's grant in the first and A's in the second. Using both lets either revocation cancel it.
-A rule by which a write lived while any one of its grants did would not help either, since a thief can plant more grants than a write can name. Refusing to write would let any coordinator of her group stop her in silence, by a grant alone, until someone with a ticket is within reach.
+A rule by which a write lived while any one of its grants did would not help either, since a thief can plant more grants than a write can name. Refusing to write would let any coordinator of her group stop her, by a grant alone, until someone with a ticket is within reach.
 
 The same holds in the fourth case where neither grant includes the other, or the thief's came more than an hour sooner: that is what a device looks like whom the thief enrolled. The dry run of the thief's revocation lists the work that would be cancelled.
 
 **Test.** The two tests in internal/core/ledger/bug_planted_grant_chosen_test.go are expected to fail. In planted_test.go beside it, `TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst` and `TestARenewalLeavesOutAPlantedGrantThatComesFirst`
-are the reproductions of the last two cases, and pass. `TestATicketsGrantIsUsedBeforeAPlantedOne` has the first two with a ticket, and `TestALaterGrantDoesNotLowerARenewal` the other side of the fourth.
+are the reproductions of the last two cases, and pass. `TestATicketsGrantIsUsedBeforeAPlantedOne` has the first two with a ticket, and `TestALaterGrantDoesNotLowerARenewal` the other side of the fourth. `TestADeviceAsksWhichOfTwoTopUpsIsMeant` in invite_test.go holds the alert.
 
 **Cost.** A thief can plant a lesser, back-dated grant on a coordinator. A renewer who did not enrol her, and who fetches both grants together, then gets a warning and must grant her role by name. That history is the fourth case with the thief exchanged.
 

@@ -224,7 +224,7 @@ export interface Peer {
 
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
-  kind: "upgrade_needed" | "suspended" | "forked" | "low_allowance" | "heavy_writer" | "carrier";
+  kind: "upgrade_needed" | "suspended" | "forked" | "low_allowance" | "rival_top_ups" | "heavy_writer" | "carrier";
   key: Key;
   name?: string;
   enrolled_by?: Key;

@@ -17,6 +17,9 @@ import (
 // spending tickets. The operations need not have arrived. It bears on no verdict.
 func (l *Ledger) Accept(makers ...op.ID) { l.accepted = append(l.accepted, makers...) }
 
+// IsAccepted reports whether Accept has been given an operation.
+func (l *Ledger) IsAccepted(maker op.ID) bool { return slices.Contains(l.accepted, maker) }
+
 // acceptedFirst moves the accepted grants ahead of all others, but for the one that the key began with.
 func (l *Ledger) acceptedFirst(grants []authority.Grant, began authority.GrantID) []authority.Grant {
 	if len(l.accepted) == 0 {
@@ -24,7 +27,7 @@ func (l *Ledger) acceptedFirst(grants []authority.Grant, began authority.GrantID
 	}
 	var first, rest []authority.Grant
 	for _, g := range grants {
-		if g.ID == began && len(rest) == 0 || slices.Contains(l.accepted, l.log.ID(g.ID.Pos())) {
+		if g.ID == began && len(rest) == 0 || l.IsAccepted(l.log.ID(g.ID.Pos())) {
 			first = append(first, g)
 		} else {
 			rest = append(rest, g)

@@ -23,12 +23,13 @@ const (
 	Suspended     = "suspended"
 	Forked        = "forked"
 	LowAllowance  = "low_allowance"
+	RivalTopUps   = "rival_top_ups"
 	HeavyWriter   = "heavy_writer"
 	Carrier       = "carrier"
 )
 
 // Kinds lists them, the gravest first.
-var Kinds = []string{UpgradeNeeded, Suspended, Forked, LowAllowance, HeavyWriter, Carrier}
+var Kinds = []string{UpgradeNeeded, Suspended, Forked, LowAllowance, RivalTopUps, HeavyWriter, Carrier}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {
@@ -119,6 +120,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 	s.checkRules()
 	s.checkForks()
 	s.checkAllowances(halfSpent)
+	s.checkTopUps()
 	s.checkWriters()
 	s.checkCarriers()
 	return s.Report
@@ -276,6 +278,35 @@ func (s *survey) authority() func(schema.Held) bool {
 	}
 	return func(g schema.Held) bool {
 		return slices.ContainsFunc(own, func(h schema.Held) bool { return catalog.Outranks(h.Role, g.Role) && catalog.Covers(h.Scope, g.Scope) })
+	}
+}
+
+// checkTopUps tells of fresh top-ups that this device has from different keys. Either may be a
+// thief's, and the device cannot know which to use unless its owner has spent a ticket for one.
+func (s *survey) checkTopUps() {
+	type post struct{ role, scope string }
+	enrolments, granters := map[post]op.GrantRef{}, map[post][]op.Key{}
+	isSettled := map[post]bool{}
+	for _, use := range s.ledger.SpendingOf(s.self) {
+		g, p := use.Grant, post{use.Grant.Role, use.Grant.Scope}
+		if _, known := enrolments[p]; !known {
+			enrolments[p] = g.Ref
+		}
+		if g.Ref == enrolments[p] || g.Allowance == schema.Unlimited || use.Spent > g.Allowance/2 {
+			continue
+		}
+		isSettled[p] = isSettled[p] || s.ledger.IsAccepted(g.Ref.Op)
+		if !slices.Contains(granters[p], g.Granter) {
+			granters[p] = append(granters[p], g.Granter)
+		}
+	}
+	for _, use := range s.ledger.SpendingOf(s.self) {
+		p := post{use.Grant.Role, use.Grant.Scope}
+		if keys := granters[p]; len(keys) > 1 && !isSettled[p] {
+			s.add(RivalTopUps, s.self, "", "has top-ups from both %s and %s. If either key is stolen, work under its grant falls with it. "+
+				"Ask the one that you trust for a ticket, and join with that", keys[0].Short(), keys[1].Short())
+			return
+		}
 	}
 }
 

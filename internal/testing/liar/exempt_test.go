@@ -148,6 +148,27 @@ func TestPuppetsCarryInFewBranchesOfTheirGranter(t *testing.T) {
 	}
 }
 
+// The reader holds five branches of the recruiter's key before it meets the recruit's writes.
+func TestTheWritesOfARecruitWithinACutArrive(t *testing.T) {
+	w := newWorld(t, 2)
+	thief := w.enrol("coordinator", "thief")
+	recruit, grant := thief.Enrol(ledgertest.Signer("recruit"), "volunteer", "g")
+	w.base = append(w.base, grant)
+	var carried []op.Verified
+	for i := range limit.KeyBranches + 1 {
+		branch := forkOf(thief).Next(op.Merge{})
+		carried = append(carried, w.enrol("observer", "carrier", i).Next(op.Merge{}, branch))
+		w.base = append(w.base, branch, carried[i])
+	}
+	colleague, keeper := w.enrol("volunteer", "colleague"), w.founder.Revoke(thief, grant)
+	more := []op.Verified{keeper, colleague.Next(op.Merge{}, carried...)}
+	for range 500 {
+		more = append(more, recruit.Next(op.Merge{}, more[len(more)-1], keeper))
+		more = append(more, colleague.Next(op.Merge{}, more[len(more)-1], keeper))
+	}
+	w.wantToCross(more)
+}
+
 // The carrier's operation is never judged. It claims to be a revocation, which an observer cannot make.
 func TestAForgedCutExcusesNothing(t *testing.T) {
 	w := newWorld(t, 1)

@@ -11,7 +11,7 @@ import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
 const alertLabels: Partial<Record<Alert["kind"], string>> = {
-  suspended: "On hold", forked: "Copied", low_allowance: "Needs a top-up", heavy_writer: "Writing a lot", carrier: "Suspicious",
+  suspended: "On hold", forked: "Copied", low_allowance: "Needs a top-up", rival_top_ups: "Topped up twice", heavy_writer: "Writing a lot", carrier: "Suspicious",
 };
 
 export function People() {
