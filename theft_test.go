@@ -125,13 +125,16 @@ func (w *floodTown) deliverApart(vera, sam *tidewatch.DB) {
 	w.carry(sam, w.hq)
 }
 
-// forgedSupplies is a group's stock at the gym, naming generation 0 of that.
+// everything covers the first writes to every row, and is not too deep for a forger to name.
+var everything = op.MakeSeen(op.Dot{Tag: op.Anyone, Depth: 3})
+
+// forgedSupplies is a group's stock at the gym, naming no insert of that.
 func forgedSupplies(org, item string) op.Rows {
 	key := []op.Value{op.Text(org), op.Text("north"), op.Text("gym"), op.Text(item)}
 	return op.Rows{{Table: 1, Verb: op.Insert, Key: key, Sets: []op.Set{{Column: 4, Add: true, Value: op.Int(0)}, {Column: 5, Value: op.Text("")}}}}
 }
 
-// forgedMove points the task at a shelter, naming generation 0 of that.
+// forgedMove points the task at a shelter, naming no insert of that.
 func forgedMove(shelter string) op.Rows {
 	key := []op.Value{op.Text("north"), op.Text("t")}
 	return op.Rows{{Table: 2, Verb: op.Update, Key: key, Sets: []op.Set{{Column: 5, Value: op.Text("north")}, {Column: 6, Value: op.Text(shelter)}}}}
@@ -194,11 +197,11 @@ func TestAThiefsManyWritesToARowChangeNoCause(t *testing.T) {
 			w.want(`[["water" 520]]`, selectSupplies)
 		})
 	}
-	t.Run("it raises the generation of the old stock", func(t *testing.T) {
+	t.Run("it replaces the old stock", func(t *testing.T) {
 		w := reopened(t, true)
 		vera, thief := w.enrol("volunteer"), w.forger("volunteer", "north")
 		again := forgedSupplies("north", "water")
-		again[0].Generation = 3
+		again[0].Entry, again[0].Ends = op.Replace, everything
 		w.sendMany(thief, many, again)
 		w.revoke(thief.Key())
 		w.exec(vera, addWater, 500)
@@ -265,7 +268,7 @@ func TestConcurrentInsertsAfterADeleteAddUp(t *testing.T) {
 
 func TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsACancelledWrite(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
-	vera, thief := w.hiddenStockWithAThiefsGeneration()
+	vera, thief := w.hiddenStockThatAThiefReplaced()
 	w.revoke(thief)
 	w.exec(vera, addWater, 500)
 	w.exec(w.hq, addWater, 20)
@@ -273,16 +276,16 @@ func TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsACancelledWrite(t *testi
 	w.want(`[["water" 520]]`, selectSupplies)
 }
 
-// hiddenStockWithAThiefsGeneration closes a stocked shelter and opens it again. A thief then raises the
-// generation of the old stock, which the founder hears of, and the volunteer does not.
-func (w *floodTown) hiddenStockWithAThiefsGeneration() (vera *tidewatch.DB, thief tidewatch.Key) {
+// hiddenStockThatAThiefReplaced closes a stocked shelter and opens it again. A thief then replaces
+// the old stock, which the founder hears of, and the volunteer does not.
+func (w *floodTown) hiddenStockThatAThiefReplaced() (vera *tidewatch.DB, thief tidewatch.Key) {
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, addWater, 7)
 	w.exec(w.hq, closeShelters)
 	w.exec(w.hq, enterGym)
 	vera = w.enrol("volunteer")
 	forger, again := w.forger("volunteer", "north"), forgedSupplies("north", "water")
-	again[0].Generation = 3
+	again[0].Entry, again[0].Ends = op.Replace, everything
 	w.send(forger.Next(again))
 	return vera, forger.Key()
 }
@@ -383,7 +386,7 @@ func TestAForgedCauseHidesNothingAfterTheRevocation(t *testing.T) {
 	w.exec(w.hq, assignVera)
 	thief := w.forger("coordinator", "north")
 	again := ledgertest.Shelter("north", "gym")
-	again[0].Generation, again[0].Cause = 1, op.Cause{{{Op: thief.Uses[0].Op}}}
+	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{{{Op: thief.Uses[0].Op}}}
 	w.send(thief.Next(again))
 	w.exec(w.hq, enterTask)
 	w.want(`[]`, selectAssignments)
@@ -406,7 +409,7 @@ func (w *floodTown) emptiedOneByOne(shelters int) (thief tidewatch.Key) {
 	out := opfile.NewWriter(&file, w.id)
 	for i := range shelters {
 		key := []op.Value{op.Text("north"), op.Text(fmt.Sprint("s", i+1))}
-		must(0, out.Write(forger.Next(op.Rows{{Verb: op.Delete, Key: key, Generation: 1}}).Op()))
+		must(0, out.Write(forger.Next(op.Rows{{Verb: op.Delete, Key: key}}).Op()))
 	}
 	must(0, out.Close())
 	must(w.hq.Import(w.t.Context(), &file, 0, nil))
@@ -432,16 +435,11 @@ func TestEveryReloadedRowGetsItsOwnBack(t *testing.T) {
 		w.revoke(thief)
 		w.want(`[[800 32800]]`, totals)
 	})
-	t.Run("more supplies than one operation can explain", func(t *testing.T) {
+	t.Run("more supplies than an operation has parents", func(t *testing.T) {
 		w := newFloodTown(t, examples.Flood)
 		thief := w.emptiedOneByOne(1100)
 		w.exec(w.hq, loadShelters, 1100)
-		wantCode(t, tidewatch.ErrTooLarge, second(w.hq.Exec(t.Context(), loadSupplies, 1)))
-		file := bytes.NewBufferString("org,shelter_org,shelter,item,quantity\n")
-		for i := range 1100 {
-			fmt.Fprintf(file, "north,north,s%d,water,1\n", i+1)
-		}
-		must(w.hq.ImportCSV(t.Context(), file, tidewatch.CSVOptions{Table: "supplies"})) // This splits them by itself.
+		w.exec(w.hq, loadSupplies, 1)
 		w.revoke(thief)
 		w.want(`[[1100 45100]]`, totals)
 	})
@@ -557,19 +555,6 @@ func TestRowsThatAThiefsRevocationRemovedComeBackWhole(t *testing.T) {
 	w.want(`[["t" "vera"]]`, selectAssignments)
 }
 
-func TestHonestWorkOnAThiefsRowComesBackWhenTheRowIsEntered(t *testing.T) {
-	w := newFloodTown(t, examples.Flood)
-	thief := w.enrol("coordinator")
-	w.exec(thief, enterGym)
-	w.carry(thief, w.hq)
-	w.exec(w.hq, countIn, 190)
-	w.exec(w.hq, addWater, 40)
-	w.revoke(thief.Key())
-	w.want(`[]`, selectSupplies)
-	w.exec(w.hq, enterGym)
-	w.want(`[[190 40]]`, `SELECT occupancy, quantity FROM shelters, supplies`)
-}
-
 func TestARevokedThiefsClockOrdersNoLaterWrites(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
@@ -648,7 +633,7 @@ func TestRowsInACycleThatAThiefHidComeBackWithTheirCounts(t *testing.T) {
 	w.exec(w.hq, `INSERT INTO hooks VALUES (1)`)
 	w.exec(w.hq, ring, 40)
 	thief := w.forger("coordinator", "*")
-	w.send(thief.Next(op.Rows{{Verb: op.Delete, Key: []op.Value{op.Int(1)}, Generation: 1}}))
+	w.send(thief.Next(op.Rows{{Verb: op.Delete, Key: []op.Value{op.Int(1)}}}))
 	w.exec(w.hq, `INSERT INTO hooks VALUES (1)`)
 	w.exec(w.hq, ring, 2)
 	w.want(`[[2000 2 2]]`, `SELECT count(*), min(n), max(n) FROM beads`)

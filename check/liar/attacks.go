@@ -159,15 +159,15 @@ var misplaced = []Attack{
 		op.Catalog = catalog
 	}),
 	altered("a group, in a database that has none", func(s *attempt, op *wire.Op) { op.Partition = s.org }),
-	invalid("a generation above its depth", func(s *attempt) *wire.Op {
+	invalid("an insert that ends writes as deep as itself", func(s *attempt) *wire.Op {
 		op := s.rows(s.coordinator, s.shelter(wire.Delete))
-		op.Changes[0].Generation = op.Depth + 1
+		op.Changes[0] = s.replacement(uint32(op.Depth))
 		return s.sign(s.coordinator, op)
 	}),
-	invalid("a reference to a generation above its depth", func(s *attempt) *wire.Op {
+	invalid("a reference to an insert above its depth", func(s *attempt) *wire.Op {
 		m := s.inGroup(s.coordinator)
 		op := s.rows(m, s.task(app.Shelter(s.Rand)))
-		op.Changes[0].References = []uint64{op.Depth + 1}
+		op.Changes[0].References = [][]wire.Dot{{{Depth: uint32(op.Depth) + 1}}}
 		return s.sign(m, op)
 	}),
 	altered("another database's id", func(s *attempt, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1, false).DB }),
@@ -218,18 +218,18 @@ var malformed = []Attack{
 	nonCanonical("a change whose extra fields are all empty", func(op *wire.Op, p *wire.Parts) {
 		header := bytes.Index(p.Unsealed, []byte(op.Changes[0].Key[0].(string))) - 4
 		p.Unsealed[header] |= 4
-		p.Unsealed = slices.Insert(p.Unsealed, header+2, 0, 0, 0)
+		p.Unsealed = slices.Insert(p.Unsealed, header+2, 0, 0)
 	}),
 	altered("version 1", func(_ *attempt, op *wire.Op) { op.Version = 1 }),
 	altered("version 2", func(_ *attempt, op *wire.Op) { op.Version = 2 }),
 	altered("version 4", func(_ *attempt, op *wire.Op) { op.Version = 4 }),
 	altered("an unknown kind", func(_ *attempt, op *wire.Op) { op.Kind = 8 }),
 	altered("a prev at the start of a chain", func(_ *attempt, op *wire.Op) { op.Prev = op.Parents[0] }),
-	altered("an update with a generation", func(_ *attempt, op *wire.Op) { op.Changes[0].Generation = 1 }),
-	altered("references that end in 0", func(_ *attempt, op *wire.Op) { op.Changes[0].References = []uint64{1, 0} }),
+	altered("an update with an entry", func(_ *attempt, op *wire.Op) { op.Changes[0].Entry = wire.Again }),
+	altered("references that end in an empty one", func(_ *attempt, op *wire.Op) { op.Changes[0].References = [][]wire.Dot{{{Depth: 1}}, {}} }),
 	invalid("a delete with a cause", func(s *attempt) *wire.Op {
 		change := s.shelter(wire.Delete)
-		change.Generation = 1
+		change.Entry, change.Ends = wire.Again, []wire.Dot{{Depth: 1}}
 		change.Cause = [][]wire.Term{{{Op: s.World.DB}}}
 		return s.rows(s.coordinator, change)
 	}),

@@ -27,9 +27,9 @@ var histories = []Attack{
 	{"valid: a row whose parent does not exist", func(s *attempt) {
 		s.sendValid(s.rows(s.inGroup(s.coordinator), s.task("nowhere")))
 	}},
-	{"valid: a delete with the greatest generation that it may have", func(s *attempt) {
+	{"valid: a REPLACE that ends all that it may", func(s *attempt) {
 		op := s.rows(s.coordinator, s.shelter(wire.Delete))
-		op.Changes[0].Generation = op.Depth
+		op.Changes[0] = s.replacement(uint32(op.Depth) - 1)
 		s.sendValid(s.sign(s.coordinator, op))
 		s.pauseForClients()
 		s.undo()

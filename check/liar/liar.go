@@ -358,6 +358,14 @@ func (s *attempt) shelter(verb uint64, sets ...wire.Set) wire.Change {
 	return wire.Change{Table: app.Shelters, Verb: verb, Key: []wire.Value{s.org, app.Shelter(s.Rand)}, Sets: sets}
 }
 
+// replacement replaces a shelter, and ends everyone's inserts of it up to a depth.
+func (s *attempt) replacement(depth uint32) wire.Change {
+	c := s.shelter(wire.Insert, set(app.Name, "replaced"), set(app.Lat, 0.5), set(app.Beds, int64(9)),
+		set(app.Reserved, int64(0)), set(app.Occupancy, int64(0)), set(app.Note, nil))
+	c.Entry, c.Ends = wire.Replace, []wire.Dot{{Depth: depth}}
+	return c
+}
+
 func set(column uint64, v wire.Value) wire.Set { return wire.Set{Column: column, Value: v} }
 
 func (s *attempt) grant(m *member, key wire.ID, role, scope string) *wire.Op {

@@ -138,7 +138,7 @@ func (m *Model) Add(op *Op) {
 	}
 	m.rejudge(e)
 	m.updateMarked(e)
-	if op.IsBarrier() || len(markedBy) > 0 {
+	if op.IsBarrier() || len(markedBy) > 0 || m.causes[op.ID] != nil {
 		m.causesAreStale = true
 	}
 }

@@ -10,25 +10,26 @@ import (
 type row struct {
 	table    *app.Table
 	blank    *state
-	writes   []write  // in order of their signed times, cancelled ones included
-	anchored []write  // those that have anchors
-	states   []*state // after each of the first writes
-	hashed   *state   // what the state hash has of this row
-	touched  bool     // whether it is in Model.touched
+	writes   []write    // in order of their signed times, cancelled ones included
+	anchored []write    // those that have anchors
+	states   []*state   // after each of the first writes
+	reuses   []write    // the deletes, and the inserts of a key that had been used
+	reused   bool       // one of those is live
+	ended    []wire.Dot // what those end whose causes hold
+	hashed   *state     // what the state hash has of this row
+	touched  bool       // whether it is in Model.touched
 }
 
 // A state is a row after some of its writes. It is never changed once it is made, but for what it caches.
 type state struct {
 	exists bool
 	values app.Row
-	// generation and plainGeneration are as "Foreign keys" in docs/protocol.md defines them.
-	generation, plainGeneration uint64
-	// ended says that the row has had an ending since its counter's last opening. No table has two counters.
-	ended bool
-	// reinserted is the generation of the last ending, if that was an insert.
-	reinserted uint64
-	// names has the generation that the row names for each of its foreign keys.
-	names []uint64
+	// opened says that the row has had an opening since its last delete.
+	opened bool
+	// inserts has those since the last delete.
+	inserts []write
+	// names has the dots that the row names for each of its foreign keys.
+	names [][]wire.Dot
 
 	// These are worked out when they are first needed.
 	cached  bool
@@ -46,7 +47,7 @@ func (m *Model) row(c wire.Change) *row {
 		if table.Counter != 0 {
 			values[1+table.Counter] = int64(0)
 		}
-		r = &row{table: table, blank: &state{values: values, names: make([]uint64, len(table.Foreign))}}
+		r = &row{table: table, blank: &state{values: values, names: make([][]wire.Dot, len(table.Foreign))}}
 		m.rows[key.String()] = r
 		m.tables[c.Table] = append(m.tables[c.Table], r)
 	}
@@ -71,6 +72,9 @@ func (r *row) insert(w write) {
 	if len(w.Changes[w.place].Anchors) > 0 {
 		r.anchored = append(r.anchored, w)
 	}
+	if c := w.Changes[w.place]; c.Verb == wire.Delete || c.Entry == wire.Again {
+		r.reuses = append(r.reuses, w)
+	}
 	r.forget(w)
 }
 
@@ -86,6 +90,9 @@ func (r *row) forget(w write) {
 
 // state is the row after all its writes.
 func (m *Model) state(r *row) *state {
+	if len(r.states) < len(r.writes) {
+		m.findEnded(r)
+	}
 	s := r.blank
 	if len(r.states) > 0 {
 		s = r.states[len(r.states)-1]
@@ -96,7 +103,7 @@ func (m *Model) state(r *row) *state {
 	}
 	for _, w := range writes {
 		if w.live {
-			s = m.apply(r.table, s, w.Changes[w.place])
+			s = r.apply(s, w)
 		}
 		r.states = append(r.states, s)
 	}
@@ -110,31 +117,53 @@ func (m *Model) state(r *row) *state {
 	return s
 }
 
-// apply is the state after one more live write.
-func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
-	next := &state{
-		exists:          c.Verb == wire.Insert || c.Verb == wire.Update && s.exists,
-		values:          slices.Clone(s.values),
-		generation:      s.generation,
-		plainGeneration: s.plainGeneration,
-		ended:           s.ended,
-		reinserted:      s.reinserted,
-		names:           slices.Clone(s.names),
-	}
-	isReplace := c.Verb == wire.Insert && c.Generation != 0 && len(c.Cause) == 0
-	if len(c.Cause) == 0 || slices.ContainsFunc(c.Cause, m.allTrue) {
-		next.generation = max(s.generation, c.Generation)
-		if c.Generation != 0 && !isReplace {
-			next.plainGeneration = max(s.plainGeneration, c.Generation)
-			next.ended = s.ended || c.Verb == wire.Delete || c.Generation != s.reinserted
-			next.reinserted = 0
-			if c.Verb == wire.Insert {
-				next.reinserted = c.Generation
-			}
+// findEnded works out what bears on all of a row's writes, and drops its states if that has changed.
+func (m *Model) findEnded(r *row) {
+	var ended []wire.Dot
+	reused := false
+	for _, w := range r.reuses {
+		c := w.Changes[w.place]
+		reused = reused || w.live
+		if w.live && slices.ContainsFunc(c.Cause, func(terms []wire.Term) bool { return m.allTrue(terms, w.Partition) }) {
+			ended = append(ended, c.Ends...)
 		}
 	}
+	if reused != r.reused || !slices.Equal(ended, r.ended) {
+		r.reused, r.ended, r.states = reused, ended, nil
+	}
+}
+
+func (w write) isCoveredBy(dots []wire.Dot) bool {
+	return slices.ContainsFunc(dots, func(dot wire.Dot) bool {
+		if dot.Depth == 0 {
+			return dot.Tag == [8]byte(w.ID[:])
+		}
+		return (dot.Tag == [8]byte{} || dot.Tag == [8]byte(w.Author[:])) && uint64(dot.Depth) >= w.Depth
+	})
+}
+
+// apply is the state after one more live write.
+func (r *row) apply(s *state, w write) *state {
+	table, c, isEnded := r.table, w.Changes[w.place], w.isCoveredBy(r.ended)
+	next := &state{
+		exists:  c.Verb == wire.Insert || c.Verb == wire.Update && s.exists,
+		values:  slices.Clone(s.values),
+		opened:  s.opened,
+		inserts: s.inserts,
+		names:   slices.Clone(s.names),
+	}
+	switch c.Verb {
+	case wire.Delete:
+		next.opened, next.inserts = false, nil
+	case wire.Insert:
+		next.inserts = append(slices.Clip(s.inserts), w)
+		next.opened = s.opened || !isEnded
+	}
+	if next.opened && !s.opened && c.Entry != wire.Replace && r.reused && table.Counter != 0 {
+		next.values[1+table.Counter] = int64(0)
+	}
 	for i, fk := range table.Foreign {
-		var named uint64
+		var named []wire.Dot
 		if i < len(c.References) {
 			named = c.References[i]
 		}
@@ -142,7 +171,7 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 		inPrimaryKey := slices.Max(fk.Columns) < table.Key
 		switch {
 		case inPrimaryKey && c.Verb == wire.Insert:
-			next.names[i] = max(s.names[i], named)
+			next.names[i] = slices.Concat(s.names[i], named)
 		case c.Verb == wire.Insert || setsColumn:
 			next.names[i] = named
 		}
@@ -151,10 +180,11 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 		if 1+set.Column >= uint64(len(next.values)) {
 			continue // The column is app.Widening's.
 		}
+		if isEnded && table.Counter != 0 && set.Column == uint64(table.Counter) {
+			continue
+		}
 		v := &next.values[1+set.Column]
-		if set.Add && c.Verb == wire.Insert && !isReplace && next.ended {
-			*v, next.ended = set.Value, false
-		} else if set.Add {
+		if set.Add {
 			sum, _ := (*v).(int64)
 			amount, _ := set.Value.(int64)
 			*v = sum + amount
@@ -174,14 +204,19 @@ type cause struct {
 func (m *Model) addCause(w write) {
 	for _, term := range slices.Concat(w.Changes[w.place].Cause...) {
 		if m.causes[term.Op] == nil {
-			m.causes[term.Op] = &cause{live: m.ops[term.Op].live}
+			m.causes[term.Op] = &cause{live: m.holdsLive(term.Op)}
 		}
 		m.causes[term.Op].inserts = append(m.causes[term.Op].inserts, w)
 	}
 }
 
-func (m *Model) allTrue(terms []wire.Term) bool {
-	return !slices.ContainsFunc(terms, func(term wire.Term) bool { return m.causes[term.Op].live == term.Cancelled })
+func (m *Model) holdsLive(id wire.ID) bool { return m.Has(id) && m.ops[id].live }
+
+func (m *Model) allTrue(terms []wire.Term, partition string) bool {
+	return !slices.ContainsFunc(terms, func(term wire.Term) bool {
+		isLive := m.holdsLive(term.Op) && slices.Contains([]string{"", partition}, m.ops[term.Op].Partition)
+		return isLive == term.Cancelled
+	})
 }
 
 // refresh is called before rows are read, since verdicts may have changed.
@@ -198,7 +233,7 @@ func (m *Model) refresh() {
 	}
 	m.causesAreStale = false
 	for id, c := range m.causes {
-		if c.live == m.ops[id].live {
+		if c.live == m.holdsLive(id) {
 			continue
 		}
 		c.live = !c.live
@@ -231,14 +266,22 @@ func (m *Model) shown(r *row) *state {
 	return shown
 }
 
-func (m *Model) referenceHolds(fk app.ForeignKey, parent *row, named uint64) bool {
+func (m *Model) referenceHolds(fk app.ForeignKey, parent *row, named []wire.Dot) bool {
 	if m.shown(parent) == nil {
 		return false
 	}
-	if fk.OnDelete == app.NoAction {
-		return named >= m.state(parent).plainGeneration
+	inserts := m.state(parent).inserts
+	isFirst := !parent.reused
+	var replaced []wire.Dot
+	for _, w := range inserts {
+		if c := w.Changes[w.place]; c.Entry == wire.Replace && fk.OnDelete != app.NoAction {
+			isFirst, replaced = false, append(replaced, c.Ends...)
+		}
 	}
-	return named >= m.state(parent).generation
+	return isFirst || slices.ContainsFunc(inserts, func(w write) bool {
+		stands := w == inserts[len(inserts)-1] || !w.isCoveredBy(parent.ended) && !w.isCoveredBy(replaced)
+		return stands && w.isCoveredBy(named)
+	})
 }
 
 // cleared is a copy of s with NULL in the columns of a foreign key.

@@ -27,9 +27,7 @@ type Story struct {
 var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStories, recoveryStories, apiStories)
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
-var Open = map[string]string{
-	"a key that only a thief had used is used again": "reused-key-inherits-children",
-}
+var Open = map[string]string{}
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.
 func (story Story) Run(ctx context.Context, binary string, seed uint64) (err error) {

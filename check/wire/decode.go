@@ -35,7 +35,8 @@ func Decode(data []byte) (*Op, error) {
 	}
 	switch o.Kind {
 	case Rows:
-		o.Changes = List(r, func() Change { return r.change(parentAt) })
+		var spelt []ID
+		o.Changes = List(r, func() Change { return r.change(&spelt) })
 	case Grants:
 		o.Grants = List(r, func() Grant { return Grant{r.ID(), r.Text(), r.Text()} })
 	case Revocation:
@@ -126,7 +127,24 @@ func (r *Reader) mark() Mark {
 	return Mark{Partition: r.Text(), Author: r.ID(), Seq: r.Uint(), ID: r.ID()}
 }
 
-func (r *Reader) change(parentAt func(place uint64) ID) Change {
+func (r *Reader) dots() []Dot {
+	return List(r, func() Dot { return Dot{[8]byte(r.Take(8)), binary.BigEndian.Uint32(r.Take(4))} })
+}
+
+// term takes the operations that the body's causes have spelt so far.
+func (r *Reader) term(spelt *[]ID) Term {
+	number := r.Uint()
+	if number/2 == uint64(len(*spelt)) {
+		*spelt = append(*spelt, r.ID())
+	}
+	if number/2 >= uint64(len(*spelt)) {
+		r.fail()
+		return Term{}
+	}
+	return Term{(*spelt)[number/2], number%2 == 1}
+}
+
+func (r *Reader) change(spelt *[]ID) Change {
 	header := r.Uint()
 	c := Change{Table: header / 8, Verb: header % 4, Lift: r.Uint()}
 	if c.Lift >= anchoredBit {
@@ -134,13 +152,13 @@ func (r *Reader) change(parentAt func(place uint64) ID) Change {
 		c.Anchors = List(r, func() Anchor { return Anchor{r.Uint(), r.ID(), r.Uint()} })
 	}
 	if header&extraBit != 0 {
-		c.Generation = r.Uint()
-		term := func() Term {
-			number := r.Uint()
-			return Term{parentAt(number / 2), number%2 == 1}
+		if c.Entry = r.Byte(); c.Entry != First {
+			c.Ends = r.dots()
 		}
-		c.Cause = List(r, func() []Term { return List(r, term) })
-		c.References = List(r, r.Uint)
+		if c.Entry == Again && len(c.Ends) > 0 {
+			c.Cause = List(r, func() []Term { return List(r, func() Term { return r.term(spelt) }) })
+		}
+		c.References = List(r, r.dots)
 	}
 	c.Key = List(r, r.value)
 	c.Sets = List(r, r.set)

@@ -109,10 +109,24 @@ type Change struct {
 	Sets              []Set
 	Anchors           []Anchor
 
-	// These serve foreign keys. Cause is a list of alternatives, and empty if there is none.
-	Generation uint64
+	// These serve keys that are used again, and foreign keys. Cause is a list of alternatives.
+	Entry      byte
+	Ends       []Dot
 	Cause      [][]Term
-	References []uint64
+	References [][]Dot
+}
+
+// These are the entries of an insert.
+const (
+	First = iota
+	Again
+	Replace
+)
+
+// A Dot covers an author's writes up to a depth, or anyone's if its tag is zero. With depth 0, it covers one operation's.
+type Dot struct {
+	Tag   [8]byte
+	Depth uint32
 }
 
 // An Anchor gives a change the time Time + Excess, while the write that it names is live.
@@ -209,11 +223,6 @@ func (o *Op) Link() {
 	for _, ref := range slices.Concat(o.Uses, o.Revokes) {
 		o.Parents = append(o.Parents, ref.Op)
 	}
-	for _, c := range o.Changes {
-		for _, term := range slices.Concat(c.Cause...) {
-			o.Parents = append(o.Parents, term.Op)
-		}
-	}
 	o.Parents = append(o.Parents, o.Cut...)
 	slices.SortFunc(o.Parents, Compare)
 	o.Parents = slices.Compact(o.Parents)
@@ -293,8 +302,9 @@ func (o *Op) body(b Buffer) Buffer {
 	switch o.Kind {
 	case Rows:
 		b = b.Count(len(o.Changes))
+		numbers := map[ID]int{}
 		for _, c := range o.Changes {
-			b = o.change(b, c)
+			b = b.change(c, numbers)
 		}
 	case Grants:
 		b = b.Count(len(o.Grants))
@@ -401,24 +411,50 @@ func (b Buffer) lift(c Change) Buffer {
 	return b
 }
 
-func (o *Op) change(b Buffer, c Change) Buffer {
-	if c.Generation == 0 && len(c.Cause) == 0 && len(c.References) == 0 {
+func (b Buffer) dots(dots []Dot) Buffer {
+	b = b.Count(len(dots))
+	for _, dot := range dots {
+		b = binary.BigEndian.AppendUint32(append(b, dot.Tag[:]...), dot.Depth)
+	}
+	return b
+}
+
+// term takes the numbers of the operations that the body's causes have spelt so far.
+func (b Buffer) term(term Term, numbers map[ID]int) Buffer {
+	_, isSpelt := numbers[term.Op]
+	if !isSpelt {
+		numbers[term.Op] = len(numbers)
+	}
+	number := 2 * numbers[term.Op]
+	if term.Cancelled {
+		number++
+	}
+	if isSpelt {
+		return b.Count(number)
+	}
+	return b.Count(number).ID(term.Op)
+}
+
+func (b Buffer) change(c Change, numbers map[ID]int) Buffer {
+	if c.Entry == First && len(c.References) == 0 {
 		b = b.Uint(8*c.Table + c.Verb).lift(c)
 	} else {
-		b = b.Uint(8*c.Table + extraBit + c.Verb).lift(c).Uint(c.Generation).Count(len(c.Cause))
+		b = append(b.Uint(8*c.Table+extraBit+c.Verb).lift(c), c.Entry)
+		if c.Entry != First {
+			b = b.dots(c.Ends)
+		}
+		if len(c.Cause) > 0 {
+			b = b.Count(len(c.Cause))
+		}
 		for _, terms := range c.Cause {
 			b = b.Count(len(terms))
 			for _, term := range terms {
-				number := 2 * o.place(term.Op)
-				if term.Cancelled {
-					number++
-				}
-				b = b.Count(number)
+				b = b.term(term, numbers)
 			}
 		}
 		b = b.Count(len(c.References))
-		for _, generation := range c.References {
-			b = b.Uint(generation)
+		for _, seen := range c.References {
+			b = b.dots(seen)
 		}
 	}
 	b = b.Count(len(c.Key))

@@ -150,6 +150,13 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 	for _, o := range found {
 		c.batch = append(c.batch, c.lineOf(o, o.by))
 	}
+	if err == nil {
+		var recaused []overwrite
+		c.watch, recaused, err = c.watch.takeAwaited(from, c.ownTips, min(c.told, c.to.Position()))
+		for _, o := range recaused {
+			c.batch = append(c.batch, c.lineOf(o, c.told))
+		}
+	}
 	if err == nil && len(c.revived) > 0 && c.told >= c.to.Position() {
 		var late []overwrite
 		late, err = c.watch.takeEarlier(c.revived)

@@ -95,7 +95,7 @@ func (f *forecaster) forecastCascade(v ledger.Valid) (rows int, costly *change) 
 	adopting := f.adopting.Load()
 	if adopting == nil || *adopting != v.Op().Author {
 		room := limit.CostlyRows - f.cascading
-		if rows := f.estimator.Cascade(latest, v.Catalog(), changes, room); rows < room {
+		if rows := f.estimator.Cascade(latest, v.Catalog(), changes, v.Op().Depth, room); rows < room {
 			f.cascading += rows
 			return rows, nil
 		}
@@ -143,7 +143,7 @@ func (f *forecaster) reconsider(v ledger.Valid) *change {
 	changes, _ := v.Op().Body.(op.Rows)
 	latest := f.node.shown.current()
 	defer latest.Release()
-	if f.estimator.Cascade(latest, v.Catalog(), changes, limit.CostlyRows) < limit.CostlyRows {
+	if f.estimator.Cascade(latest, v.Catalog(), changes, v.Op().Depth, limit.CostlyRows) < limit.CostlyRows {
 		return nil
 	}
 	return f.changeOfRows(v)

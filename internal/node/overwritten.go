@@ -35,6 +35,13 @@ type overwriteWatch struct {
 
 	anchors *anchorFinder
 
+	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
+	awaited  map[op.ID]bool       // those that had not come when an insert of a watched row was taken
+	unread   bool                 // the watch was resumed, and has not read the inserts that came before
+	isStale  bool                 // the last scan may have brought an operation that a cause awaits
+	isNews   func(oplog.Pos) bool // set while the log is read again
+	recaused map[overwrite]bool   // the overwrites found then, by inserts whose causes mention news
+
 	awareness awarenessIndex // it spares nearly every search
 	parents   []oplog.Pos    // scratch space
 }
@@ -45,9 +52,9 @@ type rowChange struct {
 	table   schema.TableID
 	verb    op.Verb
 	columns []columnWrite
-	// generation is that of an insert which stands for a cascade, and otherwise 0. For one of this device's
-	// changes it is that of the last such insert which is known to precede it.
-	generation uint32
+	// opening is the change's own operation if it is an insert. For one of this device's updates it is
+	// the last insert of the row that is known to precede it, or zero.
+	opening oplog.Pos
 }
 
 type columnWrite struct {
@@ -89,7 +96,7 @@ type overwrite struct{ own, by oplog.Pos }
 func newOverwriteWatch(self op.Key, anchors *anchorFinder) *overwriteWatch {
 	return &overwriteWatch{
 		self: self, anchors: anchors, awareness: awarenessIndex{remembered: rememberedOps},
-		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{},
+		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{}, awaited: map[op.ID]bool{},
 	}
 }
 
@@ -97,7 +104,7 @@ func newOverwriteWatch(self op.Key, anchors *anchorFinder) *overwriteWatch {
 func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []oplog.Pos, upto oplog.Pos) error {
 	w.log, w.view = log, view
 	if len(tips) > 0 {
-		w.awareness.forgotten = upto
+		w.awareness.forgotten, w.unread = upto, true
 	}
 	for _, p := range latestOwn(log, tips, upto) {
 		record, err := log.Read(p)
@@ -108,6 +115,7 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 			return err
 		}
 	}
+	w.isStale = false
 	return log.Err()
 }
 
@@ -127,26 +135,42 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 
 // reconsider is for when the verdicts have changed on some of the operations up to a position,
 // which the watch has taken. A revived write can beat one of this device's, and so can
-// one that a cancelled write had hidden. If any of them concerns a watched row, the log is
+// one that a cancelled write had hidden. If any of them concerns a watched row, or a cause can leave a watched count out, the log is
 // read again from the oldest watched write, by the watch that is returned.
 func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudged []oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
 	w.log, w.view = log, view
 	concerned, err := w.concernedBy(rejudged)
-	if err != nil || len(concerned) == 0 {
-		return w, nil, err
+	if err != nil || len(concerned) == 0 && !w.watchesCounts() {
+		return w, nil, cmp.Or(err, log.Err())
 	}
-	own := latestOwn(log, tips(), upto)
-	if len(own) == 0 {
-		return w, nil, log.Err()
+	isRejudged := make(map[oplog.Pos]bool, len(rejudged))
+	for _, p := range rejudged {
+		isRejudged[p] = true
 	}
-	again := newOverwriteWatch(w.self, w.anchors)
-	again.awareness.forgotten = own[0] - 1
-	found, err := again.scan(log, view, own[0], upto)
-	if err != nil {
+	again, found, err := w.reread(tips(), upto, func(p oplog.Pos) bool { return isRejudged[p] })
+	if err != nil || again == w {
 		return w, nil, err
 	}
 	earlier, err := again.takeEarlier(rejudged)
-	return again, slices.DeleteFunc(append(found, earlier...), func(o overwrite) bool { return !concerned[o.own] }), err
+	isOld := func(o overwrite) bool { return !concerned[o.own] && !again.recaused[o] }
+	return again, slices.DeleteFunc(append(found, earlier...), isOld), err
+}
+
+// reread returns a watch that has read the log from the oldest watched write, and what that found.
+func (w *overwriteWatch) reread(tips []oplog.Pos, upto oplog.Pos, isNews func(oplog.Pos) bool) (*overwriteWatch, []overwrite, error) {
+	own := latestOwn(w.log, tips, upto)
+	if len(own) == 0 {
+		return w, nil, w.log.Err()
+	}
+	again := newOverwriteWatch(w.self, w.anchors)
+	again.awareness.forgotten = own[0] - 1
+	again.isNews, again.recaused = isNews, map[overwrite]bool{}
+	found, err := again.scan(w.log, w.view, own[0], upto)
+	if err != nil {
+		return w, nil, err
+	}
+	again.isNews, again.isStale = nil, false
+	return again, found, nil
 }
 
 // concernedBy finds this device's operations that are among some, or write a row or a UNIQUE value that one of those does.
@@ -261,6 +285,7 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog.Pos, err error) {
 	isOwn := w.log.KeyOf(record.Author) == w.self
 	seen := w.noteAwareness(p, record, isOwn)
+	w.noteArrival(p)
 	if w.log.Entry(p).Kind != op.KindRows || w.view.Cancelled.Has(p) {
 		return nil, nil
 	}
@@ -303,9 +328,12 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 		return beaten
 	}
 	change := decodeChange(table, raw, stamp)
-	cascade := w.cascadeBefore(raw, stamp.Pos)
+	cascade := w.cascadeBefore(raw.Cause, stamp.Pos)
 	for _, own := range owns {
-		recounts := cascade != 0 && w.startsAfresh(&change, table, cascade, own)
+		recounts := raw.Verb == op.Insert && w.startsAfresh(&change, table, raw.Ends, cascade, own)
+		if recounts && w.mentionsNews(raw.Cause) {
+			w.recaused[overwrite{own.stamp.Pos, stamp.Pos}] = true
+		}
 		if w.supersedes(&change, own) || recounts {
 			beaten = append(beaten, own.stamp.Pos)
 		}
@@ -314,48 +342,25 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 	return beaten
 }
 
-// cascadeBefore is where in the log an insert's cause came to hold, or zero if it has none that holds.
-func (w *overwriteWatch) cascadeBefore(raw *op.RawChange, p oplog.Pos) (cascade oplog.Pos) {
-	if len(raw.Cause) == 0 {
-		return 0
-	}
-	record, err := w.log.Read(p)
-	if err != nil {
-		return 0 // the reader keeps the error
-	}
-	parents := record.Parents
-	slices.SortFunc(parents, func(a, b oplog.Pos) int { return w.log.ID(a).Compare(w.log.ID(b)) })
-	isFalse := func(term op.RawTerm) bool { return w.view.Cancelled.Has(parents[term.Parent]) != term.Cancelled }
-	for _, terms := range raw.Cause {
-		if slices.ContainsFunc(terms, isFalse) {
-			continue
-		}
-		var last oplog.Pos
-		for _, term := range terms {
-			last = max(last, parents[term.Parent])
-		}
-		last = cmp.Or(last, p)
-		cascade = min(cmp.Or(cascade, last), last)
-	}
-	return cascade
-}
-
-// startsAfresh takes from own the counts that an insert after a cascade leaves out, and reports whether there were any.
-// Inserts that stand for one cascade add up, and so does what this device added once it knew of that cascade.
-func (w *overwriteWatch) startsAfresh(c *rowChange, table *schema.Table, cascade oplog.Pos, own *ownChange) bool {
+// startsAfresh takes from own the counts that an insert leaves out, and reports whether there were any. It does so
+// only after a cascade. What was added to a row that it has not seen stays, and so does what this device added
+// once it knew of that cascade.
+func (w *overwriteWatch) startsAfresh(c *rowChange, table *schema.Table, ends op.Seen, cascade oplog.Pos, own *ownChange) bool {
 	switch {
-	case c.table != own.table || c.generation == own.generation:
+	case c.table != own.table:
 		return false
 	case !c.stamp.After(own.stamp, idsOf{log: w.log}):
-		own.generation = max(own.generation, c.generation)
+		if own.verb == op.Update {
+			own.opening = max(own.opening, c.opening)
+		}
+		return false
+	case cascade == 0 || own.opening != 0 && !ends.Covers(w.originAt(own.opening)):
 		return false
 	case own.verb == op.Update && own.stamp.Pos > cascade:
 		return false
 	}
 	count := len(own.columns)
-	own.columns = slices.DeleteFunc(own.columns, func(mine columnWrite) bool {
-		return slices.ContainsFunc(table.Columns, func(c *schema.Column) bool { return c.ID == mine.id && c.Counter })
-	})
+	own.columns = slices.DeleteFunc(own.columns, func(mine columnWrite) bool { return isCounter(table, mine.id) })
 	return len(own.columns) < count
 }
 
@@ -394,14 +399,19 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 
 func (w *overwriteWatch) isOwn(p oplog.Pos) bool { return w.log.KeyOf(w.log.Entry(p).Author) == w.self }
 
+func (w *overwriteWatch) originAt(p oplog.Pos) op.Origin {
+	e := w.log.Entry(p)
+	return op.OriginOf(w.log.KeyOf(e.Author), e.ID, e.Depth)
+}
+
 func (w *overwriteWatch) partitionAt(p oplog.Pos) string {
 	return w.log.PartitionOf(w.log.Entry(p).Author)
 }
 
 func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
 	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb}
-	if len(raw.Cause) > 0 {
-		change.generation = raw.Generation
+	if raw.Verb == op.Insert {
+		change.opening = stamp.Pos
 	}
 	for set := range raw.Sets.All() {
 		if set.Add && set.Value.Int() == 0 {
@@ -480,6 +490,11 @@ func (w *overwriteWatch) remember(table *schema.Table, raw *op.RawChange, stamp 
 		}
 		own.claims = append(own.claims, claim)
 		w.byClaim[claim] = claimed
+	}
+	for _, earlier := range w.byKey[own.key] {
+		if earlier.table == own.table {
+			own.opening = max(own.opening, earlier.opening)
+		}
 	}
 	w.byKey[own.key] = append(w.byKey[own.key], own)
 	w.queue = append(w.queue, own)

@@ -7,6 +7,7 @@
 **Cause.** The child named the thief's generation, which was as great as the depth of the thief's operation. Only a group's history descended from that operation, so later writes in the root were less deep, and the delete's generation was lowered to its depth.
 
 **Fix.** If a row's next generation is above the depth that a write in the root would have, the writer also names a deep enough operation of the root from which a group's history descends. A deleter who does not hold the child cannot know of it: see [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
+The fix of [root-delete-names-cancelled](root-delete-names-cancelled.md) has since replaced this one, and the test stays.
 
 **Test.** `TestADeleteEndsEveryReferenceThatItsWriterHasSeen` in theft_test.go. It fails without the fix with `got [["water" 40]], want []`. The first reproduction now passes.
 

@@ -7,6 +7,7 @@
 **Cause.** Each insert of a key that had been used before was a recount.
 
 **Fix.** Only the first insert after a delete recounts. Inserts that stand for a cascade count as one ending if they follow one another with the same generation, and a writer leaves cancelled writes out of that generation unless a child may name them. A thief who is still live can part them: see [live-thief-parts-retypers](live-thief-parts-retypers.md).
+The fix of [live-thief-parts-retypers](live-thief-parts-retypers.md) has since replaced this one, and the test stays.
 
 **Test.** `TestConcurrentInsertsAfterADeleteAddUp` and `TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsACancelledWrite` in theft_test.go. It fails without the fix with `got [["water" 20]], want [["water" 520]]`. That test is its first reproduction.
 

@@ -1,17 +1,17 @@
 # reused-key-inherits-children: a key whose only insert was cancelled inherits its children and counts when it is used again
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A thief enters a shelter, and honest people stock it. It goes with the thief's revocation. Somebody enters another shelter under that key, and the stock shows there, though a key that is used again is promised to inherit no children.
 Honest additions to its counters come back too, so the insert shows more than it wrote. At b834b71 the stock stayed hidden.
 The outside check found the same under `ON DELETE SET NULL`, where a child that read NULL points at the new row. Its story is "a key that only a thief had used is used again".
 
-**Cause.** Under [the new rule for stamps](../stamps-and-theft.md), a row that lacks only its insert has not been ended, and the next insert ends nothing.
+**Cause.** A row that lacked only its insert had not been ended, and the next insert ended nothing. A reference named a number, which did not tell one insert from another.
 
-**What was tried.** It was only reasoned about. The insert could carry the cause that the first insert is cancelled. That holds for good after a theft, so it would end the honest work of every device that entered the same key without having heard of the thief.
-That is [cancelled-write-loses-delivery](cancelled-write-loses-delivery.md) and [planted-key-hides-children](planted-key-hides-children.md) again. Nor can the fold tell the same shelter, typed in again, from another. A cure has to end just the children that were made under the cancelled insert, so a reference would have to name its parent's insert, and not a number.
+**Fix.** An insert says whether its writer knew that the key had been used. If so, the counters start there, and a reference holds only if it names a live insert. Work under a concurrent insert of the same key names that one, and stays. [Stamps and theft](../stamps-and-theft.md) has the whole rule.
 
-**Why the fix stays.** The old bugs were worse: any volunteer could make honest rows and deliveries vanish for good. Here nothing is lost, only honest work comes back, and a delete or a recount removes it.
+**Test.** `TestAKeyWhoseOnlyInsertWasCancelledInheritsNothing` in retyping_test.go, which shows the old stock without the fix, the story mistaken-revocation.txt, and the outside check's story. The search against the model no longer excuses inherited counts.
 
-**Test.** `TestBugAKeyWhoseOnlyInsertWasCancelledInheritsChildren` in bug_reused_key_inherits_children_test.go, which is expected to fail. `withoutInherited` excuses the counts from the search against the model.
-`TestHonestWorkOnAThiefsRowComesBackWhenTheRowIsEntered` and the story mistaken-revocation.txt hold the present behaviour, and must change with any cure.
+**Cost.** The format of a change, as that page says. Honest work on a row that only a thief had inserted no longer comes back when somebody types that row in again. It goes with the row, as docs/guarantees.md says.
+
+**Attempts to break it.** None yet.

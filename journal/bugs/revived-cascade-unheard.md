@@ -1,12 +1,17 @@
 # revived-cascade-unheard: a writer is not told when a revived delete makes a retyped row leave its addition out
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A reviewer attacked [retype-recounts-unheard](retype-recounts-unheard.md). A volunteer receives a retyped row while the delete in its cause is cancelled, so her addition counts. The revocation is withdrawn, and the stock goes from 527 to 20.
 A stream that resumes from before the withdrawal has no `overwritten` line. A replay from the start has it.
 
-**Cause.** After a change of verdicts, the watch reads the log again only if a rejudged operation writes a watched row or `UNIQUE` value. The delete writes the row's parent.
+**Cause.** After a change of verdicts, the watch read the log again only if a rejudged operation wrote a watched row or `UNIQUE` value. The delete writes the row's parent.
 
-**What was tried.** Nothing was built. A resumed watch has read only this device's operations, so it does not know which others are in causes. It would have to read the log from its oldest write at every change of verdicts, and tell of inserts whose causes name a rejudged operation.
+**Fix.** If the watch has counts that a cause could leave out, it reads the log again at every change of verdicts, and tells of the inserts whose causes mention a rejudged operation. It does the same when an operation comes that such a cause awaits.
+A resumed watch learns what is awaited at its first revocation or withdrawal. So one that resumes between that and the arrival of a leftover in a cause is not told, though a replay from before is.
 
-**Test.** `TestBugAWriterDoesNotHearThatARevivedCascadeHasLeftItsAdditionOut` in bug_revived_cascade_unheard_test.go, which is expected to fail.
+**Test.** `TestAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut` and `TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome` in retyping_test.go. The first fails without the fix with "she is told of 0 deliveries, and has lost 1".
+
+**Cost.** A change stream of a device that has lately counted in a table with a foreign key or a `UNIQUE` reads the log from its oldest watched write at each change of verdicts.
+
+**Attempts to break it.** None yet.

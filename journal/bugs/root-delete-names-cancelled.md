@@ -1,14 +1,16 @@
 # root-delete-names-cancelled: an honest delete in the root can name a thief's cancelled operation as a parent
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** With groups, a delivery names a generation that a thief gave its shelter, and the thief is revoked. The founder's delete of that shelter then has one of the thief's operations as a parent, so every replica takes that and its past.
 No honest write is meant to build on what its device knows to be cancelled. No table is wrong.
 
-**Cause.** The fix of [delete-too-shallow](delete-too-shallow.md). A generation may not exceed its operation's depth, and only the thief's operations are deep enough.
+**Cause.** The fix of [delete-too-shallow](delete-too-shallow.md). A generation could not exceed its operation's depth, and only the thief's operations were deep enough.
 
-**What was tried.** Two other ways were reasoned about. The deleter could gain the depth by merges of its own, but the thief chooses how many, and they would spend the deleter's allowance. Without the bound by depth, a thief could take the greatest generation, and no delete would ever end its children.
+**Fix.** A delete carries no number, so it needs no depth, and the extra parent is gone. [Stamps and theft](../stamps-and-theft.md) has the whole rule.
 
-**Why the fix stays.** The old bug was worse: it showed one shelter's supplies at another. This one costs storage, and only for operations from which live work in a group already descends, and which every replica would hold in a database without groups.
+**Test.** `TestADeleteInTheRootBuildsOnNoCancelledWork` in retyping_test.go. It fails without the fix with "which is the revoked thief's".
 
-**Test.** `TestBugADeleteInTheRootBuildsOnCancelledWork` in bug_root_delete_names_cancelled_test.go, which is expected to fail.
+**Cost.** The format of a change, as that page says.
+
+**Attempts to break it.** None yet.

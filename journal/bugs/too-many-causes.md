@@ -7,6 +7,7 @@
 **Cause.** An operation named at most 256 causes, and the writer's own grant silently took the place of the rest.
 
 **Fix.** An insert after a delete needs no cause, so any number of shelters can be loaded again. Rows that a cascade hid do need one. If those of one transaction need over 896 different operations, it is refused as too large, and nothing is saved. The CSV import then splits it by itself. [Stamps and theft](../stamps-and-theft.md) has the whole rule.
+The fix of [many-causes-refused](many-causes-refused.md) has since replaced this one, and the test stays.
 
 **Test.** `TestEveryReloadedRowGetsItsOwnBack` in theft_test.go. It fails without the fix with `got [[256 10240]], want [[1100 44000]]`. The first reproduction now passes.
 

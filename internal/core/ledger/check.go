@@ -390,7 +390,7 @@ func (l *Ledger) checkBody(v *Valid, grants []authority.Grant) (err error) {
 		if err := checkPlacement(v.catalog, body, o.Partition); err != nil {
 			return err
 		}
-		if err := checkGenerations(v.catalog, body, v.depthBounds()); err != nil {
+		if err := checkSeen(v.catalog, body, v.depthBounds()); err != nil {
 			return err
 		}
 		return allowRows(v.catalog, body, o.Author, l.held)

@@ -206,7 +206,7 @@ func (h *history) body(partition string, founder bool) op.Body {
 	report := op.Change{Table: 1, Verb: op.Update, Key: []op.Value{op.Text(scope)}}
 	report.Sets = []op.Set{{Column: 1, Add: true, Value: op.Int(rng.Int64N(550))}}
 	if h.chance(0.2) {
-		report.References = []uint32{rng.Uint32N(uint32(len(h.valid)/3 + 1))}
+		report.References = []op.Seen{op.MakeSeen(op.Dot{Depth: rng.Uint32N(uint32(len(h.valid)/3 + 1))})}
 	}
 	return op.Rows{report}
 }

@@ -209,18 +209,7 @@ func (l *Ledger) mentionedBy(d *op.Draft) (parents []Pos) {
 	for _, ref := range d.Uses {
 		needKeepers = append(needKeepers, l.find(ref.Op))
 	}
-	if d.Body.Kind() == op.KindRows { // Whatever another kind of body mentions is exempt.
-		needKeepers = parents
-	}
 	parents = slices.Concat(parents, l.withKeepers(needKeepers))
 	slices.Sort(parents)
 	return slices.Compact(parents)
-}
-
-// keepsParentRule reports whether a writer may have the operation at p as a parent, whatever else is in its past.
-func (l *Ledger) keepsParentRule(p Pos) bool {
-	return !slices.ContainsFunc(l.suspectsAt(p), func(suspect Pos) bool {
-		revocation, _ := l.keeperOf(suspect)
-		return revocation == 0
-	})
 }

@@ -18,15 +18,14 @@ import (
 // from the history of that partition and of the root. If those have more heads than one
 // operation can name, merges go first, and so do the lists of ListsAhead. A body that is refused stages nothing.
 func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
-	return l.write(s, nowMs, body, 0, nil)
+	return l.write(s, nowMs, body, nil)
 }
 
 // WriteRows is Write for row changes, with a memo: bytes that are saved with the
-// operation, in this log only. Memo reads them back. It lowers generations and shortens
-// causes, in place, as far as the operation needs to be valid. In the root, it makes the
-// operation as deep as depth, if a reference from a group can call for that.
-func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, depth uint32, memo []byte) (Pos, error) {
-	return l.write(s, nowMs, rows, depth, memo)
+// operation, in this log only. Memo reads them back. It lowers the depths
+// that the changes have seen as far as the operation needs to be valid, and so does Write.
+func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, memo []byte) (Pos, error) {
+	return l.write(s, nowMs, rows, memo)
 }
 
 // Memo is what WriteRows was given for the operation at p, whose record is rec.
@@ -59,7 +58,7 @@ func (l *Ledger) LocalRows(from, to Pos) iter.Seq[Pos] {
 	}
 }
 
-func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, memo []byte) (Pos, error) {
+func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Pos, error) {
 	if genesis, ok := body.(op.Genesis); ok {
 		if l.log.Len() > 0 {
 			return 0, fmt.Errorf("%w: this folder already holds database %s", schema.ErrConstraint, l.DB())
@@ -73,15 +72,9 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, me
 	for i := 0; i < len(need.ahead) && err == nil; i++ {
 		_, err = l.Write(s, nowMs, need.ahead[i])
 	}
-	if rows, ok := d.Body.(op.Rows); ok && err == nil {
-		err = l.fitCauses(rows, d.Partition)
-	}
 	var heads []Pos
 	if err == nil {
 		heads = l.HeadsIn(schema.Root, d.Partition)
-		if d.Partition == schema.Root {
-			heads = l.deepened(heads, depth)
-		}
 		d.Uses, err = l.cite(s.Key(), &d, need, len(l.withKeepers(heads)))
 	}
 	if err := cmp.Or(l.failure(), err); err != nil {
@@ -254,7 +247,7 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 	d.Depth, d.Catalog = s.depth+1, catalog.Hash()
 	d.Parents = l.log.AppendIDs(nil, parents)
 	if rows, ok := d.Body.(op.Rows); ok {
-		lowerGenerations(l.catalog(), rows, boundsOf(d.Partition, d.Depth, s.rootDepth))
+		d.Body = fitSeen(l.catalog(), rows, boundsOf(d.Partition, d.Depth, s.rootDepth))
 	}
 	return d, parents
 }

@@ -38,8 +38,10 @@ const (
 	KeyColumns  = 16        // columns in a primary key
 	Anchors     = 128       // anchors of one change
 
-	CauseAlternatives = 16 // alternatives in an insert's cause
-	CauseTerms        = 8  // terms in one of those
+	CauseAlternatives = 16   // alternatives in an insert's cause
+	CauseTerms        = 256  // terms in one of those
+	ReferenceDots     = 128  // dots in what a change names for one foreign key
+	EndsDots          = 4096 // dots in what an insert ends
 )
 
 // Costs, in bytes of an allowance. An operation also pays for its body, and 1 for each parent.

@@ -34,10 +34,12 @@ func (r *Row) IsReordered() bool { return r.reordered }
 
 // reorder has Resolve work out again all that depends on the order of writes.
 func (r *Row) reorder() {
-	r.reordered, r.endingsMoved = false, true
+	r.reordered = false
 	for i := range r.slots {
-		s := &r.slots[i]
-		s.lost, s.moved, s.birthLost = true, true, true
+		r.slots[i].lost, r.slots[i].moved = true, true
+	}
+	if r.reused || r.replaced {
+		r.Reconsider()
 	}
 }
 

@@ -6,24 +6,21 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A Cause is an op.Cause whose operations are given by position, encoded as a row's
-// history keeps it. The empty Cause is none.
+// A Cause is an op.Cause as a row's history keeps it. An operation is given by its position if
+// it had one when the insert was recorded, and otherwise by its id. The empty Cause never holds.
 //
-//	cause = {count {2 * position + cancelled}}
+//	cause = {count {2 * position + cancelled  [id, if the position is 0]}}
 type Cause string
 
-const maxCauseBytes = limit.CauseAlternatives * (1 + limit.CauseTerms*binary.MaxVarintLen64)
-
-// A Term says that the operation at Pos is live, or that it is cancelled.
+// A Term says that an operation is live, or that it is not.
 type Term struct {
 	Pos       bitmap.Pos
+	Awaited   op.ID // if Pos is 0
 	Cancelled bool
 }
-
-// IsTrue reports whether the operation's verdict is as the term says.
-func (t Term) IsTrue(log Log) bool { return log.Live(t.Pos) != t.Cancelled }
 
 // MakeCause encodes a list of alternatives.
 func MakeCause(alternatives [][]Term) Cause {
@@ -32,39 +29,60 @@ func MakeCause(alternatives [][]Term) Cause {
 		b = codec.AppendInt(b, len(terms))
 		for _, term := range terms {
 			b = binary.AppendUvarint(b, uint64(term.Pos)<<1|flag(term.Cancelled, 1))
+			if term.Pos == 0 {
+				b = append(b, term.Awaited[:]...)
+			}
 		}
 	}
 	return Cause(b)
 }
 
-// Alternatives undoes MakeCause.
-func (c Cause) Alternatives() (alternatives [][]Term) {
-	for r := codec.NewReader([]byte(c)); r.Len() > 0 && r.Err() == nil; {
-		terms := make([]Term, r.Count(limit.CauseTerms, 1, "the number of terms"))
+// NoteArrival records that an operation has come which a cause awaits. Call Reconsider before reading the row.
+func (r *Row) NoteArrival(p bitmap.Pos) {
+	r.arrived, r.arrivedByID = append(r.arrived, p), nil
+}
+
+// Alternatives undoes MakeCause, and gives positions to the awaited operations that have come since.
+func (r *Row) Alternatives(c Cause, log Log) (alternatives [][]Term) {
+	for in := codec.NewReader([]byte(c)); in.Len() > 0 && in.Err() == nil; {
+		terms := make([]Term, in.Count(limit.CauseTerms, 1, "the number of terms"))
 		for i := range terms {
-			terms[i] = readTerm(&r)
+			number := in.Uvarint()
+			terms[i] = Term{Pos: bitmap.Pos(number >> 1), Cancelled: number&1 != 0}
+			if terms[i].Pos == 0 {
+				in.Fill(terms[i].Awaited[:])
+				terms[i].Pos = r.arrivalOf(terms[i].Awaited, log)
+			}
 		}
 		alternatives = append(alternatives, terms)
 	}
 	return alternatives
 }
 
-func readTerm(r *codec.Reader) Term {
-	number := r.Uvarint()
-	return Term{bitmap.Pos(number >> 1), number&1 != 0}
+// arrivalOf is the position of an awaited operation, or 0 if it has not come.
+func (r *Row) arrivalOf(id op.ID, log Log) bitmap.Pos {
+	if r.arrivedByID == nil && len(r.arrived) > 0 {
+		r.arrivedByID = map[op.ID]bitmap.Pos{}
+		for _, p := range r.arrived {
+			r.arrivedByID[log.ID(p)] = p
+		}
+	}
+	return r.arrivedByID[id]
 }
 
-// Holds reports whether there is no cause, or every term of some one alternative is true.
-func (c Cause) Holds(log Log) bool {
-	for r := codec.NewReader([]byte(c)); r.Len() > 0 && r.Err() == nil; {
+// IsTrue reports whether the operation's verdict is as the term says. One that has not come is not live.
+func (t Term) IsTrue(log Log) bool { return (t.Pos != 0 && log.Live(t.Pos)) != t.Cancelled }
+
+// holds reports whether every term of some one alternative is true.
+func (r *Row) holds(c Cause, log Log) bool {
+	for _, terms := range r.Alternatives(c, log) {
 		holds := true
-		for range r.Count(limit.CauseTerms, 1, "the number of terms") {
-			term := readTerm(&r)
+		for _, term := range terms {
 			holds = holds && term.IsTrue(log)
 		}
 		if holds {
 			return true
 		}
 	}
-	return c == ""
+	return false
 }

@@ -1,128 +1,170 @@
 package merge
 
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
 // A counter is the sum of the additions that follow its last recount. An insert always adds,
 // since its writer cannot know whether what removed the row will stay live. It is the fold
 // that lets a counter start afresh, as docs/protocol.md specifies:
 //
-//   - An ending is a write that counts for the row's plain generation: a delete, or an
-//     insert whose cause holds.
-//   - Inserts that are endings one after another, with one generation, are concurrent and
-//     stand for the same cascade. Only the first of them bears on counters.
-//   - An opening is the addition of an insert that is no REPLACE.
-//   - The first opening at or after an ending is a recount. The last of those is the counter's birth.
+//   - An addition or a recount that a later insert has ended does not count. See ending.go.
+//   - Once a row's key has been used again, the counters start from 0 at its first live insert that is
+//     not ended, and at the first after each delete, unless that is a REPLACE. The last of those is its birth.
 //
 // So cancelling a delete brings back what was counted before it, and concurrent inserts
 // that follow one delete or cascade add up.
 
-// StartedAfresh reports whether a counter's birth follows every write that sets it.
+// StartedAfresh reports whether the row's birth follows every recount of a counter.
 func (r *Row) StartedAfresh(slot int) bool { return slot < len(r.slots) && r.slots[slot].fresh }
 
-// Counts reports whether a live write's addition is part of what a counter shows.
+// Counts reports whether a live addition that is not ended is part of what a counter shows.
 func (r *Row) Counts(slot int, write Stamp, log Log) bool {
-	return slot >= len(r.slots) || r.slots[slot].counts(write, log)
-}
-
-func (s *slot) counts(write Stamp, log Log) bool {
-	if s.fresh {
-		return !s.birth.After(write, log)
+	if r.StartedAfresh(slot) {
+		return !r.birth.After(write, log)
 	}
-	return write.After(s.winner, log)
+	return write.After(r.Winner(slot), log)
 }
 
-func (s *slot) add(write Stamp, amount int64, log Log) {
-	s.counted = true
-	s.sum += amount
-	if s.counts(write, log) {
-		s.after += amount
+// count applies or cancels an addition or a recount.
+func (r *Row) count(write Stamp, it Item, isCancelled bool, log Log) {
+	s, amount := r.slot(it.Slot), it.Value.Int()
+	if !s.counted {
+		s.counted, s.moved = true, true
+		r.birthMoved = r.birthMoved || r.reused
 	}
-}
-
-// noteOpening is told of each opening that is applied or cancelled.
-func (s *slot) noteOpening(write Stamp, log Log) {
-	s.opened = true
-	s.birthLost = s.birthLost || !write.After(s.birth, log)
-}
-
-// findBirth finds the last ending that has an opening at or after it, and the first such opening.
-func (r *Row) findBirth(slot int, a Archive, log Log) error {
-	if PlainGeneration >= len(r.slots) || !r.slots[PlainGeneration].raised {
-		return nil // nothing has ever ended the row
+	if it.Effect == Add && isCancelled {
+		amount = -amount
 	}
-	var last, ending, birth Stamp
-	err := r.walk(a, log, laneOf(slot, Open), &last, func(write Stamp, _ Item) {
-		if log.Live(write.Pos) && write.After(last, log) {
-			last = write
+	if it.Effect == Add {
+		s.sum += amount
+	}
+	switch {
+	case write.Depth <= r.endedReach && r.endedReach != 0:
+		s.lost, s.moved = true, true // Only the history says whether it is ended.
+	case it.Effect == Add:
+		if r.Counts(it.Slot, write, log) {
+			s.after += amount
 		}
-	})
-	if err == nil && last.Pos != 0 {
-		ending, err = r.endingUpTo(last, a, log)
+	case isCancelled:
+		s.lost, s.moved = s.lost || write == s.winner, true
+	case write.After(s.winner, log):
+		s.winner, s.value, s.moved = write, it.Value, true
 	}
-	s := &r.slots[slot]
-	if err != nil || ending == s.ending && !s.birthLost {
-		return err
+}
+
+// resolveCounters finds the row's birth, and totals the counters for which that or a recount has changed.
+func (r *Row) resolveCounters(a Archive, log Log) (err error) {
+	var counters []int
+	isStale := r.endedMoved
+	for i := range r.slots {
+		if s := &r.slots[i]; s.counted && (s.moved || r.birthMoved) {
+			counters, isStale = append(counters, i), isStale || r.endedReach != 0
+		}
 	}
-	if ending.Pos != 0 {
-		birth = last
-		err = r.walk(a, log, laneOf(slot, Open), &ending, func(write Stamp, _ Item) {
-			if log.Live(write.Pos) && !ending.After(write, log) && birth.After(write, log) {
-				birth = write
-			}
-		})
+	var ended op.Seen
+	if isStale {
+		if ended, err = r.Ended(a, log); err != nil {
+			return err
+		}
 	}
-	s.moved = s.moved || birth != s.birth
-	s.ending, s.birth = ending, birth
+	endsDiffer := r.endedMoved && (r.endedReach != 0 || ended != "")
+	if isStale {
+		r.endedReach = ended.Reach()
+	}
+	former := r.birth
+	if r.birthMoved && len(counters) > 0 {
+		r.birth, err = r.findBirth(ended, a, log)
+	}
+	for _, i := range counters {
+		s := &r.slots[i]
+		if err == nil && (s.lost || endsDiffer) {
+			err = r.electRecount(i, ended, a, log)
+		}
+		if err == nil && (s.moved || endsDiffer || r.birth != former) {
+			err = r.total(i, ended, a, log)
+		}
+	}
 	return err
 }
 
-// endingUpTo is the last ending that bears on counters and does not follow a write, or zero.
-func (r *Row) endingUpTo(limit Stamp, a Archive, log Log) (Stamp, error) {
-	walkEndings := func(floor *Stamp, visit func(Entry)) error {
-		return r.walk(a, log, laneOf(PlainGeneration, Raise), floor, func(write Stamp, it Item) {
-			isBetween := write.After(*floor, log) && !write.After(limit, log)
-			if isBetween && log.Live(write.Pos) && it.Cause.Holds(log) {
-				visit(Entry{write, it})
-			}
-		})
+// findBirth gives zero for a row that does not exist, or whose counters go back to the beginning.
+func (r *Row) findBirth(ended op.Seen, a Archive, log Log) (Stamp, error) {
+	if !r.reused || !r.Exists() {
+		return Stamp{}, nil
 	}
-	var last Entry
-	err := walkEndings(&last.Stamp, func(e Entry) { last = e })
-	if err != nil || last.Cause == "" {
-		return last.Stamp, err
+	deleted := r.Winner(deletes)
+	birth, isReused, err := r.birthAfter(deleted, ended, a, log)
+	if err == nil && birth.Pos == 0 && deleted.Pos != 0 {
+		birth, isReused, err = r.birthAfter(Stamp{}, ended, a, log)
 	}
-	// It is an insert. Find the last ending that is not like it, and then the first after that.
-	var unlike Stamp
-	var alike []Stamp
-	err = walkEndings(&unlike, func(e Entry) {
-		if e.Cause == "" || e.Value != last.Value {
-			unlike = e.Stamp
-		} else {
-			alike = append(alike, e.Stamp)
-		}
-	})
-	first := last.Stamp
-	for _, write := range alike {
-		if write.After(unlike, log) && first.After(write, log) {
-			first = write
-		}
+	if !isReused && deleted.Pos == 0 {
+		return Stamp{}, err
 	}
-	return first, err
+	return birth, err
 }
 
-// total works out what a counter has gained since its last recount or its birth.
-func (r *Row) total(slot int, a Archive, log Log) error {
+// birthAfter finds the birth among the writes that follow a delete, or among all. It also
+// reports whether one of those is a live insert of a key that had been used.
+func (r *Row) birthAfter(from Stamp, ended op.Seen, a Archive, log Log) (birth Stamp, isReused bool, err error) {
+	type event struct {
+		Stamp
+		isDelete, isReplace bool
+	}
+	var events []event
+	err = r.walkInserts(a, log, &from, func(insert Insert) {
+		if !insert.After(from, log) || !log.Live(insert.Pos) {
+			return
+		}
+		isReused = isReused || insert.Entry == op.Again
+		if !Covers(ended, insert.Stamp, log) {
+			events = append(events, event{Stamp: insert.Stamp, isReplace: insert.Entry == op.Replace})
+		}
+	})
+	if err != nil {
+		return Stamp{}, false, err
+	}
+	err = r.walk(a, log, laneOf(deletes, Set), &from, func(write Stamp, _ Item) {
+		if write.After(from, log) && log.Live(write.Pos) {
+			events = append(events, event{Stamp: write, isDelete: true})
+		}
+	})
+	slices.SortFunc(events, func(a, b event) int { return a.Compare(b.Stamp, log) })
+	for i, e := range events {
+		if !e.isDelete && !e.isReplace && (i == 0 || events[i-1].isDelete) {
+			birth = e.Stamp
+		}
+	}
+	return birth, isReused, err
+}
+
+func (r *Row) electRecount(slot int, ended op.Seen, a Archive, log Log) error {
 	s := &r.slots[slot]
-	s.fresh = s.birth.After(s.winner, log)
+	s.winner, s.value = Stamp{}, op.Value{}
+	return r.walk(a, log, laneOf(slot, Recount), &s.winner, func(write Stamp, it Item) {
+		if log.Live(write.Pos) && write.After(s.winner, log) && !Covers(ended, write, log) {
+			s.winner, s.value = write, it.Value
+		}
+	})
+}
+
+// total works out what a counter has gained since its last recount or the row's birth.
+func (r *Row) total(slot int, ended op.Seen, a Archive, log Log) error {
+	s := &r.slots[slot]
+	s.fresh = r.birth.After(s.winner, log)
 	from := s.winner
 	if s.fresh {
-		from = s.birth
+		from = r.birth
 	}
-	if from.Pos == 0 {
+	if from.Pos == 0 && ended == "" {
 		s.after = s.sum
 		return nil
 	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if s.counts(write, log) && log.Live(write.Pos) {
+		if r.Counts(slot, write, log) && log.Live(write.Pos) && !Covers(ended, write, log) {
 			s.after += it.Value.Int()
 		}
 	})

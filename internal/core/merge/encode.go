@@ -12,13 +12,15 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [held  referenced]  last  ceiling - last.Time  [anchored]  chunk  count  {slot}  tail
-//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [ending  birth]  [trail] [trail] [trail]
+//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored]  chunk  count  {slot}  tail
+//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [trail] [trail]
 
 // A row's flags.
 const (
 	isShown = 1 << iota
-	hasGenerations
+	isReused
+	isReplaced
+	hasEndings
 	hasAnchors
 )
 
@@ -27,12 +29,9 @@ const (
 	hasWinner  = 1 << iota
 	sameWinner // as the slot before, which is usual: an insert sets them all
 	hasCount
-	isRaised
-	hasTrail // and the next two bits, for the other trails
-	_
+	hasTrail // and the next bit, for the other trail
 	_
 	isNulled
-	hasBirth
 	isFresh
 )
 
@@ -45,10 +44,15 @@ func flag(set bool, bit uint64) uint64 {
 
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
-	flags := flag(r.Shown, isShown) | flag(r.held != 0 || r.referenced != 0, hasGenerations) | flag(r.anchored != 0, hasAnchors)
+	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
+	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = append(b, byte(flags))
-	if flags&hasGenerations != 0 {
-		b = codec.AppendInt(codec.AppendInt(b, r.held), r.referenced)
+	if flags&hasEndings != 0 {
+		b = appendStamp(codec.AppendInt(b, r.endedReach), r.birth, Stamp{})
+		b = codec.AppendInt(b, len(r.arrived))
+		for _, p := range r.arrived {
+			b = codec.AppendInt(b, p)
+		}
 	}
 	b = appendStamp(b, r.last, Stamp{})
 	b = binary.AppendVarint(b, r.ceiling-r.last.Time)
@@ -65,7 +69,7 @@ func (r *Row) Append(b []byte) []byte {
 
 func (s *slot) append(b []byte, base *Stamp) []byte {
 	flags := flag(s.winner.Pos != 0, hasWinner) | flag(s.winner == *base, sameWinner) | flag(s.counted, hasCount) |
-		flag(s.raised, isRaised) | flag(s.nulled, isNulled) | flag(s.birth.Pos != 0, hasBirth) | flag(s.fresh, isFresh)
+		flag(s.nulled, isNulled) | flag(s.fresh, isFresh)
 	for i := range s.trails {
 		flags |= flag(s.trails[i].chunk != 0, hasTrail<<i)
 	}
@@ -78,9 +82,6 @@ func (s *slot) append(b []byte, base *Stamp) []byte {
 	}
 	if s.counted {
 		b = binary.AppendVarint(binary.AppendVarint(b, s.sum), s.sum-s.after)
-	}
-	if s.birth.Pos != 0 {
-		b = appendStamp(appendStamp(b, s.ending, *base), s.birth, *base)
 	}
 	for _, t := range s.trails {
 		if t.chunk != 0 {
@@ -100,9 +101,13 @@ func (r *Row) Decode(encoded []byte) error {
 	in := codec.NewReader(encoded)
 	flags := in.Byte()
 	r.Shown = flags&isShown != 0
-	if flags&hasGenerations != 0 {
-		r.held = uint32(in.AtMost(math.MaxUint32, "a generation"))
-		r.referenced = in.Uvarint()
+	r.reused, r.replaced = flags&isReused != 0, flags&isReplaced != 0
+	if flags&hasEndings != 0 {
+		r.endedReach = uint32(in.AtMost(math.MaxUint32, "a depth"))
+		r.birth = readStamp(&in, Stamp{})
+		for range in.Count(in.Len(), 1, "the number of arrivals") {
+			r.arrived = append(r.arrived, bitmap.Pos(in.Uvarint()))
+		}
 	}
 	r.last = readStamp(&in, Stamp{})
 	r.ceiling = r.last.Time + in.Varint()
@@ -131,12 +136,8 @@ func (s *slot) read(in *codec.Reader, base *Stamp) {
 		s.sum = in.Varint()
 		s.after = s.sum - in.Varint()
 	}
-	s.raised, s.nulled = flags&isRaised != 0, flags&isNulled != 0
+	s.nulled = flags&isNulled != 0
 	s.fresh = flags&isFresh != 0
-	if flags&hasBirth != 0 {
-		s.ending = readStamp(in, *base)
-		s.birth = readStamp(in, *base)
-	}
 	for i := range s.trails {
 		if flags&(hasTrail<<i) != 0 {
 			s.trails[i] = readTrail(in)

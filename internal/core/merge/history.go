@@ -3,7 +3,6 @@ package merge
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
@@ -13,11 +12,11 @@ import (
 
 // A row's history is a list of entries, one a write, in the order of recording:
 //
-//	entry = stamp (relative to the entry before)  2 * count + anchored  [anchors]  {lane [amount] [cause]}
+//	entry = stamp (relative to the entry before)  2 * count + anchored  [anchors]  {lane [amount] [note]}
 //	chunk = the row's previous chunk  ceiling  count  {lane trail}  {entry}
 //
 // A lane is the items of one slot that have one effect. Sets do not carry their
-// value, since a winner's can be read from the log. Only raises carry a cause.
+// value, since a winner's can be read from the log.
 //
 // Each lane has a trail through the chunks that hold its entries. So a walk for
 // a column that is seldom written skips the million updates of its neighbour.
@@ -38,12 +37,12 @@ func laneOf(slot int, e Effect) lane { return lane(slot<<effectBits | int(e)) }
 func (l lane) slot() int      { return int(l >> effectBits) }
 func (l lane) effect() Effect { return Effect(l & (1<<effectBits - 1)) }
 
-// trailOf is the place of each effect's trail in a slot. No slot takes both additions and raises.
-var trailOf = [...]int{Set: 0, Add: 1, Raise: 1, Open: 2}
+// trailOf is the place of each effect's trail in a slot. Only counters take recounts and additions, and they take nothing else.
+var trailOf = [...]int{Set: 0, Recount: 0, Add: 1, Note: 1}
 
 func (r *Row) trail(l lane) *trail { return &r.slot(l.slot()).trails[trailOf[l.effect()]] }
 
-func (e Effect) hasAmount() bool { return e == Add || e == Raise }
+func (e Effect) hasAmount() bool { return e == Add || e == Recount }
 
 // A trail leads to the newest chunk with entries of a lane.
 type trail struct {
@@ -81,16 +80,17 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, items []Item) {
 		if it.Effect.hasAmount() {
 			b = binary.AppendVarint(b, it.Value.Int())
 		}
-		if it.Effect == Raise {
-			b = append(codec.AppendInt(b, len(it.Cause)), it.Cause...)
-			r.slot(it.Slot).raised = true
+		if it.Effect == Note {
+			b = codec.AppendBytes(b, it.Note)
 		}
-		if it.Slot == Generation {
-			r.held = max(r.held, uint32(it.Value.Int()))
-		}
+		r.replaced = r.replaced || it.isInsert() && it.entry() == op.Replace
+		r.reused = r.reused || it.isDelete() || it.isInsert() && it.entry() == op.Again
 	}
 	r.tail, r.last = b, write
 }
+
+// WasWritten reports whether the row has any write, live or not.
+func (r *Row) WasWritten() bool { return r.last.Pos != 0 }
 
 // Tail is how many bytes of history the row itself holds.
 func (r *Row) Tail() int { return len(r.tail) }
@@ -205,8 +205,8 @@ func scanEntries(entries []byte, visit func(*entry), visitItem func(Item)) error
 			if it.Effect.hasAmount() {
 				it.Value = op.Int(r.Varint())
 			}
-			if it.Effect == Raise {
-				it.Cause = Cause(r.Take(r.Count(maxCauseBytes, 1, "the length of a cause")))
+			if it.Effect == Note {
+				it.Note = string(r.Bytes(r.Len(), "the length of a note"))
 			}
 			if visitItem != nil {
 				visitItem(it)
@@ -222,18 +222,9 @@ type Entry struct {
 	Item
 }
 
-// Entries returns the wanted writes that had an effect on a slot, in no order. If there are
-// over most, it may leave out those that were recorded first.
-func (r *Row) Entries(a Archive, log Log, slot int, e Effect, most int, isWanted func(Stamp) bool) (entries []Entry, err error) {
-	var floor Stamp
-	err = r.walk(a, log, laneOf(slot, e), &floor, func(write Stamp, it Item) {
-		if isWanted(write) {
-			entries = append(entries, Entry{write, it})
-		}
-		if len(entries) >= most {
-			floor = Stamp{Time: math.MaxInt64, Depth: math.MaxUint32}
-		}
-	})
+// Entries returns all the writes that had an effect on a slot, live or not, in no order.
+func (r *Row) Entries(a Archive, log Log, slot int, e Effect) (entries []Entry, err error) {
+	err = r.walk(a, log, laneOf(slot, e), &Stamp{}, func(write Stamp, it Item) { entries = append(entries, Entry{write, it}) })
 	return entries, err
 }
 

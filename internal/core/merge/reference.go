@@ -1,66 +1,130 @@
 package merge
 
 import (
-	"math"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// This file has the rules of foreign keys, which docs/protocol.md specifies. A child
-// row names a generation of its parent. Deleting the parent, or using its key again,
-// starts a new generation, and so ends the references that name an older one.
+// This file has the rules of foreign keys, which docs/protocol.md specifies. A child names the
+// inserts of its parent that its writer held, and its reference holds while one of those stands.
+// So it is ended by whatever it has not seen, however many writes and thieves came before.
 
-// A Floor is the least generation that a reference must name in order to hold.
-type Floor uint64
-
-// Never is the Floor of a row that does not show.
-const Never Floor = math.MaxUint32 + 1
-
-// Admits reports whether a reference that names that generation holds.
-func (f Floor) Admits(named uint32) bool { return Floor(named) >= f }
-
-// Floors has a row's Floor for each kind of foreign key.
-type Floors struct {
+// Kinds has a truth for each kind of foreign key.
+type Kinds struct {
 	// Cascading is for ON DELETE CASCADE and SET NULL, which a REPLACE sets off.
-	Cascading Floor
+	Cascading bool
 	// Plain is for every other foreign key, whose children outlast a REPLACE.
-	Plain Floor
+	Plain bool
 }
 
 // For chooses between the two.
-func (f Floors) For(plain bool) Floor {
+func (k Kinds) For(plain bool) bool {
 	if plain {
-		return f.Plain
+		return k.Plain
 	}
-	return f.Cascading
+	return k.Cascading
 }
 
-// Floors is what the references to the row must name.
-func (r *Row) Floors() Floors {
-	if !r.Shown {
-		return Floors{Never, Never}
-	}
-	return r.PresumedFloors()
+// A Shift says how the references that a row admits may have changed, apart from whether it exists.
+type Shift struct {
+	Gained bool
+	Lost   Kinds
 }
 
-// PresumedFloors is what Floors would be if the row's own references all held.
-//
-// Rows in a cycle hold each other up, so none would ever be the first to show. The
-// fold therefore first shows every row whose references hold by this presumption,
-// and then takes away those whose references do not truly hold.
-func (r *Row) PresumedFloors() Floors {
-	if !r.Exists() {
-		return Floors{Never, Never}
-	}
-	return Floors{Floor(r.Named(Generation)), Floor(r.Named(PlainGeneration))}
+// Shift covers all that has been done to a resolved row since it was decoded.
+func (r *Row) Shift() Shift { return r.shift }
+
+// A Life says which references of one kind a row admits. The zero Life admits none.
+type Life struct {
+	isFirst bool // nothing has ended the row, so it admits all
+	// These have dots for each insert that stands: under its author and under anyone, and under its id.
+	byAuthor, byID op.Seen
 }
 
-// Named is the generation in a slot, which is 0 until a live write gives it one.
-func (r *Row) Named(slot int) uint32 {
-	if slot >= len(r.slots) {
-		return 0
+// Admits reports whether a reference that names those inserts holds, if the row shows.
+func (l Life) Admits(named op.Seen) bool {
+	for i := range named.Len() {
+		dot, standing := named.At(i), l.byAuthor
+		if dot.Depth == 0 {
+			standing = l.byID
+		}
+		if first, found := standing.Seek(dot.Tag, 0); found && first.Depth <= dot.Depth {
+			return true
+		}
 	}
-	return uint32(r.slots[slot].value.Int())
+	return l.isFirst
+}
+
+// Floor is the least Reach of a reference that the life admits.
+func (l Life) Floor() uint32 {
+	first, _ := l.byAuthor.Seek(op.Anyone, 0)
+	return first.Depth
+}
+
+// SurelyAdmits is a quick test, which reads no history, of what the row's Life admits.
+func (r *Row) SurelyAdmits(named op.Seen, plain bool, log Log) bool {
+	return r.Exists() && (r.isSurelyFirst(plain) || Covers(named, r.Winner(Existence), log))
+}
+
+func (r *Row) isSurelyFirst(plain bool) bool { return !r.reused && (plain || !r.replaced) }
+
+// Life finds the inserts that stand: the last one, and each other that follows the last delete and is not ended.
+func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
+	if !r.Exists() || r.isSurelyFirst(plain) {
+		return Life{isFirst: r.Exists()}, nil
+	}
+	ended, err := r.Ended(a, log)
+	if err != nil {
+		return Life{}, err
+	}
+	deleted, ends := r.Winner(deletes), ended.AppendDots(nil)
+	isFirst := deleted.Pos == 0
+	var since []Stamp
+	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
+		if !log.Live(insert.Pos) || !insert.After(deleted, log) {
+			return
+		}
+		since = append(since, insert.Stamp)
+		replaces := insert.Entry == op.Replace && !plain
+		if replaces {
+			ends = insert.Ends.AppendDots(ends)
+		}
+		isFirst = isFirst && !replaces && insert.Entry != op.Again
+	})
+	if isFirst {
+		return Life{isFirst: true}, err
+	}
+	ended = op.MakeSeen(ends...)
+	var byAuthor, byID []op.Dot
+	for _, write := range since {
+		if o := log.Origin(write.Pos); write.isSame(r.Winner(Existence)) || !ended.Covers(o) {
+			byAuthor = append(byAuthor, op.Dot{Tag: o.Author, Depth: o.Depth}, op.Dot{Tag: op.Anyone, Depth: o.Depth})
+			byID = append(byID, op.Dot{Tag: o.Op})
+		}
+	}
+	return Life{byAuthor: op.MakeSeen(byAuthor...), byID: op.MakeSeen(byID...)}, err
+}
+
+// NamesAny reports whether admits is true of something that the row names for the foreign key in a
+// slot. That is what the last live write to set it names or, inside the primary key, any live insert.
+func (r *Row) NamesAny(slot int, admits func(op.Seen) bool, a Archive, log Log) (found bool, err error) {
+	if admits(op.Seen(r.Value(slot, op.Value{}).Text())) {
+		return true, nil
+	}
+	// The newest inserts nearly always settle it. The test may read the archive, so it comes after each walk.
+	for _, floor := range []Stamp{r.Winner(Existence), {}} {
+		var named []op.Seen
+		err = r.walk(a, log, laneOf(slot, Note), &floor, func(write Stamp, it Item) {
+			if log.Live(write.Pos) {
+				named = append(named, op.Seen(it.Note))
+			}
+		})
+		if err != nil || slices.ContainsFunc(named, admits) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // Nulled reports whether the foreign key in that slot reads NULL, because it is
@@ -72,17 +136,6 @@ func (r *Row) SetNulled(slot int, nulled bool) {
 	if nulled != r.Nulled(slot) {
 		r.slot(slot).nulled = nulled
 	}
-}
-
-// NoteReference records that a child names that generation of the row, so that the
-// next generation will be greater. It reports whether that changed the row, which it
-// does only if the child's author lied.
-func (r *Row) NoteReference(named uint32) bool {
-	if r.Known().covers(named) {
-		return false
-	}
-	r.referenced = uint64(named) + 1
-	return true
 }
 
 // A Conflict is a row that exists, and does not show as it was written.

@@ -1,16 +1,16 @@
 // Package merge folds the writes to one row, in any order, into the values that
 // the row shows, and keeps that fold right as writes are cancelled and revived.
 //
-// A Row has numbered slots: one for its existence, two for its generations, and one
-// for each foreign key and each column outside the key. Most are last-writer-wins
-// registers, in which the live write with the greatest Stamp wins. Columns that
-// share a cell need no special care, because validation makes every write set all
-// of them or none. A counter is a slot that also takes additions. The generations,
-// and the foreign keys inside the primary key, are max registers.
+// A Row has numbered slots: four for its inserts and deletes, and one for each foreign
+// key and each column outside the key. Most are last-writer-wins registers, in which the
+// live write with the greatest Stamp wins. Columns that share a cell need no special care,
+// because validation makes every write set all of them or none. A counter is a slot that
+// takes recounts and additions. The inserts, and the foreign keys inside the primary key,
+// are sets, which only the history holds.
 //
-// reference.go has the rules by which foreign keys hide rows, counter.go those by which a
-// counter starts afresh, anchor.go those by which verdicts move a write in the order,
-// and edit.go those by which a writer stamps its changes.
+// ending.go has the rules by which a row ends, reference.go those by which foreign keys hide
+// rows, counter.go those by which a counter starts afresh, and anchor.go those by which
+// verdicts move a write in the order.
 //
 // A Row remembers every write, live or not, in about ten bytes: the newest in
 // the Row itself and the rest in immutable chunks (see history.go). Nothing here
@@ -28,10 +28,11 @@ import (
 const (
 	// Existence is the slot that inserts set to Inserted and deletes to Deleted.
 	Existence = iota
-	// Generation is raised by inserts and deletes.
-	Generation
-	// PlainGeneration is raised by the same, except for inserts that have no cause.
-	PlainGeneration
+	// deletes is set by deletes alone.
+	deletes
+	// retypings has a note of each insert that has a cause, and inserts of each other one.
+	retypings
+	inserts
 	// FirstSlot is the first that is free for columns and foreign keys.
 	FirstSlot
 )
@@ -88,8 +89,7 @@ type Item struct {
 	Slot   int
 	Effect Effect
 	Value  op.Value
-	// Cause, unless it is empty, must hold for a Raise to count.
-	Cause Cause
+	Note   string // if the effect is Note
 }
 
 // An Effect says how an Item's value combines with those of other writes.
@@ -100,33 +100,11 @@ const (
 	Set Effect = iota
 	// Add adds to a counter.
 	Add
-	// Raise makes the slot at least the value, which is positive. A slot that is raised
-	// takes no other effect.
-	Raise
-	// Open goes with an Add by an insert that is no REPLACE. It has no value. See counter.go.
-	Open
+	// Recount is Set for a counter.
+	Recount
+	// Note adds a string to a set.
+	Note
 )
-
-// AppendExistence appends what an insert or a delete does to the slots that every row has.
-func AppendExistence(items []Item, verb op.Verb, generation uint32, cause Cause) []Item {
-	existence := Item{Slot: Existence, Value: Inserted}
-	if verb == op.Delete {
-		existence.Value = Deleted
-	}
-	items = AppendRaise(append(items, existence), Generation, generation, cause)
-	if verb == op.Delete || cause != "" {
-		items = AppendRaise(items, PlainGeneration, generation, cause)
-	}
-	return items
-}
-
-// AppendRaise appends an item that raises a slot, unless the generation is 0.
-func AppendRaise(items []Item, slot int, generation uint32, cause Cause) []Item {
-	if generation == 0 {
-		return items
-	}
-	return append(items, Item{Slot: slot, Effect: Raise, Value: op.Int(int64(generation)), Cause: cause})
-}
 
 // A Log answers questions about the operations that a Row's writes came from.
 type Log interface {
@@ -134,6 +112,7 @@ type Log interface {
 	// Live must agree with what the Row was told by Apply and Cancel. For an operation
 	// in a cause, it must not change without a call to Reconsider.
 	Live(bitmap.Pos) bool
+	Origin(bitmap.Pos) op.Origin
 	// Value is what a write set a slot to.
 	Value(write Stamp, slot int) (op.Value, error)
 }
@@ -150,13 +129,23 @@ type Row struct {
 	anchored int64 // the greatest ceiling of a write that has anchors, or 0
 	index    *anchorIndex
 
-	// These are as in Known.
-	held       uint32
-	referenced uint64
+	// These say what has been recorded, live or not. Most rows have had neither, and need no walk.
+	reused   bool // a delete, or an insert of a key that had been used
+	replaced bool // a REPLACE
+
+	birth      Stamp  // see counter.go; it is kept only while the row has a counter
+	endedReach uint32 // no write that is deeper is ended by an insert
+
+	// These have the operations in causes that came after the inserts which name them.
+	arrived     []bitmap.Pos
+	arrivedByID map[op.ID]bitmap.Pos // nil until it is needed
 
 	// These are set between a change and Resolve.
-	reordered    bool // the times of writes that have anchors may have changed
-	endingsMoved bool // the writes that count for the plain generation may have changed
+	reordered  bool // the times of writes that have anchors may have changed
+	endedMoved bool // the writes that inserts end may have changed
+	birthMoved bool // so may the birth
+
+	shift Shift // since the row was decoded
 
 	tail  []byte // the newest history entries
 	last  Stamp  // of the newest entry; zero if there is none at all
@@ -167,24 +156,18 @@ type slot struct {
 	winner Stamp // the greatest live write that sets the slot
 	value  op.Value
 
-	counted bool  // there has been an addition
+	counted bool  // it is a counter, and has been added to or recounted
 	sum     int64 // of all live additions, so that losing the only recount needs no walk
 	after   int64 // of those that follow winner, or if fresh is set, of those from birth on
 
-	// These are explained in counter.go.
-	ending, birth Stamp
-	fresh         bool // birth follows winner
-
-	raised bool // it is a max register, and winner is a write of the greatest value
+	fresh  bool // the row's birth follows winner
 	nulled bool // see Row.Nulled
 
-	trails [3]trail // of sets, of additions or raises, and of openings
+	trails [2]trail // of sets or recounts, and of additions or notes
 
 	// Between a change and Resolve:
-	lost      bool // the winner was cancelled
-	moved     bool // the winner or the birth changed, so after is out of date
-	opened    bool // an opening was applied or cancelled
-	birthLost bool // it was the birth, or precedes it
+	lost  bool // the winner was cancelled
+	moved bool // the winner changed, so after is out of date
 }
 
 func (r *Row) slot(i int) *slot {
@@ -228,17 +211,14 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 func (r *Row) Apply(write Stamp, items []Item, log Log) {
 	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
 	for _, it := range items {
-		s := r.slot(it.Slot)
-		switch {
-		case it.Effect == Add:
-			s.add(write, it.Value.Int(), log)
-		case it.Effect == Raise:
-			s.raise(write, it, log)
-			r.endingsMoved = r.endingsMoved || it.Slot == PlainGeneration
-		case it.Effect == Open:
-			s.noteOpening(write, log)
-		case write.After(s.winner, log):
-			s.winner, s.value, s.moved = write, it.Value, true
+		if it.isInsert() || it.isDelete() {
+			r.noteExistence(write, it, false, log)
+		}
+		switch s := r.slot(it.Slot); {
+		case it.Effect == Add || it.Effect == Recount:
+			r.count(write, it, false, log)
+		case it.Effect == Set && write.After(s.winner, log):
+			s.winner, s.value = write, it.Value
 		}
 	}
 }
@@ -247,31 +227,15 @@ func (r *Row) Apply(write Stamp, items []Item, log Log) {
 func (r *Row) Cancel(write Stamp, items []Item, log Log) {
 	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
 	for _, it := range items {
-		s := r.slot(it.Slot)
-		switch {
-		case it.Effect == Add:
-			s.add(write, -it.Value.Int(), log)
-		case it.Effect == Open:
-			s.noteOpening(write, log)
-		case write == s.winner:
-			s.lost, s.moved = true, true
+		if it.isInsert() || it.isDelete() {
+			r.noteExistence(write, it, true, log)
 		}
-		r.endingsMoved = r.endingsMoved || it.Slot == PlainGeneration
-	}
-}
-
-// Reconsider says that the verdict has changed on an operation in the cause of one of the
-// row's writes. Call Resolve before reading or encoding the row.
-func (r *Row) Reconsider() {
-	r.endingsMoved = true
-	for i := range r.slots {
-		r.slots[i].lost = r.slots[i].lost || r.slots[i].raised
-	}
-}
-
-func (s *slot) raise(write Stamp, it Item, log Log) {
-	if it.Value.Int() > s.value.Int() && it.Cause.Holds(log) {
-		s.winner, s.value = write, it.Value
+		switch s := r.slot(it.Slot); {
+		case it.Effect == Add || it.Effect == Recount:
+			r.count(write, it, true, log)
+		case it.Effect == Set && write == s.winner:
+			s.lost = true
+		}
 	}
 }
 
@@ -283,39 +247,24 @@ func (r *Row) Resolve(a Archive, log Log) error {
 		r.reorder()
 	}
 	for i := range r.slots {
-		s := &r.slots[i]
-		if s.lost {
+		if s := &r.slots[i]; s.lost && !s.counted {
 			if err := r.elect(i, a, log); err != nil {
 				return err
 			}
 		}
-		if s.counted && (s.opened || r.endingsMoved) {
-			if err := r.findBirth(i, a, log); err != nil {
-				return err
-			}
-		}
-		if s.moved && s.counted {
-			if err := r.total(i, a, log); err != nil {
-				return err
-			}
-		}
-		s.lost, s.moved, s.opened, s.birthLost = false, false, false, false
 	}
-	r.endingsMoved = false
-	return nil
+	err := r.resolveCounters(a, log)
+	for i := range r.slots {
+		r.slots[i].lost, r.slots[i].moved = false, false
+	}
+	r.endedMoved, r.birthMoved = false, false
+	return err
 }
 
 func (r *Row) elect(slot int, a Archive, log Log) error {
 	s := &r.slots[slot]
 	former, formerValue := s.winner, s.value
 	s.winner, s.value = Stamp{}, op.Value{}
-	if s.raised {
-		return r.walk(a, log, laneOf(slot, Raise), &Stamp{}, func(write Stamp, it Item) {
-			if log.Live(write.Pos) {
-				s.raise(write, it, log)
-			}
-		})
-	}
 	err := r.walk(a, log, laneOf(slot, Set), &s.winner, func(write Stamp, _ Item) {
 		if log.Live(write.Pos) && write.After(s.winner, log) {
 			s.winner = write

@@ -31,15 +31,22 @@ func (w *world) ID(p bitmap.Pos) op.ID {
 	return sha256.Sum256(binary.AppendUvarint(nil, uint64(p)))
 }
 
+func (w *world) Origin(p bitmap.Pos) op.Origin { return op.OriginOf(op.Key{}, w.ID(p), uint32(p)) }
+
 func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
-// item sets a slot, or adds to it.
+// item sets a slot, or adds to it. The tests' slots from firstCounter on are counters.
 func item(slot int, add bool, v op.Value) Item {
-	if add {
+	switch {
+	case add:
 		return Item{Slot: slot, Effect: Add, Value: v}
+	case slot >= firstCounter:
+		return Item{Slot: slot, Effect: Recount, Value: v}
 	}
 	return Item{Slot: slot, Value: v}
 }
+
+const firstCounter = FirstSlot + 2
 
 func (w *world) Value(s Stamp, slot int) (op.Value, error) {
 	for _, wr := range w.writes {
@@ -114,7 +121,7 @@ func must(t testing.TB, err error) {
 }
 
 func TestAgreesWithReplay(t *testing.T) {
-	const slots = 4
+	const slots = firstCounter + 2
 	for seed := range uint64(150) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		w, r := &world{cancelled: map[bitmap.Pos]bool{}}, new(Row)
@@ -124,8 +131,9 @@ func TestAgreesWithReplay(t *testing.T) {
 			for s.Place = range 1 + rng.IntN(2) {
 				s.Time = []int64{int64(pos)/4 + rng.Int64N(4), rng.Int64N(9), math.MaxInt64}[rng.Uint64N(1+seed%3)]
 				var items []Item
-				for _, slot := range rng.Perm(slots)[:1+rng.IntN(2)] {
-					items = append(items, item(slot, slot >= 2 && rng.IntN(5) > 0, op.Int(int64(rng.Uint64()))))
+				for _, slot := range rng.Perm(slots - FirstSlot)[:1+rng.IntN(2)] {
+					slot += FirstSlot
+					items = append(items, item(slot, slot >= firstCounter && rng.IntN(5) > 0, op.Int(int64(rng.Uint64()))))
 				}
 				w.write(r, s, items...)
 			}
@@ -157,7 +165,7 @@ func TestAgreesWithReplay(t *testing.T) {
 
 // A hot row, whose clock a liar has pinned at the maximum.
 func TestVerdictChangesDoNotReadTheHistory(t *testing.T) {
-	const name, count, note, n = 1, 2, 3, 20_000
+	const name, note, count, n = FirstSlot, FirstSlot + 1, firstCounter, 20_000
 	w, r := &world{cancelled: map[bitmap.Pos]bool{}}, new(Row)
 	stamp := func(p bitmap.Pos) Stamp { return Stamp{Time: math.MaxInt64, Depth: uint32(p), Pos: p} }
 	w.write(r, stamp(1), item(name, false, op.Text("honest")))
@@ -184,16 +192,16 @@ func TestVerdictChangesDoNotReadTheHistory(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	w, r := &world{}, new(Row)
-	w.write(r, Stamp{5, 1, 1, 0}, item(0, false, Inserted), item(1, true, op.Int(4)))
+	w.write(r, Stamp{5, 1, 1, 0}, item(0, false, Inserted), item(firstCounter, true, op.Int(4)))
 	must(f, r.Spill(w))
-	w.write(r, Stamp{6, 2, 2, 1}, item(1, false, op.Int(9)))
+	w.write(r, Stamp{6, 2, 2, 1}, item(firstCounter, false, op.Int(9)))
 	f.Add(r.Append(nil), w.chunks[0])
 	f.Fuzz(func(t *testing.T, row, chunk []byte) {
 		w, r := &world{chunks: [][]byte{chunk, chunk}}, new(Row)
 		if r.Decode(row) != nil {
 			return
 		}
-		r.Cancel(r.Winner(1), []Item{{Slot: 1}}, w)
+		r.Cancel(r.Winner(firstCounter), []Item{item(firstCounter, false, op.Int(9))}, w)
 		_ = r.Resolve(w, w)
 		_, _ = r.History(w, w, 100)
 		_ = r.Spill(w)

@@ -130,6 +130,10 @@ type decoder struct {
 	ids     []ID // nil in ReadBody
 	skim    bool
 
+	// These have the operations that causes have spelt so far.
+	inCauses  []ID
+	isInCause map[ID]bool
+
 	bodySize, changes int // set by tail
 }
 
@@ -238,8 +242,8 @@ func (d *decoder) rows(time int64) Rows {
 	var spare []Set // of a change that was left out
 	for range count {
 		raw := d.changeOpening(time)
-		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors, Generation: raw.Generation, References: raw.References}
-		c.Cause = d.cause(raw.Cause)
+		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors}
+		c.Entry, c.Ends, c.Cause, c.References = raw.Entry, raw.Ends, raw.Cause, raw.References
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {
 			c.Key[k] = ReadValue(&d.Reader)

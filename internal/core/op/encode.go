@@ -69,12 +69,6 @@ func (d Draft) AllParents() []ID { return d.normalized().Parents }
 func Measure(body Body) (bytes, mentions int) {
 	// Each mention is encoded here as place 0, which may be a byte too short.
 	switch body := body.(type) {
-	case Rows:
-		for i := range body {
-			for _, terms := range body[i].Cause {
-				mentions += len(terms)
-			}
-		}
 	case Revocation:
 		mentions = len(body.Grants) + len(body.Cut)
 	case Withdrawal:
@@ -97,10 +91,6 @@ func (d Draft) normalized() Draft {
 	switch body := d.Body.(type) {
 	case nil:
 		d.Body = Merge{}
-	case Rows:
-		for i := range body {
-			parents = body[i].Cause.AppendOps(parents)
-		}
 	case Revocation:
 		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare), sortedSet(body.Marks, Mark.Compare)}
 		parents = append(parents, body.Cut...)
@@ -145,10 +135,11 @@ func appendGrantRef(b []byte, g GrantRef, parents []ID) []byte {
 
 func (Merge) appendTo(b []byte, _ []ID) []byte { return b }
 
-func (rows Rows) appendTo(b []byte, parents []ID) []byte {
+func (rows Rows) appendTo(b []byte, _ []ID) []byte {
+	numbers := causeNumbers{}
 	b = codec.AppendInt(b, len(rows))
 	for _, c := range rows {
-		b = c.appendOpening(b, parents)
+		b = c.appendOpening(b, numbers)
 		b = codec.AppendInt(b, len(c.Key))
 		for _, v := range c.Key {
 			b = AppendValue(b, v)

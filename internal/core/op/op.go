@@ -261,15 +261,15 @@ type Change struct {
 	Key     []Value // in the primary key's order
 	Sets    []Set   // by ascending column; none in a Delete, some in an Update
 
-	// Generation, in an Insert or a Delete, ends the references to the row that
-	// name a lower one. So a key that is used again inherits no children.
-	Generation uint32
-	// Cause, in an Insert with a Generation, says what had removed the row. The
-	// Generation counts only while that holds.
+	// Entry, in an Insert, says whether its key had been used.
+	Entry Entry
+	// Ends is the earlier writes to the row that an Insert puts an end to. If its Entry is Again, it does so
+	// while its Cause holds, and has both or neither. If that is Replace, it ends only cascading references.
+	Ends  Seen
 	Cause Cause
-	// References has the generation of the parent row for each foreign key that the
-	// change sets, by the key's number in the table. Missing entries are 0.
-	References []uint32
+	// References has the inserts of the parent row that the writer held, for each foreign key
+	// that the change sets, by the key's number in the table. Missing entries are empty.
+	References []Seen
 }
 
 // A Set writes one column outside the primary key.

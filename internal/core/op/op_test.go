@@ -48,8 +48,11 @@ var everyValue = Rows{
 }
 
 var reusedKey = Rows{
-	{Verb: Delete, Key: []Value{Text("")}, Sets: []Set{}, Generation: 1},
-	{Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Generation: 300, Cause: Cause{{{Op: early}, {Op: late, Cancelled: true}}, {}}, References: []uint32{0, 2}},
+	{Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Entry: Replace, Ends: MakeSeen(Dot{Anyone, 1})},
+	{
+		Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Entry: Again, Ends: MakeSeen(Dot{7, 300}, Dot{5, 0}),
+		Cause: Cause{{{Op: late}, {Op: early, Cancelled: true}}, {{Op: late, Cancelled: true}}, {}}, References: []Seen{"", MakeSeen(Dot{7, 2})},
+	},
 }
 
 var anchored = Rows{
@@ -137,7 +140,7 @@ func goodSamples() []sample {
 		{"a merge", signed(Merge{}).Encode()},
 		{"an insert with every type of value, and a delete", signed(everyValue).Encode()},
 		{"an update at the limits, with uppercase hex left unpacked", signed(extremes).Encode()},
-		{"a delete and an insert with generations, a cause and references", signed(reusedKey).Encode()},
+		{"inserts with entries, a cause and references", signed(reusedKey).Encode()},
 		{"two grants", signed(Grants{{bob.Key(), "lead", "north"}, {carol.Key(), "steward", "*"}}).Encode()},
 		{"a revocation", signed(Revocation{Grants: []GrantRef{{early, 0}, {early, 1}, {late, 0}}, Cut: []ID{repeated(0x22), late}}).Encode()},
 		{"a revocation that keeps nothing", signed(Revocation{Grants: []GrantRef{{early, 0}}}).Encode()},
@@ -200,10 +203,20 @@ func TestEncodingIsAsDocumented(t *testing.T) {
 	}
 }
 
-func TestGenerationsAreEncodedAsDocumented(t *testing.T) {
+// dot is one by hand, with a small tag and depth.
+func dot(tag, depth byte) string { return string([]byte{7: tag, 11: depth}) }
+
+// withCause is an insert of a key that had been used, with the encoding of a cause.
+func withCause(cause string) byHand {
+	return byHand{body: "\x01\x01\x04\x00\x01\x01" + dot(1, 1) + cause + "\x00\x01\x03\x00"}
+}
+
+func TestEntriesAndReferencesAreEncodedAsDocumented(t *testing.T) {
 	want := byHand{body: "\x01\x02" +
-		"\x06\x00" + "\x01\x00\x00" + "\x01\x03\x00" +
-		"\x0c\x00" + "\xac\x02" + "\x02\x02\x00\x03\x00" + "\x02\x00\x02" + "\x01\x03\x00"}.bytes()
+		"\x04\x00" + "\x02\x01" + dot(0, 1) + "\x00" + "\x01\x03\x00" +
+		"\x0c\x00" + "\x01\x02" + dot(5, 0) + dot(7, 0)[:10] + "\x01\x2c" +
+		"\x03" + "\x02\x00" + string(late[:]) + "\x03" + string(early[:]) + "\x01\x01" + "\x00" +
+		"\x02\x00\x01" + dot(7, 2) + "\x01\x03\x00"}.bytes()
 	if got := signed(reusedKey).Encode(); !bytes.Equal(got, want) {
 		t.Errorf("\n got %x\nwant %x", got, want)
 	}
@@ -273,14 +286,18 @@ func malformedSamples() []sample {
 		{"an anchor beyond the greatest time", byHand{
 			body: "\x01\x01\x02" + strings.Repeat("\x80", 9) + "\x01\x01\x01" + string(early[:]) + strings.Repeat("\xff", 8) + "\x7f\x01\x03\x00",
 		}},
-		{"generations that are all empty", byHand{body: "\x01\x01\x06\x00\x00\x00\x00\x01\x03\x00"}},
-		{"references that end with 0", byHand{body: "\x01\x01\x04\x00\x01\x00\x02\x01\x00\x01\x03\x00"}},
-		{"an update with a generation", byHand{body: "\x01\x01\x05\x00\x01\x00\x00\x01\x03\x01\x02\x00"}},
-		{"a delete with a cause", byHand{body: "\x01\x01\x06\x00\x01\x01\x00\x00\x01\x03\x00"}},
-		{"a cause without a generation", byHand{body: "\x01\x01\x04\x00\x00\x01\x00\x01\x01\x01\x03\x00"}},
-		{"a cause that is no parent", byHand{body: "\x01\x01\x04\x00\x01\x01\x01\x04\x00\x01\x03\x00"}},
-		{"a cause with 17 alternatives", byHand{body: "\x01\x01\x04\x00\x01\x11" + strings.Repeat("\x00", 17) + "\x00\x01\x03\x00"}},
-		{"an alternative with 9 terms", byHand{body: "\x01\x01\x04\x00\x01\x01\x09" + strings.Repeat("\x00", 9) + "\x00\x01\x03\x00"}},
+		{"extra fields that are all empty", byHand{body: "\x01\x01\x06\x00\x00\x00\x01\x03\x00"}},
+		{"references that end with an empty one", byHand{body: "\x01\x01\x04\x00\x01\x00\x02\x01" + dot(1, 1) + "\x00\x01\x03\x00"}},
+		{"an update with an entry", byHand{body: "\x01\x01\x05\x00\x01\x00\x00\x01\x03\x01\x02\x00"}},
+		{"a delete with a cause", byHand{body: "\x01\x01\x06\x00\x01\x01" + dot(1, 1) + "\x01\x00\x00\x01\x03\x00"}},
+		{"an unknown entry", byHand{body: "\x01\x01\x04\x00\x03\x00\x00\x01\x03\x00"}},
+		{"dots out of order", byHand{body: "\x01\x01\x04\x00\x02\x02" + dot(2, 1) + dot(1, 1) + "\x00\x01\x03\x00"}},
+		{"a dot twice", byHand{body: "\x01\x01\x04\x00\x02\x02" + dot(1, 1) + dot(1, 1) + "\x00\x01\x03\x00"}},
+		{"a cause with no alternatives", withCause("\x00")},
+		{"a term that skips a number", withCause("\x01\x01\x02" + string(early[:]))},
+		{"a cause that spells an id twice", withCause("\x01\x02\x00" + string(early[:]) + "\x02" + string(early[:]))},
+		{"a cause with 17 alternatives", withCause("\x11" + strings.Repeat("\x00", 17))},
+		{"an alternative with 257 terms", withCause("\x01\x81\x02\x00" + string(early[:]) + strings.Repeat("\x00", 256))},
 		{"negative zero", keyed("\x02\x00\x00\x00\x00\x00\x00\x00\x80")},
 		{"infinity", keyed("\x02\x00\x00\x00\x00\x00\x00\xf0\x7f")},
 		{"not a number", keyed("\x02\x01\x00\x00\x00\x00\x00\xf8\x7f")},
@@ -390,8 +407,7 @@ func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
 	time, changes, _ := SplitRows(seq, rest)
 	for _, raw := range changes {
 		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors, Sets: slices.Collect(raw.Sets.All())}
-		c.Generation, c.References = raw.Generation, raw.References
-		c.Cause = new(decoder).cause(raw.Cause)
+		c.Entry, c.Ends, c.Cause, c.References = raw.Entry, raw.Ends, raw.Cause, raw.References
 		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
 			c.Key = append(c.Key, ReadValue(&r))
 		}
@@ -430,13 +446,6 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("it encodes to %x", o.Encode())
 		}
 		want, _ := o.Body.(Rows)
-		for i := range want {
-			for _, terms := range want[i].Cause {
-				for k := range terms {
-					terms[k].Op = ID{} // neither ReadRows nor SplitRows has the parents
-				}
-			}
-		}
 		if time, rows, err := ReadRows(o.Seq, o.Rest()); err != nil || time != o.Time || !reflect.DeepEqual(rows, want) {
 			t.Fatalf("ReadRows gives %v, %v, %v", time, rows, err)
 		}

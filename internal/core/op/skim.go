@@ -4,7 +4,6 @@ import (
 	"unsafe"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A megabyte of NULLs decodes to over twenty. So an operation from a peer is
@@ -40,7 +39,7 @@ func (o *Op) Skimmed() bool {
 	return ok && len(rows) == 0
 }
 
-// Whole returns v with all of its Body. If v lacks its Parents, the ids in causes may be zero.
+// Whole returns v with all of its Body.
 func (v Verified) Whole() Verified {
 	if o := v.op; o.Skimmed() {
 		d := decoder{Reader: codec.NewReader(o.rest), parents: o.parents, ids: o.Parents}
@@ -61,7 +60,14 @@ const skimSlack = 1536
 const changeBytes = int(unsafe.Sizeof(Change{}))
 
 func (c *Change) footprint() int {
-	causeBytes := len(c.Cause) * limit.CauseTerms * int(unsafe.Sizeof(Term{})) // at most
+	causeBytes := 0
+	for _, terms := range c.Cause {
+		causeBytes += int(unsafe.Sizeof(terms)) + len(terms)*int(unsafe.Sizeof(Term{}))
+	}
 	anchorBytes := cap(c.Anchors) * int(unsafe.Sizeof(Anchor{}))
-	return changeBytes + anchorBytes + causeBytes + 4*len(c.References) + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
+	seenBytes := len(c.Ends)
+	for _, seen := range c.References {
+		seenBytes += int(unsafe.Sizeof(seen)) + len(seen)
+	}
+	return changeBytes + anchorBytes + causeBytes + seenBytes + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
 }

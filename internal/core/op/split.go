@@ -17,9 +17,10 @@ type RawChange struct {
 
 	Anchors []Anchor
 
-	Generation uint32
-	Cause      [][]RawTerm
-	References []uint32
+	Entry      Entry
+	Ends       Seen
+	Cause      Cause
+	References []Seen
 }
 
 // RawSets is the encoding of a Change's Sets.

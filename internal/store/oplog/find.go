@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -14,6 +15,8 @@ import (
 // ever writing at a random place: new ones are in memory, until a checkpoint
 // seals them in a sorted run.
 type idIndex struct {
+	// mu guards changes to the next three fields against Reader.Find. The log itself reads them without it.
+	mu sync.Mutex
 	// young has a hash of each id from position first on, and byHash finds their places in it.
 	first  Pos
 	young  flat.Array[uint32]
@@ -29,6 +32,8 @@ func prefixOf(id *op.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
 // add takes the id at the position after the last.
 func (x *idIndex) add(id *op.ID, p Pos) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	if x.young.Len() == 0 {
 		x.first = p
 	}
@@ -41,6 +46,8 @@ func (x *idIndex) addHash(hash uint32) {
 }
 
 func (x *idIndex) removeLast() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	last := x.young.Len() - 1
 	x.byHash.Remove(x.young.Get(last), last)
 	x.young.Truncate(last)
@@ -48,6 +55,8 @@ func (x *idIndex) removeLast() {
 
 // forget drops from memory the positions up to sealed, which the runs must hold.
 func (x *idIndex) forget(sealed Pos) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	if sealed < x.first {
 		return
 	}
@@ -62,7 +71,7 @@ func (x *idIndex) forget(sealed Pos) {
 // recent it costs a read for each run, of which there are O(log n): where the
 // author and seq are known, Top and At are cheaper.
 func (l *Log) Find(id op.ID) Pos {
-	x, prefix := &l.ids, prefixOf(&id)
+	x, prefix := l.ids, prefixOf(&id)
 	for i := range x.byHash.Candidates(flat.Hash(id)) {
 		if p := x.first + Pos(i); l.ID(p) == id {
 			return p
@@ -85,6 +94,35 @@ func (l *Log) Find(id op.ID) Pos {
 		return false
 	})
 	return found
+}
+
+// Find is that of the log, for the operations that the reader holds. It is slower, and safe on any goroutine.
+func (r *Reader) Find(id op.ID) (found Pos) {
+	isOther := func(p Pos) bool {
+		if r.holds(p) && r.ID(p) == id {
+			found = p
+		}
+		return found == 0
+	}
+	for _, p := range r.ids.youngCandidates(id) {
+		if !isOther(p) {
+			return found
+		}
+	}
+	// An id leaves memory only once the runs have it, so they are searched last.
+	if err := r.ids.runs.search(prefixOf(&id), prefixOf(&id), isOther); err != nil {
+		r.fail(err)
+	}
+	return found
+}
+
+func (x *idIndex) youngCandidates(id op.ID) (positions []Pos) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range x.byHash.Candidates(flat.Hash(id)) {
+		positions = append(positions, x.first+Pos(i))
+	}
+	return positions
 }
 
 func (l *Log) searchRuns(low, high uint32, yield func(Pos) bool) {

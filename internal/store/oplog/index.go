@@ -160,6 +160,7 @@ type store struct {
 	fs    disk.FS
 	log   *series
 	index disk.File
+	ids   *idIndex
 	err   atomic.Pointer[error]
 
 	mu         sync.Mutex

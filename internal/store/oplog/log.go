@@ -46,7 +46,6 @@ type Log struct {
 	heads            headSet
 	stamps           stamps
 	controlOps       []Pos
-	ids              idIndex
 	ownTips          tipBook
 
 	undo      []chainUndo

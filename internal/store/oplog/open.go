@@ -160,7 +160,7 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 		log.Close()
 		return nil, err
 	}
-	s := &store{fs: folder, log: log, index: index, cacheLimit: o.CachedEntries}
+	s := &store{fs: folder, log: log, index: index, ids: &idIndex{runs: &runSet{}}, cacheLimit: o.CachedEntries}
 	l := &Log{
 		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
 		files:            s,
@@ -168,7 +168,6 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 		ownTips:          tipBook{folder: folder, slots: map[Author]int{}},
 		partitionNumbers: map[string]Context{},
 		contextNumbers:   map[context]Context{},
-		ids:              idIndex{runs: &runSet{}},
 	}
 	l.publish()
 	return l, nil

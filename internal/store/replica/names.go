@@ -111,7 +111,7 @@ func (r *Replica) stampNames(now time.Time, names op.Rows) (op.Rows, error) {
 		return nil, nil
 	}
 	r.tables.Forget()
-	// Nothing refers to a name, so its row needs no generation.
+	// Nothing refers to a name, so its row need not start afresh.
 	edits := mapped(names, func(c op.Change) merge.Edit { return merge.Edit{Change: c, Prior: merge.Displaced} })
 	stamped, err := r.tables.Stamp(tables.Transaction{
 		Catalog: r.Ledger.Catalog(), Edits: edits, Basis: r.Log.Len(), TimeMs: millis(now),

@@ -453,7 +453,7 @@ func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 	}
 }
 
-func TestNoTransactionJoinsAGroupThatBringsCountsBack(t *testing.T) {
+func TestAGroupReadsWhatTheTablesWillHaveOfAKeyThatIsUsedAgain(t *testing.T) {
 	a, b := pair(t)
 	b.exec(`INSERT INTO stock VALUES ('north', 'rice', 1)`)
 	a.pull(b)
@@ -468,10 +468,11 @@ func TestNoTransactionJoinsAGroupThatBringsCountsBack(t *testing.T) {
 		}
 		must(g.Stage(t.Context(), epoch, []sandbox.Statement{{SQL: `INSERT INTO stock VALUES ('north', '` + item + `', 2)`}}, ""))
 	}
-	if g.Err() == nil {
-		t.Error("a further transaction would read 2, where the tables will have 42")
+	read := must(g.Stage(t.Context(), epoch, []sandbox.Statement{{SQL: `SELECT n FROM stock WHERE item = 'rice'`}}, ""))
+	if got := read.Results[0].Rows[0][0].Int(); got != 2 {
+		t.Errorf("a further transaction reads %d, want 2", got)
 	}
 	g.Close()
 	must(0, a.commit())
-	a.wantStock(`[["oats" 2] ["rice" 42]]`)
+	a.wantStock(`[["oats" 2] ["rice" 2]]`)
 }

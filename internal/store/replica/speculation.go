@@ -77,9 +77,9 @@ func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
 	return s.state.MayCascade(c, rows)
 }
 
-// Cascade counts those rows, as s has them.
-func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, rows op.Rows, most int) int {
-	return e.tables.Cascade(s.state, c, rows, most)
+// Cascade counts those rows, as s has them, for an operation of that depth.
+func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, rows op.Rows, depth uint32, most int) int {
+	return e.tables.Cascade(s.state, c, rows, depth, most)
 }
 
 // VerdictChanges counts the rows that changing the verdicts at some positions would visit.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -206,13 +205,8 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 	if err == nil {
 		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}
-	if d.err == nil && r.tables.MayRevive() {
-		d.err = errRevived
-	}
 	return result, err
 }
-
-var errRevived = errors.New("a transaction of the group may have brought back rows that only the tables can show")
 
 // Err is why no further transaction can join the group, or nil.
 func (g *Group) Err() error { return g.draft.err }
@@ -286,14 +280,14 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, memo []byte) (Pos, error) {
 	stamped, err := r.tables.Stamp(tables.Transaction{
-		Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
+		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
 	})
 	if err != nil {
 		return 0, err
 	}
-	p, err := r.Ledger.WriteRows(r.Signer, millis(now), stamped.Rows, stamped.Depth, memo)
+	p, err := r.Ledger.WriteRows(r.Signer, millis(now), stamped.Rows, memo)
 	if err == nil {
-		stamped.Keep()
+		stamped.Keep(r.Log.Entry(p).Depth)
 	}
 	return p, err
 }

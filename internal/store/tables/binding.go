@@ -13,6 +13,7 @@ import (
 type binding struct {
 	table      *table // as the current catalog has it
 	slots      []int  // by column; unused in the key
+	isCounter  []bool // by column
 	references []boundReference
 }
 
@@ -26,10 +27,10 @@ type boundReference struct {
 
 // bind makes a binding, but for its table. SlotOf gives a column's or a foreign key's slot.
 func bind(own *schema.Table, slotOf func(id [16]byte) int) *binding {
-	b := &binding{slots: make([]int, len(own.Columns))}
+	b := &binding{slots: make([]int, len(own.Columns)), isCounter: make([]bool, len(own.Columns))}
 	for i, c := range own.Columns {
 		if c.Cell >= 0 {
-			b.slots[i] = slotOf(c.ID)
+			b.slots[i], b.isCounter[i] = slotOf(c.ID), c.Counter
 		}
 	}
 	for _, fk := range own.ForeignKeys {
@@ -80,22 +81,20 @@ func (f *fold) binding(own *schema.Table) *binding {
 func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.Cause) (_ []merge.Item, links bool) {
 	links = c.Verb != op.Update
 	if links {
-		items = merge.AppendExistence(items, c.Verb, c.Generation, cause)
+		items = merge.AppendExistence(items, c, cause)
 	}
-	isReplace := c.Generation != 0 && cause == ""
-	opens := c.Verb == op.Insert && !isReplace
 	for s := range c.Sets.All() {
 		item := merge.Item{Slot: b.slots[s.Column], Value: s.Value}
-		if s.Add {
+		switch {
+		case s.Add:
 			item.Effect = merge.Add
+		case b.isCounter[s.Column]:
+			item.Effect = merge.Recount
 		}
 		items = append(items, item)
-		if s.Add && opens {
-			items = append(items, merge.Item{Slot: item.Slot, Effect: merge.Open})
-		}
 		for i, reference := range b.references {
 			if reference.column == s.Column {
-				items = append(items, merge.Item{Slot: reference.slot, Value: op.Int(int64(c.Named(i)))})
+				items = append(items, merge.Item{Slot: reference.slot, Value: blobOf(string(c.Named(i)))})
 				links = true
 			}
 		}
@@ -103,7 +102,7 @@ func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.C
 	if c.Verb == op.Insert {
 		for i, reference := range b.references {
 			if reference.column < 0 {
-				items = merge.AppendRaise(items, reference.slot, c.Named(i), "")
+				items = append(items, merge.Item{Slot: reference.slot, Effect: merge.Note, Note: string(c.Named(i))})
 			}
 		}
 	}

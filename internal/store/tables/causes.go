@@ -2,69 +2,107 @@ package tables
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// An insert's generation counts only while its cause holds. _tw_causes lists, for each
-// operation, the rows that have an insert whose cause mentions it.
+// An insert ends what it has seen only while its cause holds. _tw_causes lists, for each
+// operation, the rows that have an insert whose cause mentions it. _tw_awaited does the
+// same for the ids that had not come by then, which need never come.
 const (
 	addCause  literal = `INSERT OR IGNORE INTO _tw_causes VALUES (?, ?)`
 	getCaused literal = `SELECT key FROM _tw_causes WHERE cause = ?`
 	nextCause literal = `SELECT cause FROM _tw_causes WHERE cause > ? LIMIT 1`
+
+	addAwaited  literal = `INSERT OR IGNORE INTO _tw_awaited VALUES (?, ?, ?)`
+	getAwaiting literal = `SELECT key, partition FROM _tw_awaited WHERE id = ?`
+	dropAwaited literal = `DELETE FROM _tw_awaited WHERE id = ?`
+	anyAwaited  literal = `SELECT 1 FROM _tw_awaited LIMIT 1`
 )
 
-// parentsByID is an operation's parents in the order in which its body numbers them.
-func parentsByID(log *oplog.Reader, p Pos) ([]Pos, error) {
-	record, err := log.Read(p)
-	if err != nil {
-		return nil, err
-	}
-	ids := make(map[Pos]op.ID, len(record.Parents))
-	for _, parent := range record.Parents {
-		ids[parent] = log.ID(parent)
-	}
-	slices.SortFunc(record.Parents, func(a, b Pos) int { return ids[a].Compare(ids[b]) })
-	return record.Parents, nil
+// mayBeCause reports whether the operation at p can be live for a cause in a partition. One
+// in another group cannot, since what a partition shows depends on it and the root alone.
+func (f *fold) mayBeCause(p Pos, partition string) bool {
+	own := f.log.PartitionOf(f.log.Entry(p).Author)
+	return own == schema.Root || own == partition
 }
 
-// causeOf gives the terms of the cause of one of o's changes their positions.
-func (f *fold) causeOf(o *rowsOp, c *op.RawChange) (cause [][]merge.Term) {
-	if len(c.Cause) > 0 && o.parents == nil {
-		var err error
-		o.parents, err = parentsByID(f.log, o.pos)
-		if !f.db.ok(err) {
-			return nil
-		}
+// watchCause gives the terms of a cause in o their positions. It has the row reconsidered
+// whenever one of those operations comes, or the verdict on it changes.
+func (f *fold) watchCause(o *rowsOp, cause op.Cause, row []byte) merge.Cause {
+	partition := f.partitionOfOp(o.pos)
+	if o.found == nil {
+		o.found = map[op.ID]Pos{}
 	}
-	for _, raw := range c.Cause {
-		terms := make([]merge.Term, len(raw))
-		for i, term := range raw {
-			terms[i] = merge.Term{Pos: o.parents[term.Parent], Cancelled: term.Cancelled}
-		}
-		cause = append(cause, terms)
-	}
-	return cause
-}
-
-// watchCause has a row reconsidered whenever the verdict changes on an operation in a cause.
-func (f *fold) watchCause(cause [][]merge.Term, row []byte) {
-	var positions []Pos
-	for _, terms := range cause {
+	alternatives, isWatched := make([][]merge.Term, len(cause)), map[op.ID]bool{}
+	for i, terms := range cause {
 		for _, term := range terms {
-			positions = append(positions, term.Pos)
+			p, isKnown := o.found[term.Op]
+			if !isKnown {
+				if p = f.log.Find(term.Op); p > f.position || p != 0 && !f.mayBeCause(p, partition) {
+					p = 0
+				}
+				o.found[term.Op] = p
+			}
+			alternatives[i] = append(alternatives[i], merge.Term{Pos: p, Awaited: term.Op, Cancelled: term.Cancelled})
+			switch {
+			case isWatched[term.Op]:
+			case p != 0:
+				f.db.exec(addCause, op.Int(int64(p)), op.Blob(row))
+			default:
+				f.db.exec(addAwaited, op.Blob(term.Op[:]), op.Blob(row), op.Text(partition))
+				f.awaits = true
+			}
+			isWatched[term.Op] = true
 		}
 	}
-	slices.Sort(positions)
-	for _, p := range slices.Compact(positions) {
-		f.db.exec(addCause, op.Int(int64(p)), op.Blob(row))
+	return merge.MakeCause(alternatives)
+}
+
+func (f *fold) partitionOfOp(p Pos) string {
+	if p >= firstProvisional {
+		return f.provisional.partition
+	}
+	return f.log.PartitionOf(f.log.Entry(p).Author)
+}
+
+// arrive tells the rows whose causes await the operation at p that it has come.
+func (f *fold) arrive(p Pos) {
+	id := f.log.ID(p)
+	var rows []string
+	wasAwaited := false
+	f.db.each(getAwaiting, func(s *sqlite3.Stmt) {
+		wasAwaited = true
+		if f.mayBeCause(p, s.ColumnText(1)) {
+			rows = append(rows, string(s.ColumnRawBlob(0)))
+		}
+	}, op.Blob(id[:]))
+	for _, key := range rows {
+		cached, state := f.rows.get(key)
+		row := f.own.decode(state)
+		row.NoteArrival(p)
+		f.rows.put(cached, row.Append(nil))
+		f.rows.trim(2 * f.options.CacheBytes)
+		f.db.exec(addCause, op.Int(int64(p)), blobOf(key))
+		f.reconsider(key)
+	}
+	if wasAwaited {
+		f.db.exec(dropAwaited, op.Blob(id[:]))
+		f.loadAwaits()
 	}
 }
+
+func (f *fold) loadAwaits() {
+	f.awaits = false
+	f.db.each(anyAwaited, func(*sqlite3.Stmt) { f.awaits = true })
+}
+
+// reconsider has the current step work out again what a row's inserts end.
+func (f *fold) reconsider(key string) { f.revisit(touch{key: key, recheck: true, reconsider: true}) }
 
 // A causeCursor goes through operations whose verdicts have changed, in the
 // log's order. It skips from one cause to the next, as most operations are in none.
@@ -73,15 +111,13 @@ type causeCursor struct {
 	next Pos // no operation between the last one and this is in a cause
 }
 
-// verdictChanged has the current step work out again the generations that depend on p.
+// verdictChanged has the current step reconsider the rows whose causes mention p.
 func (c *causeCursor) verdictChanged(p Pos) {
 	if p < c.next {
 		return
 	}
 	f, cause := c.fold, op.Int(int64(p))
-	f.db.each(getCaused, func(s *sqlite3.Stmt) {
-		f.revisit(touch{key: string(s.ColumnRawBlob(0)), recheck: true, reconsider: true})
-	}, cause)
+	f.db.each(getCaused, func(s *sqlite3.Stmt) { f.reconsider(string(s.ColumnRawBlob(0))) }, cause)
 	c.next = math.MaxInt64
 	f.db.each(nextCause, func(s *sqlite3.Stmt) { c.next = Pos(s.ColumnInt64(0)) }, cause)
 }

@@ -12,6 +12,7 @@ import (
 // term of some one alternative is true. A condition is immutable.
 type condition []alternative
 
+// An alternative has its terms in the order of compareTerms.
 type alternative []term
 
 type term struct {
@@ -19,8 +20,15 @@ type term struct {
 	isTrue bool // under the present verdicts
 }
 
+func compareTerms(a, b term) int {
+	if a.Pos != b.Pos {
+		return cmp.Compare(a.Pos, b.Pos)
+	}
+	return a.Awaited.Compare(b.Awaited)
+}
+
 func (t term) opposite() term {
-	return term{merge.Term{Pos: t.Pos, Cancelled: !t.Cancelled}, !t.isTrue}
+	return term{merge.Term{Pos: t.Pos, Awaited: t.Awaited, Cancelled: !t.Cancelled}, !t.isTrue}
 }
 
 var (
@@ -28,30 +36,16 @@ var (
 	always = condition{{}}
 )
 
-// whileLive is the condition that the operation at p, which is live, stays so.
-func whileLive(p Pos) condition { return condition{{{merge.Term{Pos: p}, true}}} }
-
-// whileCancelled is the condition that the operation at p, which is cancelled, stays so.
-func whileCancelled(p Pos) condition { return condition{{{merge.Term{Pos: p, Cancelled: true}, true}}} }
-
-// onceCancelled is the condition that the operation at p, which is live, has been cancelled.
-func onceCancelled(p Pos) condition { return condition{{{merge.Term{Pos: p, Cancelled: true}, false}}} }
-
-// onceRevived is the condition that the operation at p, which is cancelled, has been revived.
-func onceRevived(p Pos) condition { return condition{{{merge.Term{Pos: p}, false}}} }
-
 func (c condition) isCertain() bool { return len(c) == 1 && len(c[0]) == 0 }
 
 func (c condition) holdsNow() bool { return slices.ContainsFunc(c, alternative.holdsNow) }
 
-// countHolding is how many alternatives hold now.
-func (c condition) countHolding() (count int) {
-	for _, a := range c {
-		if a.holdsNow() {
-			count++
-		}
+// essence is the first alternative that holds now, if any does.
+func (c condition) essence() condition {
+	if i := slices.IndexFunc(c, alternative.holdsNow); i >= 0 {
+		return c[i : i+1]
 	}
-	return count
+	return never
 }
 
 func (a alternative) holdsNow() bool { return a.falseTerms() == 0 }
@@ -67,7 +61,12 @@ func (a alternative) falseTerms() (count int) {
 
 // implies reports whether a has every term of b.
 func (a alternative) implies(b alternative) bool {
-	return !slices.ContainsFunc(b, func(t term) bool { return !slices.Contains(a, t) })
+	for ; len(b) > 0 && len(a) >= len(b); a = a[1:] {
+		if a[0] == b[0] {
+			b = b[1:]
+		}
+	}
+	return len(b) == 0
 }
 
 // or holds if either does. If it has to leave alternatives out, it keeps those that
@@ -84,7 +83,7 @@ func (c condition) or(other condition) condition {
 	return either[:min(len(either), limit.CauseAlternatives)]
 }
 
-// and holds if both do. If it has to leave terms out, it keeps those of c.
+// and holds if both do, but for the alternatives that would be too long.
 func (c condition) and(other condition) (both condition) {
 	for _, a := range c {
 		for _, b := range other {
@@ -96,37 +95,49 @@ func (c condition) and(other condition) (both condition) {
 	return both
 }
 
+// mostLiveTerms is how many operations an alternative says are live, of those that are. Any more are
+// taken as final, so that the depth of a tree does not lengthen the causes of its rows. A thief who fills
+// that number gains nothing, since the alternative then falls with the thief.
+const mostLiveTerms = 16
+
+func (t term) saysLiveTruly() bool { return t.isTrue && !t.Cancelled }
+
 func (a alternative) and(b alternative) (both alternative, possible bool) {
 	both = slices.Clone(a)
-	for _, t := range b {
-		switch {
-		case slices.Contains(both, t):
-		case slices.Contains(both, t.opposite()):
-			return nil, false
-		case len(both) < limit.CauseTerms:
-			both = append(both, t)
-		case !t.isTrue:
-			return nil, false // leaving this out would make it hold now
+	room := mostLiveTerms
+	for _, t := range a {
+		if t.saysLiveTruly() {
+			room--
 		}
 	}
-	return both, true
+	for _, t := range b {
+		place, found := slices.BinarySearchFunc(both, t, compareTerms)
+		switch {
+		case found && both[place] != t:
+			return nil, false
+		case found, t.saysLiveTruly() && room <= 0:
+			continue
+		case t.saysLiveTruly():
+			room--
+		}
+		both = slices.Insert(both, place, t)
+	}
+	return both, len(both) <= limit.CauseTerms
 }
 
-// choose is ifLive while the operation at p is live, and otherwise ifCancelled.
-func choose(p Pos, ifLive, ifCancelled condition) (chosen condition) {
-	for _, a := range ifLive {
-		guard := whileLive(p)
-		if slices.ContainsFunc(ifCancelled, a.implies) {
-			guard = always
+// choose is ifTrue while a term is true, and otherwise ifFalse.
+func choose(t term, ifTrue, ifFalse condition) condition {
+	return guarded(t, ifTrue, ifFalse).or(guarded(t.opposite(), ifFalse, ifTrue))
+}
+
+// guarded adds a term to each alternative of c, but for those that imply another condition.
+func guarded(t term, c, other condition) (result condition) {
+	for _, a := range c {
+		if slices.ContainsFunc(other, a.implies) {
+			result = result.or(condition{a})
+		} else {
+			result = result.or(condition{a}.and(condition{{t}}))
 		}
-		chosen = chosen.or(guard.and(condition{a}))
 	}
-	for _, a := range ifCancelled {
-		guard := onceCancelled(p)
-		if slices.ContainsFunc(ifLive, a.implies) {
-			guard = always
-		}
-		chosen = chosen.or(guard.and(condition{a}))
-	}
-	return chosen
+	return result
 }

@@ -36,7 +36,7 @@ type subtree struct {
 	table  *table
 	key    []byte
 	hidden bool   // those that wait for it, and not those that show
-	named  uint32 // the least generation that they name
+	named  uint32 // the least depth of an insert that they name
 }
 
 // Close frees its connection.
@@ -67,9 +67,9 @@ func setsForeignKey(t *schema.Table, sets []op.Set) bool {
 	})
 }
 
-// Cascade counts, up to most, the other rows that new changes would show or hide in s.
-func (e *Estimator) Cascade(s *State, c *schema.Catalog, changes op.Rows, most int) int {
-	return e.estimate(s, most, func() { e.addCascades(c, changes, false) })
+// Cascade counts, up to most, the other rows that new changes, at that depth, would show or hide in s.
+func (e *Estimator) Cascade(s *State, c *schema.Catalog, changes op.Rows, depth uint32, most int) int {
+	return e.estimate(s, most, func() { e.addCascades(c, changes, depth, false) })
 }
 
 // VerdictChanges counts, up to most, the rows that the operations at some positions write, and
@@ -87,7 +87,7 @@ func (e *Estimator) VerdictChanges(s *State, log *oplog.Reader, positions []Pos,
 			_, changes, _ := op.ReadRows(record.Seq, record.Rest)
 			e.left -= len(changes) + len(record.Rest)/bytesPerVisit
 			if c, err := s.view.CatalogOf(log, p); err == nil {
-				e.addCascades(c, changes, true)
+				e.addCascades(c, changes, record.Depth, true)
 			}
 		}
 	})
@@ -106,7 +106,7 @@ func (e *Estimator) estimate(s *State, most int, count func()) int {
 	return most - max(e.left, 0)
 }
 
-func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, eitherWay bool) {
+func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, depth uint32, eitherWay bool) {
 	for i := 0; i < len(changes) && e.left > 0; i++ {
 		change := &changes[i]
 		own := c.TableByNumber(change.Table)
@@ -122,11 +122,14 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, eitherWay bo
 			e.count(subtree{table: t, key: key}, subtree{table: t, key: key, hidden: true})
 			continue
 		}
-		if change.Verb == op.Delete || change.Generation != 0 || moves {
+		if change.Verb == op.Delete || change.Ends != "" || moves {
 			e.count(subtree{table: t, key: key})
 		}
-		if change.Verb != op.Delete {
-			e.count(subtree{table: t, key: key, hidden: true, named: change.Generation})
+		switch {
+		case change.Entry != op.First:
+			e.count(subtree{table: t, key: key, hidden: true, named: depth})
+		case change.Verb != op.Delete:
+			e.count(subtree{table: t, key: key, hidden: true})
 		}
 	}
 }

@@ -54,7 +54,10 @@ type fold struct {
 	next      bitmap.Set
 	changedTo Pos
 
+	seen map[string]op.Seen // by row: see insertsSeen
+
 	provisional *provisionalOp // or nil
+	awaits      bool           // _tw_awaited is not empty
 
 	// The current step: see settle.go.
 	edits     []edit
@@ -65,6 +68,7 @@ type fold struct {
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
 	parent    merge.Row
+	lives     map[lifeKey]merge.Life // see lifeOf
 	args      []op.Value
 	buf       []byte
 	workers   workerPool
@@ -85,7 +89,7 @@ type rowsOp struct {
 	rows    []op.RawChange
 	catalog *schema.Catalog
 	bytes   int
-	parents []Pos // see causeOf
+	found   map[op.ID]Pos // see watchCause
 }
 
 // read is safe on several goroutines.
@@ -251,6 +255,9 @@ func (f *fold) append(o *rowsOp) {
 		f.enqueue(o, record|apply)
 	}
 	f.position = o.pos
+	if f.awaits {
+		f.arrive(o.pos)
+	}
 	if f.stepFull() {
 		f.settle()
 	}

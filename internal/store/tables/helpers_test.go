@@ -126,7 +126,7 @@ func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func())
 	}
 	s, err := r.tables.Stamp(tx)
 	check(r.t, err)
-	return s.Rows, s.Keep
+	return s.Rows, func() { s.Keep(r.log().Entry(r.log().Len()).Depth + 1) }
 }
 
 func (r *replica) flushed() *State {

@@ -54,9 +54,7 @@ func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Confli
 		if !points {
 			continue
 		}
-		_, state := f.rows.get(string(parent))
-		f.db.ok(asDamage(f.parent.Decode(state)))
-		if !f.parent.Floors().For(fk.Plain()).Admits(row.Named(fk.slot)) {
+		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, string(parent), fk, row) {
 			c.Broken = append(c.Broken, fk.ID)
 		}
 	}

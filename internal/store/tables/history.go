@@ -65,26 +65,25 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	f.fetched = map[merge.Stamp][]merge.Item{}
 	f.fetch(slices.Clone(stamps), math.MaxInt)
 	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })
+	ended, err := row.Ended(&f.own.archive, f.own)
+	f.db.ok(asDamage(err))
 	for _, stamp := range stamps {
-		h.Writes = append(h.Writes, f.explain(t, row, stamp))
+		h.Writes = append(h.Writes, f.explain(t, row, stamp, ended))
 	}
 	return h
 }
 
-func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp) Write {
+func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, ended op.Seen) Write {
 	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
 	for _, it := range f.fetched[stamp] {
-		if it.Effect == merge.Open {
-			continue
-		}
 		won := row.Winner(it.Slot) == stamp && !row.StartedAfresh(it.Slot)
 		adds := it.Effect == merge.Add
 		if adds {
-			won = w.Live && row.Counts(it.Slot, stamp, f.own)
+			won = w.Live && row.Counts(it.Slot, stamp, f.own) && !merge.Covers(ended, stamp, f.own)
 		}
 		switch {
 		case it.Slot != merge.Existence:
-			if column := slices.Index(t.slots, it.Slot); column >= 0 { // or else it holds a generation
+			if column := slices.Index(t.slots, it.Slot); column >= 0 { // or else it is no column's
 				w.Sets = append(w.Sets, Set{t.Columns[column].Name, adds, it.Value, won})
 			}
 		case it.Value == merge.Inserted:

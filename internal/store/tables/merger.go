@@ -22,7 +22,7 @@ type outcome struct {
 	wanted []merge.Stamp // if any, the rest is void: fetch these and try again
 
 	showed bool
-	floors merge.Floors // before the edits
+	shift  merge.Shift
 	// links says that whether the row shows, or its children do, may have changed.
 	// Then changed and is have yet to be worked out, and no value is nulled.
 	links bool
@@ -76,7 +76,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	}
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
-	o.showed, o.floors = row.Shown && !t.dropped, row.Floors()
+	o.showed = row.Shown && !t.dropped
 	o.links = o.recheck
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
@@ -92,6 +92,8 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	}
 	m.layout, m.wanted, m.lacks, o.wanted = t.layout, nil, false, nil
 	m.db.ok(asDamage(row.Resolve(&m.archive, m)))
+	o.shift = row.Shift()
+	o.links = o.links || o.shift != merge.Shift{}
 	if m.lacks {
 		o.wanted = m.wanted
 	} else {
@@ -134,7 +136,7 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 }
 
 func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
-	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Generation: e.generation, References: e.references}
+	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.ends, References: e.references}
 	var links bool
 	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
 	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {
@@ -152,6 +154,17 @@ func (m *merger) ID(p Pos) op.ID {
 		return s.id
 	}
 	return op.ID{} // it is cancelled for ever, so its place in the order does not matter
+}
+
+func (m *merger) Origin(p Pos) op.Origin {
+	if p < firstProvisional {
+		e := m.fold.log.Entry(p)
+		return op.OriginOf(m.fold.log.KeyOf(e.Author), e.ID, e.Depth)
+	}
+	if s := m.fold.provisional; s != nil && s.pos == p {
+		return op.OriginOf(s.author, s.id, s.depth)
+	}
+	return op.Origin{} // it is cancelled for ever
 }
 
 func (m *merger) Author(p Pos) uint32 {

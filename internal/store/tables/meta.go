@@ -28,7 +28,8 @@ const createInternals = `
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
 	) WITHOUT ROWID;
-	CREATE TABLE _tw_causes (cause INTEGER, key BLOB, PRIMARY KEY (cause, key)) WITHOUT ROWID;`
+	CREATE TABLE _tw_causes (cause INTEGER, key BLOB, PRIMARY KEY (cause, key)) WITHOUT ROWID;
+	CREATE TABLE _tw_awaited (id BLOB, key BLOB, partition TEXT, PRIMARY KEY (id, key)) WITHOUT ROWID;`
 
 // A header says what the stored rows are a fold of. It is true only of a flushed
 // database, and no other is ever checkpointed or forked for a past view.
@@ -155,5 +156,6 @@ func (f *fold) load(log *oplog.Reader) error {
 	f.position, f.rows.salt, f.layouts = h.Position, h.Salt, h.Layouts
 	f.referenced.salt, f.following = h.Salt, h.Following
 	f.referenced.decode(meta("referenced"))
+	f.loadAwaits()
 	return f.loadSums()
 }

@@ -21,7 +21,7 @@ var ErrOvertaken = errors.New("database is locked")
 // The operation descends from all that has arrived since, as if its author had seen that.
 // Mostly it merges with that just as a concurrent write would. It does not if it would
 // replace a value, for then neither writer would be told, or if it would name another
-// generation of a parent than the one that it read.
+// row under a parent's key than the one that it read.
 func (t *Tables) CheckOvertaken(tx Transaction, cancelled bitmap.Set) error {
 	if tx.Basis == t.Position() {
 		return nil
@@ -65,7 +65,7 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 		fk := &table.ForeignKeys[i]
 		key, sets := parentSetBy(&e.Change, table, fk)
 		l := m.fold.layoutOf(fk.Parent)
-		if sets && l != nil && m.touched(string(l.appendKey(nil, key)), func(it merge.Item) bool { return it.Slot == merge.Generation }) {
+		if sets && l != nil && m.touched(string(l.appendKey(nil, key)), merge.Item.StartsAfresh) {
 			return errOvertaken("%s %.100v", c.TableByID(fk.Parent).Name, key)
 		}
 	}
@@ -98,7 +98,7 @@ func clashes(e *merge.Edit, table *schema.Table, l *layout, it merge.Item) bool 
 	switch {
 	case e.Verb == op.Insert && e.Prior == merge.Absent:
 		// Two inserts of a new key add their counters up.
-		return it.Effect == merge.Raise || it.Effect == merge.Set && it.Slot != merge.Existence
+		return it.Ends() || it.Effect == merge.Recount || it.Effect == merge.Set && it.Slot != merge.Existence
 	case e.Verb != op.Update || it.Slot == merge.Existence:
 		return true
 	}

@@ -21,7 +21,9 @@ const firstProvisional = bitmap.MaxPos + 1
 
 // A provisionalOp is an operation that has been folded under a provisional position.
 type provisionalOp struct {
-	id op.ID
+	id        op.ID
+	author    op.Key
+	partition string
 	rowsOp
 	live bool
 }
@@ -30,13 +32,8 @@ type provisionalOp struct {
 func (f *fold) foldProvisional(o *op.Op, c *schema.Catalog) {
 	time, rows, err := op.SplitRows(o.Seq, o.Rest())
 	f.db.ok(err)
-	s := &provisionalOp{id: o.ID, live: true}
+	s := &provisionalOp{id: o.ID, author: o.Author, partition: o.Partition, live: true}
 	s.rowsOp = rowsOp{pos: firstProvisional + f.position, depth: o.Depth, time: time, rows: rows, catalog: c}
-	const genesis = 1 // stands for every operation in a cause, since nearly all that honest writers name are live
-	s.parents = make([]Pos, o.ParentCount())
-	for i := range s.parents {
-		s.parents[i] = genesis
-	}
 	f.provisional = s
 	f.enqueue(&s.rowsOp, record|apply)
 	f.settle()

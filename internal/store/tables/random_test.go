@@ -88,7 +88,7 @@ func randomHistory(rng *rand.Rand, size int) history {
 		}
 		n.catalog = h.catalog(n.past)
 		rows := randomRows(rng, n.catalog, d.Time)
-		addGenerations(rng, rows, n.depth, append(d.Parents, db))
+		h.addSeen(rng, rows, n.depth)
 		h.addAnchors(rows)
 		d.Body = rows
 		if rng.IntN(15) == 0 {
@@ -149,21 +149,22 @@ func (h history) addAnchors(rows op.Rows) {
 	}
 }
 
-// addGenerations draws on few numbers, so that references come and go.
-func addGenerations(rng *rand.Rand, rows op.Rows, depth uint32, parents []op.ID) {
+// addSeen has changes name recent operations, whether or not those are in their past, so that references come and go.
+func (h history) addSeen(rng *rand.Rand, rows op.Rows, depth uint32) {
+	recent := func() node { return h[max(0, len(h)-1-rng.IntN(40))] }
+	seen := func() op.Seen {
+		return ledgertest.RandomSeen(rng, depth-1, func() op.Origin { return recent().origin() })
+	}
 	for i := range rows {
 		c := &rows[i]
-		if c.Verb != op.Update {
-			c.Generation = min(pick[uint32](rng, 0, 0, 0, 1, 2, 3), depth)
-		}
-		if c.Verb == op.Insert && c.Generation != 0 && rng.IntN(3) > 0 {
-			c.Cause = ledgertest.RandomCause(rng, func() op.ID { return pick(rng, parents...) })
-		}
+		ledgertest.ForgeEntry(rng, c, seen, func() op.ID { return recent().Op().ID })
 		for range rng.IntN(5) {
-			c.References = append(c.References, min(pick[uint32](rng, 0, 1, 2, 3, 3, 3), depth))
+			c.References = append(c.References, pick(rng, seen(), op.MakeSeen(op.Dot{Depth: depth})))
 		}
 	}
 }
+
+func (n node) origin() op.Origin { return op.OriginOf(n.Op().Author, n.Op().ID, n.depth) }
 
 func randomValue(rng *rand.Rand, c *schema.Column) op.Value {
 	switch {
@@ -186,10 +187,36 @@ type naiveRow struct {
 	shows  bool
 	values map[schema.ColumnID]op.Value
 
-	generation map[bool]uint32          // by whether it is the plain one
-	named      map[[16]byte]uint32      // by foreign key
-	opened     map[schema.ColumnID]bool // the counters that an insert has opened since the last ending
-	ending     op.Change                // the last
+	counters map[schema.ColumnID]bool // those that have been written
+	named    map[[16]byte][]op.Seen   // by foreign key
+
+	// These are known before its writes are made.
+	ended  []op.Seen // by the inserts whose causes hold
+	reused bool
+
+	opened  bool          // since the last delete
+	inserts []naiveInsert // the same
+}
+
+type naiveInsert struct {
+	op.Change
+	origin op.Origin
+}
+
+func (row *naiveRow) isEnded(o op.Origin) bool {
+	return slices.ContainsFunc(row.ended, func(seen op.Seen) bool { return seen.Covers(o) })
+}
+
+func (row *naiveRow) admits(named []op.Seen, plain bool) bool {
+	replaces := func(by naiveInsert) bool { return by.Entry == op.Replace && !plain }
+	for i, insert := range row.inserts {
+		isReplaced := slices.ContainsFunc(row.inserts, func(by naiveInsert) bool { return replaces(by) && by.Ends.Covers(insert.origin) })
+		stands := i == len(row.inserts)-1 || !isReplaced && !row.isEnded(insert.origin)
+		if stands && slices.ContainsFunc(named, func(seen op.Seen) bool { return seen.Covers(insert.origin) }) {
+			return true
+		}
+	}
+	return !row.reused && !slices.ContainsFunc(row.inserts, replaces)
 }
 
 type naiveTables map[schema.TableID]map[string]*naiveRow
@@ -233,52 +260,70 @@ func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTable
 			a.Op().ID.Compare(b.Op().ID), cmp.Compare(a.place, b.place))
 	})
 	tables := naiveTables{}
+	isFalse := func(term op.Term) bool { return isLive(term.Op) == term.Cancelled }
 	for _, w := range writes {
-		tables.write(w.catalog.Tables[w.Table], w.Change, isLive)
+		row := tables.row(w.catalog.Tables[w.Table], w.Key)
+		row.reused = row.reused || w.Verb == op.Delete || w.Entry == op.Again
+		if slices.ContainsFunc(w.Cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) }) {
+			row.ended = append(row.ended, w.Ends)
+		}
+	}
+	for _, w := range writes {
+		tables.write(w.catalog.Tables[w.Table], w.Change, w.origin())
 	}
 	return tables
 }
 
-func (n naiveTables) write(t *schema.Table, c op.Change, isLive func(op.ID) bool) {
+func (n naiveTables) row(t *schema.Table, key []op.Value) *naiveRow {
 	if n[t.ID] == nil {
 		n[t.ID] = map[string]*naiveRow{}
 	}
-	row := cmp.Or(n[t.ID][spell(c.Key)], &naiveRow{
-		values: map[schema.ColumnID]op.Value{}, generation: map[bool]uint32{}, named: map[[16]byte]uint32{},
-	})
-	n[t.ID][spell(c.Key)] = row
+	if n[t.ID][spell(key)] == nil {
+		n[t.ID][spell(key)] = &naiveRow{
+			values: map[schema.ColumnID]op.Value{}, named: map[[16]byte][]op.Seen{}, counters: map[schema.ColumnID]bool{},
+		}
+	}
+	return n[t.ID][spell(key)]
+}
+
+func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
+	row := n.row(t, c.Key)
 	row.exists = c.Verb == op.Insert || c.Verb == op.Update && row.exists
 	row.shows = row.exists
 	for i, k := range t.Key {
 		row.values[t.Columns[k].ID] = c.Key[i]
 	}
-	isReplace := c.Verb == op.Insert && c.Generation != 0 && c.Cause == nil
-	isFalse := func(term op.Term) bool { return isLive(term.Op) == term.Cancelled }
-	if c.Cause == nil || slices.ContainsFunc(c.Cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) }) {
-		row.generation[false] = max(row.generation[false], c.Generation)
-		if c.Generation != 0 && !isReplace {
-			row.generation[true] = max(row.generation[true], c.Generation)
-			if c.Verb == op.Delete || row.ending.Verb == op.Delete || row.ending.Generation != c.Generation {
-				row.opened = map[schema.ColumnID]bool{}
+	switch c.Verb {
+	case op.Delete:
+		row.opened, row.inserts = false, nil
+	case op.Insert:
+		row.inserts = append(row.inserts, naiveInsert{c, origin})
+	}
+	if c.Verb == op.Insert && !row.isEnded(origin) && row.reused && !row.opened {
+		row.opened = true
+		for id := range row.counters {
+			if c.Entry != op.Replace {
+				row.values[id] = op.Int(0)
 			}
-			row.ending = c
 		}
 	}
 	for _, s := range c.Sets {
-		id := t.Columns[s.Column].ID
-		if s.Add && c.Verb == op.Insert && !isReplace && row.ending.Generation != 0 && !row.opened[id] {
-			s.Add, row.opened[id] = false, true
+		column := t.Columns[s.Column]
+		if column.Counter {
+			row.counters[column.ID], row.values[column.ID] = true, op.Int(row.values[column.ID].Int())
 		}
 		if s.Add {
-			s.Value = op.Int(row.values[id].Int() + s.Value.Int())
+			s.Value = op.Int(row.values[column.ID].Int() + s.Value.Int())
 		}
-		row.values[id] = s.Value
+		if !column.Counter || !row.isEnded(origin) {
+			row.values[column.ID] = s.Value
+		}
 	}
 	for i, fk := range t.ForeignKeys { // each has one column
 		if slices.Contains(t.Key, fk.Columns[0]) && c.Verb == op.Insert {
-			row.named[fk.ID] = max(row.named[fk.ID], c.Named(i))
+			row.named[fk.ID] = append(row.named[fk.ID], c.Named(i))
 		} else if slices.ContainsFunc(c.Sets, func(s op.Set) bool { return s.Column == fk.Columns[0] }) {
-			row.named[fk.ID] = c.Named(i)
+			row.named[fk.ID] = []op.Seen{c.Named(i)}
 		}
 	}
 }
@@ -300,7 +345,7 @@ func (n naiveTables) shown(t *schema.Table, row *naiveRow) (values []op.Value) {
 		parent := n[fk.Parent][spell([]op.Value{*value})]
 		switch {
 		case *value == op.Value{}:
-		case parent != nil && parent.shows && row.named[fk.ID] >= parent.generation[fk.Plain()]:
+		case parent != nil && parent.shows && parent.admits(row.named[fk.ID], fk.Plain()):
 		case fk.Nulls():
 			*value = op.Value{}
 		default:

@@ -18,7 +18,8 @@ import (
 // A reference that holds is found through the child table's index. One that does not
 // has an entry in _tw_waiting: every SET NULL reference that reads NULL has one, and
 // so has at least one reference of each row that a reference hides. An entry may
-// outlive its reason, which costs only a needless look.
+// outlive its reason, which costs only a needless look. Its named is the greatest depth
+// of an insert that the reference can name, so a key that is used again wakes no old children.
 const (
 	addWaiting  literal = `INSERT OR IGNORE INTO _tw_waiting VALUES (?, ?, ?, ?)`
 	takeWaiting literal = `SELECT child FROM _tw_waiting WHERE parent = ? AND plain = ? AND named >= ?`
@@ -29,7 +30,7 @@ const (
 type foreignKey struct {
 	*schema.ForeignKey
 	child, parent *table
-	slot          int // holds the generation that a row names
+	slot          int // holds the inserts of the parent that a row names
 }
 
 // A stratum is tables that are settled together: see merge.Stratum.
@@ -103,23 +104,73 @@ func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) bool {
 		return true
 	}
 	f.referenced.add(key)
-	named, parent := row.Named(fk.slot), row
-	if string(key) == o.key {
-		row.NoteReference(named)
-	} else {
-		parent = f.referTo(string(key), named)
-	}
-	if parent.Floors().For(fk.Plain()).Admits(named) {
-		return true
+	parent := row
+	if string(key) != o.key {
+		parent = f.parentRow(string(key))
 	}
 	t := fk.child
 	mayPresume := t.stratum.presuming && fk.parent.stratum == t.stratum && !fk.Nulls()
-	if mayPresume && parent.PresumedFloors().For(fk.Plain()).Admits(named) {
+	admitted := (parent.Shown || mayPresume) && f.admits(parent, string(key), fk, row)
+	switch {
+	case admitted && parent.Shown:
+		return true
+	case admitted:
 		t.presumed = append(t.presumed, touch{key: o.key, recheck: true})
 		return true
 	}
-	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(named)), blobOf(o.key))
+	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, row))), blobOf(o.key))
 	return false
+}
+
+// admits reports whether a child's reference holds if its parent shows.
+//
+// Rows in a cycle hold each other up, so none would ever be the first to show. The fold therefore
+// first shows every row whose references are admitted, and then takes away those whose parents do not show.
+func (f *fold) admits(parent *merge.Row, key string, fk *foreignKey, child *merge.Row) bool {
+	admitted, err := child.NamesAny(fk.slot, func(named op.Seen) bool {
+		if parent.SurelyAdmits(named, fk.Plain(), f.own) {
+			return true
+		}
+		return parent.Exists() && f.lifeOf(parent, key, fk.Plain()).Admits(named)
+	}, &f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	return admitted
+}
+
+// reach is the greatest depth of an insert that a child names.
+func (f *fold) reach(fk *foreignKey, child *merge.Row) (reach uint32) {
+	_, err := child.NamesAny(fk.slot, func(named op.Seen) bool {
+		reach = max(reach, named.Reach())
+		return false
+	}, &f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	return reach
+}
+
+type lifeKey struct {
+	row   string
+	plain bool
+}
+
+// lifeOf is a row's Life. It is kept until the row changes or the step ends, since many children may ask.
+func (f *fold) lifeOf(row *merge.Row, key string, plain bool) merge.Life {
+	const mostLives = 1024
+	life, found := f.lives[lifeKey{key, plain}]
+	if found {
+		return life
+	}
+	life, err := row.Life(plain, &f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	if f.lives == nil || len(f.lives) == mostLives {
+		f.lives = map[lifeKey]merge.Life{}
+	}
+	f.lives[lifeKey{key, plain}] = life
+	return life
+}
+
+func (f *fold) forgetLives(key string) {
+	delete(f.lives, lifeKey{key, false})
+	delete(f.lives, lifeKey{key, true})
 }
 
 // parentKey appends the key of the row that a child with these values points at, if any.
@@ -134,29 +185,27 @@ func (fk *foreignKey) parentKey(b []byte, values []op.Value) (_ []byte, points b
 	return b, true
 }
 
-// referTo returns a parent row, which is good until the next call, having noted that
-// a child names that generation of it.
-func (f *fold) referTo(key string, named uint32) *merge.Row {
-	cached, state := f.rows.get(key)
+// parentRow's result is good until the next call.
+func (f *fold) parentRow(key string) *merge.Row {
+	_, state := f.rows.get(key)
 	f.db.ok(asDamage(f.parent.Decode(state)))
-	if f.parent.NoteReference(named) {
-		f.rows.put(cached, f.parent.Append(nil))
-	}
 	return &f.parent
 }
 
-// notify has the current step look again at the children whose references start or
-// stop holding, now that a parent's floors have changed.
-func (f *fold) notify(t *table, o *outcome, now merge.Floors) {
+// notify has the current step look again at the children whose references may start or
+// stop holding, now that their parent has changed.
+func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
 	for _, fk := range t.children {
-		if now.For(fk.Plain()) > o.floors.For(fk.Plain()) {
+		if o.showed && (!row.Shown || o.shift.Lost.For(fk.Plain())) {
 			f.recheckChildren(fk, o.primary)
 		}
 	}
+	if !row.Shown || o.showed && !o.shift.Gained {
+		return
+	}
 	for _, plain := range []bool{false, true} {
-		ofKind := func(fk *foreignKey) bool { return fk.Plain() == plain }
-		if now.For(plain) < o.floors.For(plain) && slices.ContainsFunc(t.children, ofKind) {
-			f.wake(o.key, plain, now.For(plain))
+		if slices.ContainsFunc(t.children, func(fk *foreignKey) bool { return fk.Plain() == plain }) {
+			f.wake(o.key, plain, f.lifeOf(row, o.key, plain).Floor())
 		}
 	}
 }
@@ -180,8 +229,8 @@ func (f *fold) recheckChildren(fk *foreignKey, parentKey []op.Value) {
 	}, parentKey...)
 }
 
-// wake rechecks the rows that waited for a parent, and that its floor now admits.
-func (f *fold) wake(parent string, plain bool, floor merge.Floor) {
+// wake rechecks the rows that waited for a parent, and that may name an insert which stands.
+func (f *fold) wake(parent string, plain bool, floor uint32) {
 	args := []op.Value{blobOf(parent), boolValue(plain), op.Int(int64(floor))}
 	found := false
 	f.db.each(takeWaiting, func(s *sqlite3.Stmt) {

@@ -2,16 +2,12 @@ package tables
 
 import (
 	"cmp"
-	"math"
+	"maps"
 	"slices"
 
-	"github.com/ncruces/go-sqlite3"
-
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // An insert of a key that was used before must inherit neither the old row's children nor its
@@ -20,31 +16,26 @@ import (
 // row by itself. A cascade is recorded nowhere, so the insert carries a cause: the condition on
 // verdicts under which the old row would be gone. The fold ends the old row only while that holds.
 //
-// This file works causes out, from the rows' present state and their histories. It remembers
-// nothing of how they came about, and it believes no cause apart from the write that carries it.
-// Replicas need not agree on any of this, since the result is signed.
+// This file works causes out, from the rows' histories. It believes no cause apart from the write
+// that carries it. Replicas need not agree on any of this, since the result is signed. Each author
+// has a share of its own in what is weighed, so that a thief's many writes crowd out nobody's.
+// Where a bound is reached, a cause holds less often than it should, and so loses nothing.
 
-// These bound what is weighed for one row, however much a liar has written.
+// These bound what is weighed, however much a liar has written.
 const (
-	mostEntries   = 256    // of the live writes to one slot, and of the cancelled ones
-	mostPointers  = 8      // of the writes that set one foreign key
-	mostWitnesses = 4      // authors
-	mostAncestors = 10_000 // hidden rows above it
+	chainEnds     = 4      // of one author's writes to a slot, so many first and last ones are weighed singly
+	mostAncestors = 10_000 // hidden rows above one row
 	mostOpBytes   = 8 << 20
-	mostLongLanes = 256
 )
 
 // A removals works out the causes for one transaction.
 type removals struct {
 	fold *fold
-	// thorough asks for causes that also allow for a thief's having written to a row that
-	// an honest cascade had removed. They mention more operations.
-	thorough bool
-	// endedHere reports whether a change that the tables do not show yet ends the references to a row.
-	endedHere func(stampKey) bool
+	// endedHere reports whether a change that the tables do not show yet ends the references of one kind to a row.
+	endedHere func(row stampKey, plain bool) bool
 
-	ids     map[Pos]op.ID // the operations that spell has mentioned
-	parents map[reference]parentState
+	parents map[string]*parentRow
+	broken  map[reference]condition // by writes to the parent itself
 
 	// These belong to hiddenAncestor.
 	ancestors map[string]condition
@@ -54,16 +45,6 @@ type removals struct {
 
 	ops     map[Pos]rowsOp
 	opBytes int
-
-	// longLanes keeps what entries has had to search for, since many children may ask about one parent.
-	longLanes map[lane][]merge.Entry
-}
-
-// A lane is the writes that had one effect on one slot of a row.
-type lane struct {
-	key    string
-	slot   int
-	effect merge.Effect
 }
 
 // A loadedRow is a private copy of a row's merge state.
@@ -76,35 +57,30 @@ type loadedRow struct {
 // A reference is what a row points at under one foreign key. Its parent is empty if that is nothing.
 type reference struct {
 	parent string
-	named  uint32
+	named  op.Seen
 	plain  bool
-	// endedAfter, unless it is zero, says that any generation which the log has after this position ends
-	// the reference, whatever that names.
-	endedAfter Pos
 }
 
-// A parentState is what a reference finds at its parent.
-type parentState struct {
-	ended  condition  // by a write to the parent itself
-	hidden *loadedRow // the parent, unless it shows
+// A parentRow is a row that references point at, with the writes that decide whether they hold.
+type parentRow struct {
+	*loadedRow
+	inserts []merge.Insert
+	endings []ending // live ones first
 }
 
-// A pointer is a write that sets a foreign key.
-type pointer struct {
-	by merge.Stamp
-	reference
+// An ending is a delete, or an insert of a key that had been used.
+type ending struct {
+	merge.Insert
+	isDelete bool
 }
 
-// load is nil for a row that nobody has mentioned. Key is without the table's number.
+// A stretch is some of one author's writes, one after another, which are weighed as if they were the last.
+type stretch struct{ first, last merge.Stamp }
+
+// load takes a key without the table's number.
 func (r *removals) load(t *table, key string) *loadedRow {
-	key = string(t.layout.appendKey(nil, nil)) + key
-	state := r.fold.rows.peek(key)
-	mayHaveChildren := len(t.children) > 0 && r.fold.referenced.mayHave([]byte(key))
-	if len(state) == 0 && !mayHaveChildren {
-		return nil
-	}
-	row := &loadedRow{table: t, key: key}
-	r.fold.db.ok(asDamage(row.Decode(state)))
+	row := &loadedRow{table: t, key: string(t.layout.appendKey(nil, nil)) + key}
+	r.fold.db.ok(asDamage(row.Decode(r.fold.rows.peek(row.key))))
 	return row
 }
 
@@ -112,122 +88,78 @@ func (row *loadedRow) values() []op.Value {
 	return row.table.values(nil, decodeKey(nil, []byte(row.key)), &row.Row)
 }
 
-// spell gives a condition as the operation will carry it.
-func (r *removals) spell(c condition) (cause op.Cause) {
-	for _, a := range c {
-		terms := make([]op.Term, len(a))
-		for i, term := range a {
-			if r.ids == nil {
-				r.ids = map[Pos]op.ID{}
-			}
-			if _, found := r.ids[term.Pos]; !found {
-				r.ids[term.Pos] = r.fold.log.ID(term.Pos)
-			}
-			terms[i] = op.Term{Op: r.ids[term.Pos], Cancelled: term.Cancelled}
+// live holds while the operation at p is live.
+func (r *removals) live(p Pos) condition {
+	return condition{{{merge.Term{Pos: p}, r.fold.own.Live(p)}}}
+}
+
+// cancelled holds while the operation at p is not live.
+func (r *removals) cancelled(p Pos) condition { return condition{{r.live(p)[0][0].opposite()}} }
+
+// stretches sums up some writes, and gives the result in the order of writes.
+func (r *removals) stretches(writes []merge.Stamp) (stretches []stretch) {
+	log := r.fold.own
+	writes = slices.DeleteFunc(writes, func(w merge.Stamp) bool { return w.Pos >= firstProvisional })
+	slices.SortFunc(writes, func(a, b merge.Stamp) int { return a.Compare(b, log) })
+	chains := map[uint32][]merge.Stamp{}
+	for _, w := range writes {
+		author := log.Author(w.Pos)
+		chains[author] = append(chains[author], w)
+	}
+	for chain := range maps.Values(chains) {
+		lastLive := len(chain) - 1
+		for lastLive >= 0 && !log.Live(chain[lastLive].Pos) {
+			lastLive--
 		}
-		cause = append(cause, terms)
-	}
-	return cause
-}
-
-// causeFor is the cause for an insert of a row that does not show.
-func (r *removals) causeFor(row *loadedRow) condition {
-	if !r.wasEverMade(row) {
-		return r.planted(row)
-	}
-	return r.outlivedDelete(row).or(r.hidden(row, r.witnesses))
-}
-
-// liveGeneration is the greatest generation that a live write to a row carries, if no child names a
-// greater one. Writers who hold different cancelled writes agree on it.
-func (r *removals) liveGeneration(row *loadedRow) (generation uint32, isEnough bool) {
-	entries := r.entries(row, merge.Generation, merge.Raise)
-	for _, e := range entries {
-		if r.fold.own.Live(e.Pos) {
-			generation = max(generation, uint32(e.Value.Int()))
-		}
-	}
-	if r.mayLackLive(entries) || generation == math.MaxUint32 {
-		return 0, false
-	}
-	children, areMore := r.children(row, generation+1)
-	return generation, len(children) == 0 && !areMore
-}
-
-// wasEverMade reports whether a row has had an insert or a delete, even a cancelled one.
-func (r *removals) wasEverMade(row *loadedRow) bool {
-	return row.Winner(merge.Existence).Pos != 0 || len(r.entries(row, merge.Existence, merge.Set)) > 0
-}
-
-// planted holds while a row that was never made has counts or children. Only a liar can have given it those.
-func (r *removals) planted(row *loadedRow) (c condition) {
-	var writes []Pos
-	for _, column := range row.table.hashOrder {
-		if row.table.Columns[column].Counter {
-			slot := row.table.slots[column]
-			for _, e := range slices.Concat(r.entries(row, slot, merge.Add), r.entries(row, slot, merge.Set)) {
-				writes = append(writes, e.Pos)
+		first := 0
+		for i, w := range chain {
+			if i < chainEnds || i >= len(chain)-chainEnds-1 || i == lastLive {
+				stretches, first = append(stretches, stretch{chain[first], w}), i+1
 			}
 		}
 	}
-	children, _ := r.children(row, 0)
-	return r.anyLive(append(writes, children...))
+	slices.SortFunc(stretches, func(a, b stretch) int { return a.last.Compare(b.last, log) })
+	return stretches
 }
 
-// lacksOnlyInsert reports, of a row that does not show and has no cause that holds, whether no delete has ended it either.
-func (r *removals) lacksOnlyInsert(row *loadedRow) bool {
-	return r.wasEverMade(row) && r.lastDelete(row).Pos == 0
-}
-
-// lastDelete is the delete that has removed a row. It is zero if the row exists, or lacks
-// only an insert that has been cancelled.
-func (r *removals) lastDelete(row *loadedRow) merge.Stamp {
-	last := row.Winner(merge.Existence)
-	if row.Exists() || last.Pos == 0 {
-		return merge.Stamp{}
-	}
-	for _, e := range r.entries(row, merge.Existence, merge.Set) {
-		if e.Pos >= firstProvisional || !e.After(last, r.fold.own) {
-			continue
+// eachIsCancelledOr holds while each of some writes is cancelled or gone. Of one author's
+// writes, a later one must be gone only if the earlier ones are.
+func (r *removals) eachIsCancelledOr(writes []merge.Stamp, gone func(merge.Stamp) condition) condition {
+	c := always
+	for _, s := range slices.Backward(r.stretches(writes)) {
+		if len(c) == 0 {
+			return never
 		}
-		if _, change := r.changeOf(e.Stamp); change != nil && change.Verb == op.Insert {
-			return merge.Stamp{}
-		}
+		c = c.and(gone(s.last).or(r.cancelled(s.first.Pos).and(r.cancelled(s.last.Pos))))
 	}
-	return last
+	return c
 }
 
-// outlivedDelete holds while a row is deleted, and has references that the delete has not
-// ended. Those name the generation of a concurrent write, or are lies.
-func (r *removals) outlivedDelete(row *loadedRow) (c condition) {
-	last := r.lastDelete(row)
-	if last.Pos == 0 {
-		return never
-	}
-	var generation uint32
-	for _, e := range r.entries(row, merge.PlainGeneration, merge.Raise) {
-		if e.Stamp == last {
-			generation = uint32(e.Value.Int())
-		}
-	}
-	if generation == 0 {
-		return whileLive(last.Pos) // it ends nothing by itself
-	}
-	children, _ := r.children(row, generation)
-	// Children that this replica does not hold may name the generation of any other write.
-	if len(row.table.children) > 0 {
-		c = r.raisedAbove(row, merge.Generation, reference{named: generation - 1}, last)
-	}
-	return whileLive(last.Pos).and(c.or(r.anyLive(children)))
+func (r *removals) entries(row *loadedRow, slot int, effect merge.Effect) []merge.Entry {
+	entries, err := row.Entries(&r.fold.own.archive, r.fold.own, slot, effect)
+	r.fold.db.ok(asDamage(err))
+	return entries
 }
 
-// hidden holds while a reference, a UNIQUE value or a filter keeps a row from showing. Held gives the
-// condition that the row has anything to inherit, if all but its first write are cancelled.
-func (r *removals) hidden(row *loadedRow, held func(*loadedRow) condition) (c condition) {
+func stampsOf(entries []merge.Entry) []merge.Stamp {
+	stamps := make([]merge.Stamp, len(entries))
+	for i, e := range entries {
+		stamps[i] = e.Stamp
+	}
+	return stamps
+}
+
+// hidden holds while a reference, a UNIQUE value or a filter keeps a row from showing. It may hold
+// too while the row does not exist.
+func (r *removals) hidden(row *loadedRow) (c condition) {
 	values := row.values()
 	for _, fk := range row.table.parents {
-		if !fk.Nulls() {
-			c = c.or(r.hiddenBy(fk, row, values, held))
+		switch {
+		case fk.Nulls():
+		case fk.isInKey():
+			c = c.or(r.hiddenByKey(fk, row, values))
+		default:
+			c = c.or(r.hiddenByColumns(fk, row, values))
 		}
 	}
 	for _, u := range row.table.uniques {
@@ -237,7 +169,7 @@ func (r *removals) hidden(row *loadedRow, held func(*loadedRow) condition) (c co
 		}
 		clash := always
 		if takenBy != 0 {
-			clash = whileLive(takenBy)
+			clash = r.live(takenBy)
 		}
 		c = c.or(clash.and(r.keepsValues(row, u.Columns)))
 	}
@@ -249,162 +181,86 @@ func (r *removals) hidden(row *loadedRow, held func(*loadedRow) condition) (c co
 	return c
 }
 
-// keepsValues holds while some columns of a row have the values that they have now.
-func (r *removals) keepsValues(row *loadedRow, columns []int) condition {
-	c := always
-	for _, column := range columns {
-		if row.table.Columns[column].Cell >= 0 {
-			slot := row.table.slots[column]
-			c = c.and(r.stillSet(row, slot)).and(r.notOvertaken(row, slot, pointer{by: row.Winner(slot)}))
-		}
-	}
-	return c
-}
-
-// stillSet holds while a slot keeps its value. The only live write to set it needs no
-// mention, since without that write there would be no row.
-func (r *removals) stillSet(row *loadedRow, slot int) condition {
-	winner := row.Winner(slot)
-	entries := r.entries(row, slot, merge.Set)
-	isEarlier := func(e merge.Entry) bool { return e.Pos != winner.Pos && r.fold.own.Live(e.Pos) }
-	if winner.Pos != 0 && (r.mayLackLive(entries) || slices.ContainsFunc(entries, isEarlier)) {
-		return whileLive(winner.Pos)
-	}
-	return always
-}
-
-// notOvertaken holds until a cancelled write is revived that would prevail over another in a slot. A thief can
-// remove a row by revoking whoever gave it its parent, and that revocation falls with the thief.
-func (r *removals) notOvertaken(row *loadedRow, slot int, over pointer) condition {
-	var writes []Pos
-	for _, e := range r.entries(row, slot, merge.Set) {
-		if row.Winner(slot).Pos != 0 && e.After(over.by, r.fold.own) {
-			writes = append(writes, e.Pos)
-		}
-	}
-	for _, e := range r.entries(row, slot, merge.Raise) {
-		if row.Winner(merge.Existence).Pos != 0 && e.Value.Int() > int64(over.named) {
-			writes = append(writes, e.Pos)
-		}
-	}
-	writes = slices.DeleteFunc(writes, func(p Pos) bool { return p >= firstProvisional || r.fold.own.Live(p) })
-	firsts, _ := byAuthor(r.fold.log, writes, func(p Pos) Pos { return p })
-	c := always
-	for _, p := range firsts[:min(len(firsts), mostWitnesses)] {
-		c = c.and(whileCancelled(p))
-	}
-	return c
-}
-
-// hiddenBy holds while one foreign key of a row is broken. Which parent that
-// names depends on which of the writes that set it are live.
-func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, held func(*loadedRow) condition) (c condition) {
-	if !r.thorough {
-		present := presentPointer(fk, row, values)
-		c = r.isBroken(fk, present.reference).and(r.notOvertaken(row, fk.slot, present))
-		if fk.isInKey() {
-			return c
-		}
-		return r.stillSet(row, fk.slot).and(c)
-	}
-	pointers, isAll := r.pointers(fk, row, values)
-	if len(pointers) == 0 {
-		return never
-	}
-	broken := make([]condition, len(pointers))
-	for i, p := range pointers {
-		broken[i] = r.isBroken(fk, p.reference).and(r.notOvertaken(row, fk.slot, p))
-	}
-	if first := len(pointers) - 1; isAll {
-		c = broken[first]
-		if len(c) > 0 {
-			if inherits := held(row); len(inherits)*c.countHolding() <= limit.CauseAlternatives/2 {
-				c = inherits.and(c)
-			}
-		}
-		pointers = pointers[:first]
-	}
-	for i, p := range slices.Backward(pointers) {
-		c = choose(p.by.Pos, broken[i], c)
-	}
-	return c
-}
-
 func (fk *foreignKey) isInKey() bool {
 	return !slices.ContainsFunc(fk.Columns, func(c int) bool { return fk.child.Columns[c].Cell >= 0 })
 }
 
-func presentPointer(fk *foreignKey, row *loadedRow, values []op.Value) pointer {
-	return pointer{row.Winner(fk.slot), referenceOf(fk, values, row.Named(fk.slot))}
+// prevailing holds while the condition does that goes with the last live write to set a slot.
+// The first write needs no mention, since without that there would be no row.
+func (r *removals) prevailing(row *loadedRow, slot int, of func(merge.Stamp) condition) (c condition) {
+	for i, s := range r.stretches(stampsOf(r.entries(row, slot, merge.Set))) {
+		switch {
+		case i == 0:
+			c = of(s.last)
+		case s.first != s.last:
+			c = choose(r.live(s.last.Pos)[0][0], of(s.last), c.and(r.cancelled(s.first.Pos)))
+		default:
+			c = choose(r.live(s.last.Pos)[0][0], of(s.last), c)
+		}
+	}
+	return c
 }
 
-func referenceOf(fk *foreignKey, values []op.Value, named uint32) reference {
-	parent, points := fk.parentKey(nil, values)
-	if !points {
-		return reference{}
+// keepsValues holds while the same writes prevail in some columns of a row.
+func (r *removals) keepsValues(row *loadedRow, columns []int) condition {
+	c := always
+	for _, column := range columns {
+		slot, declared := row.table.slots[column], row.table.Columns[column]
+		if declared.Cell < 0 || declared.Counter || row.Winner(slot).Pos == 0 {
+			continue
+		}
+		c = c.and(r.prevailing(row, slot, func(write merge.Stamp) condition {
+			if write == row.Winner(slot) {
+				return always
+			}
+			return never
+		}))
 	}
-	return reference{parent: string(parent), named: named, plain: fk.Plain()}
+	return c
 }
 
-// pointers lists the live writes that set a foreign key, from the one that prevails, and reports
-// whether those are all. If there is none, it gives the cancelled write that would prevail.
-func (r *removals) pointers(fk *foreignKey, row *loadedRow, values []op.Value) (pointers []pointer, isAll bool) {
-	slot := fk.slot
-	if fk.isInKey() {
-		slot = merge.Existence
+// hiddenByKey holds while no live insert of a row has a reference that holds, under a foreign key in its primary key.
+func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value) condition {
+	entries := r.entries(row, fk.slot, merge.Note)
+	if len(entries) == 0 {
+		return r.isBroken(fk, values, "")
 	}
-	entries := r.entries(row, slot, merge.Set)
-	isAll = !r.mayLackLive(entries)
-	present := presentPointer(fk, row, values)
-	if len(entries) == 1 && row.Exists() {
-		return []pointer{present}, true
+	if !slices.ContainsFunc(entries, func(e merge.Entry) bool { return e.Note != entries[0].Note }) {
+		return r.isBroken(fk, values, op.Seen(entries[0].Note))
 	}
-	slices.SortFunc(entries, func(a, b merge.Entry) int { return b.Compare(a.Stamp, r.fold.own) })
-	for _, live := range []bool{true, false} {
-		for _, e := range entries {
-			if r.fold.own.Live(e.Pos) != live || e.Pos >= firstProvisional {
-				continue
-			}
-			if len(pointers) == mostPointers {
-				isAll = false
-				break
-			}
-			if p, sets := r.pointerOf(fk, e.Stamp, values); sets {
-				pointers = append(pointers, p)
-			}
-		}
-		if fk.isInKey() {
-			slices.SortStableFunc(pointers, func(a, b pointer) int { return cmp.Compare(b.named, a.named) })
-		}
-		if len(pointers) > 0 && !live && present.by.Pos == 0 {
-			pointers[0].endedAfter = r.lastLiveWrite(row) // What a thief named proves nothing.
-			return pointers[:1], true
-		}
-		if len(pointers) > 0 || present.by.Pos != 0 {
-			break
-		}
+	named := make(map[merge.Stamp]op.Seen, len(entries))
+	for _, e := range entries {
+		named[e.Stamp] = op.Seen(e.Note)
 	}
-	if present.by.Pos != 0 && (len(pointers) == 0 || pointers[0].reference != present.reference) {
-		pointers = slices.Insert(pointers, 0, present) // it was recorded long ago
-	}
-	return pointers, isAll
+	return r.eachIsCancelledOr(stampsOf(entries), func(write merge.Stamp) condition { return r.isBroken(fk, values, named[write]) })
 }
 
-// lastLiveWrite is the position of the live write that the log has last, or zero. No later operation is in its past.
-func (r *removals) lastLiveWrite(row *loadedRow) Pos { return slices.Max(append(r.liveWrites(row), 0)) }
-
-// liveWrites lists the live operations that have written to a row. It reads the whole history,
-// or else a thief could write so often that it seemed to have had honest company.
-func (r *removals) liveWrites(row *loadedRow) (writes []Pos) {
-	var previous Pos
-	err := row.Since(&r.fold.own.archive, 0, func(write merge.Stamp, _ merge.Item) {
-		if write.Pos != previous && r.fold.own.Live(write.Pos) {
-			writes = append(writes, write.Pos)
+// hiddenByColumns holds while the reference is broken that the last live write to a foreign key made.
+func (r *removals) hiddenByColumns(fk *foreignKey, row *loadedRow, values []op.Value) condition {
+	t := fk.child
+	return r.prevailing(row, fk.slot, func(write merge.Stamp) condition {
+		if write == row.Winner(fk.slot) {
+			return r.isBroken(fk, values, op.Seen(row.Value(fk.slot, op.Value{}).Text()))
 		}
-		previous = write.Pos
+		own, change := r.changeOf(write)
+		if change == nil {
+			return never
+		}
+		items, _ := bind(own, t.layout.knownSlot).appendItems(nil, change, "")
+		written := slices.Clone(values)
+		var named op.Seen
+		for _, it := range items {
+			if it.Slot == fk.slot {
+				named = op.Seen(it.Value.Text())
+			}
+			for _, column := range fk.Columns {
+				if t.Columns[column].Cell >= 0 && t.slots[column] == it.Slot {
+					written[column] = it.Value
+				}
+			}
+		}
+		return r.isBroken(fk, written, named)
 	})
-	r.fold.db.ok(asDamage(err))
-	return writes
 }
 
 // changeOf reads a write from the log, with its table as its author had that. It gives nil after an error.
@@ -428,69 +284,112 @@ func (r *removals) changeOf(write merge.Stamp) (*schema.Table, *op.RawChange) {
 	return o.catalog.TableByNumber(change.Table), change
 }
 
-// pointerOf is what a write made of a foreign key. Values has the row's key.
-func (r *removals) pointerOf(fk *foreignKey, write merge.Stamp, values []op.Value) (_ pointer, sets bool) {
-	t := fk.child
-	own, change := r.changeOf(write)
-	if change == nil || change.Verb == op.Delete {
-		return pointer{}, false
-	}
-	items, _ := bind(own, t.layout.knownSlot).appendItems(nil, change, "")
-	values = slices.Clone(values)
-	var named uint32
-	for _, it := range items {
-		if it.Slot == fk.slot {
-			named = uint32(it.Value.Int())
-		}
-		for _, column := range fk.Columns {
-			if t.Columns[column].Cell >= 0 && t.slots[column] == it.Slot {
-				values[column] = it.Value
-			}
-		}
-	}
-	return pointer{write, referenceOf(fk, values, named)}, true
-}
-
-// isBroken holds while a reference has been ended. One whose parent has only lost its insert has
-// not: it holds again when somebody enters that parent.
-func (r *removals) isBroken(fk *foreignKey, ref reference) condition {
-	if ref.parent == "" {
+// isBroken holds while the reference does not that a row with these values makes.
+func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) condition {
+	key, points := fk.parentKey(nil, values)
+	if !points {
 		return never
 	}
-	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}) {
+	ref := reference{string(key), named, fk.Plain()}
+	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}, ref.plain) {
 		return always
 	}
-	parent, found := r.parents[ref]
+	if r.parents == nil {
+		r.parents, r.broken = map[string]*parentRow{}, map[reference]condition{}
+	}
+	if r.parents[ref.parent] == nil {
+		r.parents[ref.parent] = r.loadParent(fk.parent, ref.parent[keyPrefix:])
+	}
+	parent := r.parents[ref.parent]
+	broken, found := r.broken[ref]
 	if !found {
-		parent = r.findParent(fk.parent, ref)
-		if r.parents == nil {
-			r.parents = map[reference]parentState{}
-		}
-		r.parents[ref] = parent
+		broken = r.isNotAdmitted(parent, ref)
+		r.broken[ref] = broken
 	}
-	if parent.hidden == nil {
-		return parent.ended
+	if parent.Shown {
+		return broken
 	}
-	return parent.ended.or(r.hiddenAncestor(parent.hidden))
+	return broken.or(r.hiddenAncestor(parent.loadedRow))
 }
 
-func (r *removals) findParent(t *table, ref reference) (state parentState) {
-	parent := r.load(t, ref.parent[keyPrefix:])
-	if parent == nil || !r.wasEverMade(parent) {
-		return parentState{ended: always} // The reference is a lie.
+func (r *removals) loadParent(t *table, key string) *parentRow {
+	log := r.fold.own
+	parent := &parentRow{loadedRow: r.load(t, key)}
+	inserts, err := parent.Inserts(&log.archive, log)
+	r.fold.db.ok(asDamage(err))
+	deletes, err := parent.Deletes(&log.archive, log)
+	r.fold.db.ok(asDamage(err))
+	parent.inserts = inserts
+
+	// Each kind has its own share, so that an author's many inserts do not crowd out its deletes.
+	byStamp := map[merge.Stamp]merge.Insert{}
+	var kinds [op.Replace + 1][]merge.Stamp
+	for _, insert := range inserts {
+		byStamp[insert.Stamp], kinds[insert.Entry] = insert, append(kinds[insert.Entry], insert.Stamp)
 	}
-	slot := merge.Generation
-	if ref.plain {
-		slot = merge.PlainGeneration
+	for _, s := range r.stretches(stampsOf(deletes)) {
+		parent.endings = append(parent.endings, ending{merge.Insert{Stamp: s.last}, true})
 	}
-	state.ended = r.raisedAbove(parent, slot, ref, merge.Stamp{})
-	if last := r.lastDelete(parent).Pos; last != 0 {
-		state.ended = whileLive(last).or(state.ended)
+	for _, s := range append(r.stretches(kinds[op.Again]), r.stretches(kinds[op.Replace])...) {
+		parent.endings = append(parent.endings, ending{Insert: byStamp[s.last]})
 	}
-	if !parent.Shown {
-		state.hidden = parent
+	isCancelled := func(e ending) int { return int(boolValue(!log.Live(e.Pos)).Int()) }
+	slices.SortStableFunc(parent.endings, func(a, b ending) int { return cmp.Compare(isCancelled(a), isCancelled(b)) })
+	return parent
+}
+
+// isNotAdmitted holds while no insert of a parent stands that a reference names, and the parent is not in its first life.
+func (r *removals) isNotAdmitted(parent *parentRow, ref reference) condition {
+	log := r.fold.own
+	var named, others []merge.Stamp
+	for _, insert := range parent.inserts {
+		switch {
+		case merge.Covers(ref.named, insert.Stamp, log):
+			named = append(named, insert.Stamp)
+		case insert.Entry == op.First || insert.Entry == op.Replace && ref.plain:
+			others = append(others, insert.Stamp)
+		}
 	}
-	return state
+	if parent.Exists() && len(parent.inserts) == 1 && len(named) == 1 && len(parent.endings) == 0 {
+		return never // Without that one insert, a new child would be hidden as well.
+	}
+	var isNotFirst condition
+	for _, e := range parent.endings {
+		if len(others) > 0 && (e.Entry != op.Replace || !ref.plain) {
+			isNotFirst = isNotFirst.or(r.live(e.Pos))
+		}
+	}
+	ended := r.eachIsCancelledOr(named, func(insert merge.Stamp) condition { return r.isEnded(parent, insert, ref.plain) })
+	return ended.and(r.eachIsCancelledOr(others, func(merge.Stamp) condition { return isNotFirst }))
+}
+
+// isEnded holds while one of a parent's inserts is ended for references of one kind.
+func (r *removals) isEnded(parent *parentRow, insert merge.Stamp, plain bool) (c condition) {
+	log := r.fold.own
+	origin := log.Origin(insert.Pos)
+	for _, e := range parent.endings {
+		switch {
+		case e.isDelete && e.After(insert, log), e.Entry == op.Replace && !plain && e.Ends.Covers(origin):
+			c = c.or(r.live(e.Pos))
+		case e.Entry == op.Again && e.Ends.Covers(origin):
+			c = c.or(r.live(e.Pos).and(r.conditionOf(parent.Alternatives(e.Cause, log))))
+		}
+	}
+	return c
+}
+
+func (r *removals) conditionOf(alternatives [][]merge.Term) (c condition) {
+	for _, terms := range alternatives {
+		a := make(alternative, len(terms))
+		for i, t := range terms {
+			if t.Pos != 0 {
+				t.Awaited = op.ID{}
+			}
+			a[i] = term{t, t.IsTrue(r.fold.own)}
+		}
+		c = c.or(always.and(condition{a})) // That puts the terms in order.
+	}
+	return c
 }
 
 // hiddenAncestor is hidden, worked out once for each row. Rows in a cycle hide one another, and so share
@@ -512,7 +411,7 @@ func (r *removals) hiddenAncestor(row *loadedRow) condition {
 	}
 	r.stack = append(r.stack, row.key)
 	r.heights[row.key], r.lowest = height, height
-	c := r.hidden(row, func(*loadedRow) condition { return always })
+	c := r.hidden(row)
 	if r.lowest == height {
 		for _, key := range r.stack[height:] {
 			r.ancestors[key] = c
@@ -524,167 +423,17 @@ func (r *removals) hiddenAncestor(row *loadedRow) condition {
 	return c
 }
 
-// raisedAbove holds while one of a row's generations ends a reference, by any write but one.
-func (r *removals) raisedAbove(row *loadedRow, slot int, ref reference, except merge.Stamp) (c condition) {
-	entries := r.entries(row, slot, merge.Raise)
-	winner := row.Winner(slot)
-	if winner.Pos != 0 && !slices.ContainsFunc(entries, func(e merge.Entry) bool { return e.Stamp == winner }) {
-		entries = append(entries, merge.Entry{Stamp: winner, Item: merge.Item{Value: row.Value(slot, op.Int(0))}})
-	}
-	var live, cancelled []merge.Entry
-	for _, e := range entries {
-		ends := e.Value.Int() > int64(ref.named) || ref.endedAfter != 0 && e.Pos > ref.endedAfter
-		switch {
-		case !ends || e.Stamp == except || e.Pos >= firstProvisional:
-		case r.fold.own.Live(e.Pos):
-			live = append(live, e)
-		case r.thorough:
-			cancelled = append(cancelled, e)
-		}
-	}
-	position := func(e merge.Entry) Pos { return e.Pos }
-	firsts, others := byAuthor(r.fold.log, live, position)
-	for i, e := range append(firsts, others...) {
-		isEnough := i >= limit.CauseAlternatives/2 || i >= len(firsts) && !r.thorough
-		if isEnough && c.holdsNow() {
-			break
-		}
-		c = c.or(whileLive(e.Pos).and(r.conditionOf(e.Cause)))
-	}
-	// An honest delete may be cancelled only for as long as a thief's revocation stands.
-	firsts, _ = byAuthor(r.fold.log, cancelled, position)
-	for _, e := range firsts[:min(len(firsts), mostWitnesses)] {
-		c = c.or(onceRevived(e.Pos).and(r.conditionOf(e.Cause)))
-	}
-	return c
-}
-
-func (r *removals) conditionOf(cause merge.Cause) (c condition) {
-	if cause == "" {
-		return always
-	}
-	for _, terms := range cause.Alternatives() {
-		a := make(alternative, len(terms))
-		for i, t := range terms {
-			a[i] = term{t, t.IsTrue(r.fold.own)}
-		}
-		c = c.or(condition{a})
-	}
-	return c
-}
-
-// witnesses holds while a row has a live write or a live child, and so anything to inherit. Without
-// it, a thief could plant a row under an old generation of a parent, and so make the first true
-// inserts of that row end one another.
-func (r *removals) witnesses(row *loadedRow) condition {
-	writes, areMore := r.children(row, 0)
-	if areMore {
-		return always
-	}
-	writes = slices.DeleteFunc(writes, func(p Pos) bool { return !r.fold.own.Live(p) })
-	firsts, _ := byAuthor(r.fold.log, append(writes, r.liveWrites(row)...), func(p Pos) Pos { return p })
-	if len(firsts) > mostWitnesses {
-		return always
-	}
-	return r.anyLive(firsts)
-}
-
-// anyLive holds while any of some operations is live.
-func (r *removals) anyLive(positions []Pos) (c condition) {
-	positions = slices.DeleteFunc(positions, func(p Pos) bool { return !r.fold.own.Live(p) })
-	firsts, others := byAuthor(r.fold.log, positions, func(p Pos) Pos { return p })
-	if r.thorough {
-		firsts = append(firsts, others...)
-	}
-	for _, p := range firsts[:min(len(firsts), limit.CauseAlternatives)] {
-		c = c.or(whileLive(p))
-	}
-	return c
-}
-
-// byAuthor sorts writes, and parts each author's first from the others. A cut keeps the start
-// of a chain, so an author's first write is the last to be cancelled.
-func byAuthor[W any](log *oplog.Reader, writes []W, pos func(W) Pos) (firsts, others []W) {
-	slices.SortFunc(writes, func(a, b W) int { return cmp.Compare(pos(a), pos(b)) })
-	seen := map[oplog.Author]bool{}
-	for _, w := range writes {
-		author := log.Entry(pos(w)).Author
-		if seen[author] {
-			others = append(others, w)
-		} else {
-			firsts = append(firsts, w)
-		}
-		seen[author] = true
-	}
-	return firsts, others
-}
-
-// children lists the writes that make existing rows wait for this one, naming at least a generation.
-// It reports whether there may be more: too many, or in a group, which the root cannot mention.
-func (r *removals) children(row *loadedRow, least uint32) (writes []Pos, areMore bool) {
-	const someWaiting literal = `SELECT child FROM _tw_waiting WHERE parent = ? AND plain IN (0, 1) AND named >= ? LIMIT ?`
-	f := r.fold
-	if len(row.table.children) == 0 {
-		return nil, false
-	}
-	var keys []string
-	f.db.each(someWaiting, func(s *sqlite3.Stmt) {
-		keys = append(keys, string(s.ColumnRawBlob(0)))
-	}, blobOf(row.key), op.Int(int64(least)), op.Int(mostEntries))
-	for _, key := range keys {
-		for _, fk := range row.table.children {
-			if fk.child.layout.Number != tableNumber([]byte(key)) {
-				continue
-			}
-			child := r.load(fk.child, key[keyPrefix:])
-			if child == nil || !child.Exists() {
-				continue
-			}
-			ref := referenceOf(fk, child.values(), child.Named(fk.slot))
-			switch {
-			case ref.parent != row.key || ref.named < least:
-			case inGroups(fk.child.Table) && !inGroups(row.table.Table):
-				areMore = true
-			default:
-				writes = append(writes, cmp.Or(child.Winner(fk.slot).Pos, child.Winner(merge.Existence).Pos))
+// spell gives a condition's operations their ids.
+func (r *removals) spell(c condition) (cause op.Cause) {
+	for _, a := range c {
+		terms := make([]op.Term, len(a))
+		for i, t := range a {
+			terms[i] = op.Term{Op: t.Awaited, Cancelled: t.Cancelled}
+			if t.Pos != 0 {
+				terms[i].Op = r.fold.log.ID(t.Pos)
 			}
 		}
+		cause = append(cause, terms)
 	}
-	return writes, areMore || len(keys) == mostEntries
-}
-
-// entries lists the last writes that had an effect on a slot. Cancelled ones crowd out none that is live.
-func (r *removals) entries(row *loadedRow, slot int, effect merge.Effect) []merge.Entry {
-	name := lane{row.key, slot, effect}
-	if entries, found := r.longLanes[name]; found {
-		return slices.Clone(entries)
-	}
-	search := func(isWanted func(merge.Stamp) bool) []merge.Entry {
-		entries, err := row.Entries(&r.fold.own.archive, r.fold.own, slot, effect, mostEntries, isWanted)
-		r.fold.db.ok(asDamage(err))
-		return entries
-	}
-	entries := search(func(merge.Stamp) bool { return true })
-	if len(entries) < mostEntries || r.mayLackLive(entries) {
-		return entries
-	}
-	isLive := func(write merge.Stamp) bool { return r.fold.own.Live(write.Pos) }
-	entries = slices.DeleteFunc(entries, func(e merge.Entry) bool { return isLive(e.Stamp) })
-	entries = append(entries, search(isLive)...)
-	if r.longLanes == nil || len(r.longLanes) == mostLongLanes {
-		r.longLanes = map[lane][]merge.Entry{}
-	}
-	r.longLanes[name] = entries
-	return slices.Clone(entries)
-}
-
-// mayLackLive reports whether a result of entries has so many live writes that there may be more.
-func (r *removals) mayLackLive(entries []merge.Entry) bool {
-	live := 0
-	for _, e := range entries {
-		if r.fold.own.Live(e.Pos) {
-			live++
-		}
-	}
-	return live >= mostEntries
+	return cause
 }

@@ -43,9 +43,10 @@ type edit struct {
 	// These are the change's.
 	verb       op.Verb
 	from, to   uint32 // its sets, in fold.sets
-	generation uint32
-	cause      merge.Cause
-	references []uint32
+	entry      op.Entry
+	ends       op.Seen
+	cause      merge.Cause // only if the edit is to be recorded
+	references []op.Seen
 	anchors    []op.Anchor
 
 	action action
@@ -73,16 +74,17 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
 		from := len(f.sets)
 		f.sets = append(f.sets, c.Sets...)
-		cause := f.causeOf(o, c)
+		t := b.table
+		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
+		var cause merge.Cause
+		if len(c.Cause) > 0 && a&record != 0 {
+			cause = f.watchCause(o, c.Cause, f.buf)
+		}
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
-			generation: c.Generation, cause: merge.MakeCause(cause), references: c.References, anchors: c.Anchors, action: a,
+			entry: c.Entry, ends: c.Ends, cause: cause, references: c.References, anchors: c.Anchors, action: a,
 		})
-		n, t := int32(len(f.edits)), b.table
-		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
-		if len(cause) > 0 && a&record != 0 {
-			f.watchCause(cause, f.buf)
-		}
+		n := int32(len(f.edits))
 		if len(own.Uniques) > 0 {
 			f.enqueueClaims(own, c, f.buf, write, a)
 		}
@@ -126,7 +128,7 @@ func (f *fold) settleTouched() {
 		f.sets = nil
 	}
 	f.unsaved += f.stepBytes / bytesPerVisit
-	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
+	f.edits, f.stepBytes, f.fetched, f.lives = recycle(f.edits), 0, nil, nil
 	f.rows.trim(f.options.CacheBytes / 2)
 	f.rows.writeAhead(f.options.CacheBytes / 2)
 }
@@ -220,9 +222,11 @@ func (f *fold) commit(t *table, o *outcome) {
 	if o.links || o.tail > f.options.TailBytes {
 		row := f.own.decode(o.state)
 		if o.links {
+			f.forgetLives(o.key)
+			delete(f.seen, o.key)
 			f.relink(t, o, row)
 			f.own.compare(t, o, row)
-			defer f.notify(t, o, row.Floors()) // last, as the row may be its own child
+			defer f.notify(t, o, row) // last, as the row may be its own child
 			shows = row.Shown
 		}
 		if o.tail > f.options.TailBytes {

@@ -3,9 +3,10 @@ package tables
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -15,6 +16,7 @@ import (
 
 // A Transaction is a local write that has run, and is yet to become an operation.
 type Transaction struct {
+	Author  op.Key
 	Catalog *schema.Catalog
 	Edits   []merge.Edit
 	// Basis is the position of the state that it ran on. Whatever was shown since is
@@ -26,11 +28,8 @@ type Transaction struct {
 // Stamped is a transaction's changes, ready to be signed.
 type Stamped struct {
 	Rows op.Rows
-	// Depth is how deep their operation must be for its generations to end every reference
-	// from a group that this replica holds. No generation may exceed the depth.
-	Depth uint32
-	// Keep has later calls of Stamp see these changes.
-	Keep func()
+	// Keep has later calls of Stamp see these changes, whose operation has that depth.
+	Keep func(depth uint32)
 }
 
 type stampKey struct {
@@ -47,7 +46,7 @@ func stampKeyOf(table schema.TableID, key []op.Value) stampKey {
 }
 
 // Stamp makes a transaction's edits into changes that follow all that this replica
-// has seen of their rows, with the lifts, generations and causes that
+// has seen of their rows, with the lifts, references and causes that
 // docs/protocol.md asks of an honest writer.
 //
 // It sees what has been advanced over, and the earlier transactions for which Keep
@@ -58,126 +57,159 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 			return Stamped{}, fmt.Errorf("%w: there is no table number %d", schema.ErrConstraint, e.Table)
 		}
 	}
-	s := newStamper(t, tx, true)
+	s := newStamper(t, tx)
 	rows := s.stampAll()
-	if len(s.removals.ids) > mostThoroughCauses {
-		s = newStamper(t, tx, false)
-		rows = s.stampAll()
-	}
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)
 	}
-	keep := func() {
-		maps.Copy(t.stamped, s.stamped)
-		t.mayRevive = t.mayRevive || s.mayRevive
+	keep := func(depth uint32) {
+		for k, row := range s.stamped {
+			row.depth, row.insertDepth = min(row.depth, depth), min(row.insertDepth, depth)
+			t.stamped[k] = row
+		}
 	}
-	return Stamped{rows, s.depth, keep}, nil
+	return Stamped{rows, keep}, nil
 }
-
-// mostThoroughCauses is how many operations one transaction's causes may mention, before
-// they are cut down to what is essential. Each takes one of the operation's parents.
-const mostThoroughCauses = limit.Parents / 2
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
 // Advance does so too, as it is given all that were.
-func (t *Tables) Forget() {
-	clear(t.stamped)
-	t.mayRevive = false
-}
-
-// MayRevive reports whether the changes that Stamp remembers insert a row that only lacked its
-// cancelled insert. That brings back its counts and children, which their SQL did not see.
-func (t *Tables) MayRevive() bool { return t.mayRevive }
+func (t *Tables) Forget() { clear(t.stamped) }
 
 // A stagedRow is a row as of this device's changes that the tables do not show yet.
 type stagedRow struct {
-	merge.Known
 	timing  merge.Timing // of the last of those changes to this row
-	written bool         // one of those changes is to this row
 	deleted bool         // the last of them is a delete
-	ended   bool         // one of them ends the references to it, whatever else is cancelled
+	ended   merge.Kinds  // the references to it that one of them ends, whatever else is cancelled
+
+	// These are the depths of the last of them, and of the last insert, or 0 if there is none.
+	depth, insertDepth uint32
 }
+
+// ownDepth stands for the depth of the operation that is being stamped. The ledger lowers it to that.
+const ownDepth = math.MaxUint32
 
 // A stamper stamps one transaction.
 type stamper struct {
-	tables    *Tables
-	tx        Transaction
-	stamped   map[stampKey]stagedRow // the rows that it has looked at, with its own changes
-	removals  *removals
-	anchors   int    // how many its changes have so far
-	depth     uint32 // see Stamped
-	mayRevive bool   // see Tables.MayRevive
+	tables   *Tables
+	tx       Transaction
+	stamped  map[stampKey]stagedRow // the rows that it has changed
+	inserts  map[stampKey]op.Seen   // see insertsSeen
+	removals *removals
+	anchors  int               // how many its changes have so far
+	causes   map[int]condition // by the place of their changes
 }
 
-func newStamper(t *Tables, tx Transaction, thorough bool) *stamper {
-	s := &stamper{tables: t, tx: tx, stamped: make(map[stampKey]stagedRow, len(tx.Edits))}
-	s.removals = &removals{fold: t.fold, thorough: thorough, endedHere: func(k stampKey) bool {
-		return s.stamped[k].ended || t.stamped[k].ended
-	}}
+func newStamper(t *Tables, tx Transaction) *stamper {
+	s := &stamper{
+		tables: t, tx: tx, stamped: make(map[stampKey]stagedRow, len(tx.Edits)),
+		inserts: map[stampKey]op.Seen{}, causes: map[int]condition{},
+	}
+	s.removals = &removals{fold: t.fold, endedHere: func(k stampKey, plain bool) bool { return s.known(k).ended.For(plain) }}
 	return s
 }
 
 func (s *stamper) stampAll() op.Rows {
 	rows := make(op.Rows, len(s.tx.Edits))
 	for i, e := range s.tx.Edits {
-		rows[i] = s.stamp(e)
+		rows[i] = s.stamp(i, e)
 	}
 	for i := range rows { // last, as a parent may come after its child
 		s.name(&rows[i])
 	}
+	isTooLong := s.causeBytes() > mostCauseBytes
+	for i, cause := range s.causes {
+		if isTooLong {
+			cause = cause.essence()
+		}
+		if rows[i].Cause = s.removals.spell(cause); len(cause) == 0 {
+			rows[i].Ends = ""
+		}
+	}
 	return rows
 }
 
-// known is what is known of a row.
+// mostCauseBytes is how long one transaction's causes may be, before they are cut down to what is essential.
+const mostCauseBytes = limit.OpBytes / 4
+
+// causeBytes is about the length of the causes' encoding.
+func (s *stamper) causeBytes() (bytes int) {
+	const termBytes = 2
+	mentioned := map[Pos]bool{}
+	for _, cause := range s.causes {
+		for _, t := range slices.Concat(cause...) {
+			mentioned[t.Pos] = true
+			bytes += termBytes
+		}
+	}
+	return bytes + len(mentioned)*len(op.ID{})
+}
+
+// known is zero for a row that this device has not changed since the tables were advanced.
 func (s *stamper) known(k stampKey) stagedRow {
 	if known, ok := s.stamped[k]; ok {
 		return known
 	}
-	if known, ok := s.tables.stamped[k]; ok {
-		return known
-	}
+	return s.tables.stamped[k]
+}
+
+// stored is a row as the tables have it. It is good until the next call.
+func (s *stamper) stored(k stampKey) *merge.Row {
 	f := s.tables.fold
 	l := f.layoutOf(k.table)
 	if l == nil {
-		return stagedRow{}
+		return f.own.decode(nil)
 	}
-	row := f.own.decode(f.rows.peek(string(l.appendKey(nil, nil)) + k.key))
-	return stagedRow{Known: row.Known()}
+	return f.own.decode(f.rows.peek(string(l.appendKey(nil, nil)) + k.key))
 }
 
-func (s *stamper) stamp(e merge.Edit) op.Change {
+func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	table := s.tx.Catalog.TableByNumber(e.Table)
 	k := stampKeyOf(table.ID, e.Key)
 	known := s.known(k)
 	var cause condition
-	var hidden *loadedRow
-	if e.Verb == op.Insert && e.Prior == merge.Absent {
-		cause, hidden = s.causeOfAbsence(k, known, e.RemovedEarlier)
-		e.Cause = s.removals.spell(cause)
+	switch {
+	case e.Verb != op.Insert:
+	case e.Prior == merge.Absent:
+		e.Entry, cause = s.entryOfAbsent(k, known, e.RemovedEarlier)
+	case e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table):
+		e.Entry, e.Ends = op.Replace, s.withOwn(s.insertsSeen(k), known.insertDepth)
+	case e.Prior == merge.Replaced:
+		e.Entry = op.Replace
 	}
-	if hidden != nil && !cause.holdsNow() && s.removals.lacksOnlyInsert(hidden) {
-		s.mayRevive = true
+	if len(cause) > 0 {
+		e.Ends, s.causes[place] = s.withOwn(s.tables.fold.writesSeen(s.stored(k)), known.depth), cause
 	}
-	known.Stamp(&e)
-	timing := s.timing(k, known)
-	e.Lift, e.Anchors = timing.Time-s.tx.TimeMs, timing.Anchors
-	if len(cause) > 0 && hidden != nil && !hasUnseenChildren(s.tx.Catalog, table) {
-		// Concurrent inserts after one cascade end one another unless they take the same generation.
-		if live, isEnough := s.removals.liveGeneration(hidden); isEnough {
-			e.Generation = live + 1
-		}
+	known.timing = s.timing(k, known)
+	e.Lift, e.Anchors = known.timing.Time-s.tx.TimeMs, known.timing.Anchors
+
+	known.depth, known.deleted = ownDepth, e.Verb == op.Delete
+	if e.Verb == op.Insert {
+		known.insertDepth = ownDepth
 	}
-	ends := e.Generation != 0 && (len(cause) == 0 || cause.isCertain())
-	if e.Generation != 0 && hasUnseenChildren(s.tx.Catalog, table) {
-		s.depth = max(s.depth, e.Generation)
-		if len(cause) == 0 {
-			e.Generation = math.MaxUint32 // the ledger lowers this to the operation's depth
-		}
-	}
-	s.stamped[k] = stagedRow{
-		Known: known.After(&e.Change), timing: timing, written: true, deleted: e.Verb == op.Delete, ended: known.ended || ends,
-	}
+	known.ended.Plain = known.ended.Plain || known.deleted || cause.isCertain()
+	known.ended.Cascading = known.ended.Cascading || known.ended.Plain || e.Entry == op.Replace
+	s.stamped[k] = known
 	return e.Change
+}
+
+// insertsSeen covers the inserts that the tables have of a row. Many children may ask for one parent's.
+func (s *stamper) insertsSeen(k stampKey) op.Seen {
+	seen, found := s.inserts[k]
+	if l := s.tables.fold.layoutOf(k.table); !found && l != nil {
+		seen = s.tables.fold.insertsSeen(string(l.appendKey(nil, nil)) + k.key)
+		s.inserts[k] = seen
+	}
+	return seen
+}
+
+// withOwn has a Seen cover this device's writes up to a depth, unless that is 0.
+func (s *stamper) withOwn(seen op.Seen, depth uint32) op.Seen {
+	if depth == 0 {
+		return seen
+	}
+	own := op.Dot{Tag: op.OriginOf(s.tx.Author, op.ID{}, 0).Author, Depth: depth}
+	isNeedless := func(d op.Dot) bool { return d.Tag == own.Tag && d.Depth != 0 && d.Depth <= depth }
+	return op.MakeSeen(append(slices.DeleteFunc(seen.AppendDots(nil), isNeedless), own)...)
 }
 
 // mostAnchors is how many anchors a transaction may have. They take a fifth of an operation's room.
@@ -186,11 +218,10 @@ const mostAnchors = 4096
 // timing has a change follow the writes to its row.
 func (s *stamper) timing(k stampKey, known stagedRow) merge.Timing {
 	f := s.tables.fold
-	l := f.layoutOf(k.table)
-	if known.written || l == nil {
+	if known.depth != 0 {
 		return known.timing.NotBefore(s.tx.TimeMs)
 	}
-	row := f.own.decode(f.rows.peek(string(l.appendKey(nil, nil)) + k.key))
+	row := s.stored(k)
 	share := max(1, mostAnchors/len(s.tx.Edits))
 	timing, err := row.Follow(s.tx.TimeMs, min(limit.Anchors, share, mostAnchors-s.anchors), &f.own.archive, f.own)
 	s.anchors += len(timing.Anchors)
@@ -198,46 +229,51 @@ func (s *stamper) timing(k stampKey, known stagedRow) merge.Timing {
 	return timing
 }
 
-// causeOfAbsence is the cause for an insert of a row that did not show when the transaction began.
-// It gives the row too, if the tables have it as it is.
-func (s *stamper) causeOfAbsence(k stampKey, known stagedRow, removedEarlier bool) (condition, *loadedRow) {
+// entryOfAbsent gives the entry and the cause for an insert of a row that did not show when the transaction began.
+func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, removedEarlier bool) (op.Entry, condition) {
 	switch {
 	case known.deleted:
-		return never, nil // that delete ends all that there is to end
-	case known.written:
-		return always, nil // only this device's own cascade can have removed it since
+		return op.Again, never // that delete ends all that there is to end
+	case known.depth != 0:
+		return op.Again, always // only this device's own cascade can have removed it since
 	}
 	f := s.tables.fold
 	if f.catalog == nil || f.catalog.TableByID(k.table) == nil {
-		return never, nil // the table is new
+		return op.First, never // the table is new
 	}
 	row := s.removals.load(f.tableOf(f.catalog.TableByID(k.table)), k.key)
 	isBehind := s.tx.Basis < s.tables.Position()
 	switch {
-	case row == nil:
-		return never, nil
+	case !row.WasWritten() && !f.hasWaiting(row.table, row.key):
+		return op.First, never
+	case !row.WasWritten():
+		return op.Again, never // a liar has pointed at it
 	case row.Shown && isBehind && !removedEarlier:
-		return never, nil // it has come meanwhile, so this is a concurrent insert
+		return op.First, never // it has come meanwhile, so this is a concurrent insert
 	case row.Shown:
-		return always, nil // a cascade of this device's has removed it, which the tables do not show yet
+		return op.Again, always // a cascade of this device's has removed it, which the tables do not show yet
 	}
-	return s.removals.causeFor(row), row
+	return op.Again, s.removals.hidden(row)
 }
 
-// hasUnseenChildren reports whether t is in the root, and a group's rows may point at it.
-func hasUnseenChildren(c *schema.Catalog, t *schema.Table) bool {
-	if !c.Partitioned() || inGroups(t) {
-		return false
+// hasWaiting reports whether a child may be waiting for a row.
+func (f *fold) hasWaiting(t *table, key string) (found bool) {
+	const anyWaiting literal = `SELECT 1 FROM _tw_waiting WHERE parent = ? LIMIT 1`
+	if len(t.children) > 0 && f.referenced.mayHave([]byte(key)) {
+		f.db.each(anyWaiting, func(*sqlite3.Stmt) { found = true }, blobOf(key))
 	}
-	pointsAtIt := func(fk schema.ForeignKey) bool { return fk.Parent == t.ID }
-	return slices.ContainsFunc(c.Tables, func(child *schema.Table) bool {
-		return inGroups(child) && slices.ContainsFunc(child.ForeignKeys, pointsAtIt)
-	})
+	return found
+}
+
+// hasCascadingChildren reports whether a REPLACE in t can end references.
+func hasCascadingChildren(c *schema.Catalog, t *schema.Table) bool {
+	cascades := func(fk schema.ForeignKey) bool { return fk.Parent == t.ID && !fk.Plain() }
+	return slices.ContainsFunc(c.Tables, func(child *schema.Table) bool { return slices.ContainsFunc(child.ForeignKeys, cascades) })
 }
 
 func inGroups(t *schema.Table) bool { return t.PartitionColumn() >= 0 }
 
-// name gives a change the generation of each parent that it points at.
+// name gives a change the inserts of each parent that it points at.
 func (s *stamper) name(c *op.Change) {
 	table := s.tx.Catalog.TableByNumber(c.Table)
 	for i := range table.ForeignKeys {
@@ -247,11 +283,9 @@ func (s *stamper) name(c *op.Change) {
 			continue
 		}
 		k := stampKeyOf(fk.Parent, key)
-		known := s.known(k)
-		s.stamped[k] = known
-		if known.Generation != 0 {
-			c.References = append(c.References, make([]uint32, i-len(c.References))...)
-			c.References = append(c.References, known.Generation)
+		if seen := s.withOwn(s.insertsSeen(k), s.known(k).insertDepth); seen != "" {
+			c.References = append(c.References, make([]op.Seen, i-len(c.References))...)
+			c.References = append(c.References, seen)
 		}
 	}
 }

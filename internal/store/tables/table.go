@@ -29,7 +29,7 @@ type table struct {
 	touched  []touch        // what the current step has yet to settle
 	index    map[string]int // in touched, by key
 	usual    int            // how many the last step had
-	presumed []touch        // rows that show only by merge.Row.PresumedFloors so far
+	presumed []touch        // rows that show only on the presumption that their parents do: see fold.admits
 }
 
 // A row's key, everywhere here, is its table's local number and

@@ -76,12 +76,11 @@ func (o Options) withDefaults() Options {
 // An error from any method but a checkpoint's write is lasting: every later call
 // repeats it, and nothing more is published or saved. Close and Open again.
 type Tables struct {
-	store     *pages.Store
-	fold      *fold
-	stamped   map[stampKey]stagedRow
-	mayRevive bool // see MayRevive
-	weight    int  // see Dirty
-	flushed   bool // nothing has changed since the last flush
+	store   *pages.Store
+	fold    *fold
+	stamped map[stampKey]stagedRow
+	weight  int  // see Dirty
+	flushed bool // nothing has changed since the last flush
 }
 
 // A State is the database at one position, under one set of verdicts.

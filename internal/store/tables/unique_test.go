@@ -45,7 +45,7 @@ func TestSQLitesIdeaOfUniquenessRemovesNoRow(t *testing.T) {
 			// This fills the table afresh, so SQLite refuses the rows again.
 			r.write(founder, 4, op.Schema{Text: "ALTER TABLE t ADD twice AS (2 * id) STORED"})
 			want("1", "2", "4")
-			r.write(founder, 5, op.Rows{{Verb: op.Delete, Key: []op.Value{op.Int(1)}, Generation: 1}})
+			r.write(founder, 5, op.Rows{{Verb: op.Delete, Key: []op.Value{op.Int(1)}}})
 			want("4")
 		})
 	}

@@ -273,10 +273,10 @@ var attacks = []attack{
 	}},
 	{"a parent of many rows, deleted and inserted", 3000, 800_000, func(p *plot, n int) {
 		stocked := p.stock(p.founder, n)
-		for generation := range uint32(2) {
+		for range 2 {
 			p.pause()
 			shelter := ledgertest.Shelter(group, "gym")
-			p.add(p.thief.Next(op.Rows{{Verb: op.Delete, Key: shelter[0].Key, Generation: generation + 1}}, stocked))
+			p.add(p.thief.Next(op.Rows{{Verb: op.Delete, Key: shelter[0].Key}}, stocked))
 			p.pause()
 			p.add(p.thief.Next(shelter))
 		}

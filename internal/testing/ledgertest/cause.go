@@ -17,3 +17,30 @@ func RandomCause(rng *rand.Rand, choose func() op.ID) op.Cause {
 	}
 	return cause
 }
+
+// RandomSeen makes up a small Seen, which may be empty, from the operations that choose gives.
+// No dot is deeper than most.
+func RandomSeen(rng *rand.Rand, most uint32, choose func() op.Origin) op.Seen {
+	var dots []op.Dot
+	for range []int{0, 1, 1, 1, 2, 3}[rng.IntN(6)] {
+		o := choose()
+		depth := min(o.Depth, most)
+		kinds := []op.Dot{{Tag: o.Author, Depth: depth}, {Tag: o.Author, Depth: most}, {Tag: op.Anyone, Depth: depth}, {Tag: op.Anyone, Depth: most}, {Tag: o.Op}}
+		dots = append(dots, kinds[rng.IntN(len(kinds))])
+	}
+	return op.MakeSeen(dots...)
+}
+
+// ForgeEntry gives an insert any entry, with what that may end and its cause.
+func ForgeEntry(rng *rand.Rand, c *op.Change, seen func() op.Seen, choose func() op.ID) {
+	if c.Verb != op.Insert {
+		return
+	}
+	c.Entry = []op.Entry{op.First, op.First, op.First, op.Again, op.Again, op.Replace}[rng.IntN(6)]
+	if c.Entry != op.First {
+		c.Ends = seen()
+	}
+	if c.Entry == op.Again && c.Ends != "" {
+		c.Cause = RandomCause(rng, choose)
+	}
+}

@@ -133,8 +133,8 @@ func (l *loot) grantManyRoles(yield func(*op.Op) bool) {
 	})
 }
 
-func (l *loot) shelterRow(verb op.Verb, generation uint32) op.Rows {
-	change := op.Change{Table: shelters, Verb: verb, Key: []op.Value{op.Text(l.Group), op.Text(ownShelter)}, Generation: generation}
+func (l *loot) shelterRow(verb op.Verb) op.Rows {
+	change := op.Change{Table: shelters, Verb: verb, Key: []op.Value{op.Text(l.Group), op.Text(ownShelter)}}
 	if verb == op.Insert {
 		for i, v := range []op.Value{op.Text("loot"), op.Real(0.5), op.Real(0.5), op.Int(1), op.Int(0), op.Int(0), op.Text("")} {
 			const firstColumn, occupancy = 2, 7
@@ -150,7 +150,7 @@ func (l *loot) runPuppets(yield func(*op.Op) bool) {
 	if l.Style == Small {
 		rowsAtOnce = limit.SmallRows
 	}
-	more := yield(l.Pen.Next(l.shelterRow(op.Insert, 0)))
+	more := yield(l.Pen.Next(l.shelterRow(op.Insert)))
 	for more {
 		key := l.newKey()
 		o, g := l.grant(key.Key(), "volunteer")
@@ -190,8 +190,8 @@ func (l *loot) revokeAndWithdraw(yield func(*op.Op) bool) {
 
 // deleteAndInsert hides the puppets' rows with their shelter, and then keeps at it.
 func (l *loot) deleteAndInsert(yield func(*op.Op) bool) {
-	for generation := uint32(1); ; generation++ {
-		if !yield(l.Pen.Next(l.shelterRow(op.Delete, generation))) || !yield(l.Pen.Next(l.shelterRow(op.Insert, 0))) {
+	for {
+		if !yield(l.Pen.Next(l.shelterRow(op.Delete))) || !yield(l.Pen.Next(l.shelterRow(op.Insert))) {
 			return
 		}
 	}

@@ -52,21 +52,32 @@ type row struct {
 	exists bool
 	values []op.Value // by column, the key's too
 	shows  bool
-	unmade bool // it does not exist, and an insert or a delete of it has been cancelled
 
-	generation, plainGeneration uint32
-	named                       map[[16]byte]uint32 // by the foreign key's id
-	// ended says, by column, that the row has had an ending since the last insert that opened that counter.
-	ended []bool
-	// reinserted is the generation of the last ending, if that was an insert.
-	reinserted uint32
+	writes []write // the live ones, in order
+	// named is what the last write to set each foreign key names, by the key's id. For one inside
+	// the primary key, it is what every insert names.
+	named map[[16]byte][]op.Seen
+	// startsAfresh says that the next opening sets the counters to 0, unless it is a REPLACE.
+	startsAfresh bool
 }
+
+func (w write) isCoveredBy(seen op.Seen) bool {
+	origin := op.OriginOf(w.by.Author, w.by.ID, w.by.depth)
+	return slices.ContainsFunc(seen.AppendDots(nil), func(dot op.Dot) bool {
+		if dot.Depth == 0 {
+			return dot.Tag == origin.Op
+		}
+		return (dot.Tag == origin.Author || dot.Tag == op.Anyone) && dot.Depth >= origin.Depth
+	})
+}
+
+func (w write) usesKeyAgain() bool { return w.Verb == op.Delete || w.Entry == op.Again }
 
 // A database has every row that was ever written, by table and spelt key.
 type database struct {
 	catalog *schema.Catalog
 	rows    map[schema.TableID]map[string]*row
-	isLive  map[op.ID]bool
+	live    []*node
 	claims  map[claim]claimant // the last live write of each UNIQUE value
 }
 
@@ -82,7 +93,7 @@ type claimant struct {
 
 // fold sorts the live writes and plays them from the first to the last. A cell
 // is always written whole, so it needs no care here.
-func fold(catalog *schema.Catalog, live, cancelled []*node, isLive map[op.ID]bool) []*Table {
+func fold(catalog *schema.Catalog, live []*node) []*Table {
 	var writes []write
 	for _, n := range live {
 		rows, _ := n.Body.(op.Rows)
@@ -93,17 +104,20 @@ func fold(catalog *schema.Catalog, live, cancelled []*node, isLive map[op.ID]boo
 	liftByAnchors(writes)
 	slices.SortFunc(writes, compareWrites)
 
-	db := database{catalog, map[schema.TableID]map[string]*row{}, isLive, map[claim]claimant{}}
+	db := database{catalog, map[schema.TableID]map[string]*row{}, live, map[claim]claimant{}}
 	for _, t := range catalog.Stored() {
 		db.rows[t.ID] = map[string]*row{}
+	}
+	for _, w := range writes {
+		if _, r := db.rowOf(w); r != nil {
+			r.writes = append(r.writes, w)
+			r.startsAfresh = r.startsAfresh || w.usesKeyAgain()
+		}
 	}
 	for _, w := range writes {
 		db.play(w)
 	}
 	db.decideWhatShows()
-	for _, n := range cancelled {
-		db.noteCancelled(n)
-	}
 	tables := make([]*Table, len(catalog.Tables))
 	for i, t := range catalog.Tables {
 		tables[i] = db.show(t)
@@ -114,48 +128,44 @@ func fold(catalog *schema.Catalog, live, cancelled []*node, isLive map[op.ID]boo
 	return tables
 }
 
+// rowOf finds or makes the row of a write, unless its table has been dropped.
+func (db database) rowOf(w write) (*schema.Table, *row) {
+	t := db.catalog.TableByID(w.by.catalog.TableByNumber(w.Table).ID)
+	if t == nil {
+		return nil, nil
+	}
+	if db.rows[t.ID][spell(w.Key)] == nil {
+		db.rows[t.ID][spell(w.Key)] = newRow(t, w.Key)
+	}
+	return t, db.rows[t.ID][spell(w.Key)]
+}
+
 func (db database) play(w write) {
 	own := w.by.catalog.TableByNumber(w.Table) // as the writer numbered it
-	t := db.catalog.TableByID(own.ID)
-	if t == nil {
-		return // it has been dropped
-	}
-	r := db.rows[t.ID][spell(w.Key)]
+	t, r := db.rowOf(w)
 	if r == nil {
-		r = newRow(t, w.Key)
-		db.rows[t.ID][spell(w.Key)] = r
+		return
 	}
 	if w.Verb != op.Update {
 		r.exists = w.Verb == op.Insert
 	}
-	isReplace := w.Verb == op.Insert && w.Generation != 0 && len(w.Cause) == 0
-	if db.holds(w.Cause) {
-		r.generation = max(r.generation, w.Generation)
-		if w.Generation != 0 && !isReplace {
-			r.plainGeneration = max(r.plainGeneration, w.Generation)
-			if w.Verb == op.Delete || w.Generation != r.reinserted {
-				r.ended = slices.Repeat([]bool{true}, len(r.ended))
-			}
-			r.reinserted = 0
-			if w.Verb == op.Insert {
-				r.reinserted = w.Generation
-			}
+	isEnded := db.isEnded(r, w)
+	isOpening := w.Verb == op.Insert && !isEnded
+	for i, c := range t.Columns {
+		if c.Counter && isOpening && r.startsAfresh && w.Entry != op.Replace {
+			r.values[i] = op.Int(0)
 		}
 	}
+	r.startsAfresh = w.Verb == op.Delete || r.startsAfresh && !isOpening
 	for _, s := range w.Sets {
 		column := t.ColumnByID(own.Columns[s.Column].ID)
-		if column < 0 {
-			continue // it has been dropped
-		}
-		value := &r.values[column]
-		opens := s.Add && w.Verb == op.Insert && !isReplace
-		if opens && r.ended[column] {
-			*value, r.ended[column] = op.Int(0), false
-		}
-		if s.Add {
-			*value = op.Int(value.Int() + s.Value.Int())
-		} else {
-			*value = s.Value
+		switch {
+		case column < 0: // It has been dropped.
+		case t.Columns[column].Counter && isEnded:
+		case s.Add:
+			r.values[column] = op.Int(r.values[column].Int() + s.Value.Int())
+		default:
+			r.values[column] = s.Value
 		}
 	}
 	db.claim(w, own, r)
@@ -165,17 +175,52 @@ func (db database) play(w write) {
 		switch {
 		case w.Verb != op.Insert && !slices.ContainsFunc(w.Sets, setsColumn):
 		case slices.ContainsFunc(fk.Columns, outsideKey):
-			r.named[fk.ID] = w.Named(number)
+			r.named[fk.ID] = []op.Seen{w.Named(number)}
 		default:
-			r.named[fk.ID] = max(r.named[fk.ID], w.Named(number))
+			r.named[fk.ID] = append(r.named[fk.ID], w.Named(number))
 		}
 	}
 }
 
-// holds is true of no cause, and of one with an alternative that has no false term.
-func (db database) holds(cause op.Cause) bool {
-	isFalse := func(term op.Term) bool { return db.isLive[term.Op] == term.Cancelled }
-	return len(cause) == 0 || slices.ContainsFunc(cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) })
+// isEnded reports whether an insert of r, whose cause holds, has seen w.
+func (db database) isEnded(r *row, w write) bool {
+	return slices.ContainsFunc(r.writes, func(by write) bool { return w.isCoveredBy(by.Ends) && db.causeHolds(by) })
+}
+
+// causeHolds is true of a cause with an alternative that has no false term.
+func (db database) causeHolds(w write) bool {
+	isFalse := func(term op.Term) bool {
+		isNamed := func(n *node) bool {
+			return n.ID == term.Op && (n.Partition == schema.Root || n.Partition == w.by.Partition)
+		}
+		return slices.ContainsFunc(db.live, isNamed) == term.Cancelled
+	}
+	return slices.ContainsFunc(w.Cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) })
+}
+
+// admits reports whether a reference to a row that exists holds, if that row shows.
+func (db database) admits(parent *row, named []op.Seen, cascades bool) bool {
+	replaces := func(w write) bool { return cascades && w.Entry == op.Replace }
+	if !slices.ContainsFunc(parent.writes, write.usesKeyAgain) && !slices.ContainsFunc(parent.writes, replaces) {
+		return true
+	}
+	var inserts []write // since the last delete
+	for _, w := range parent.writes {
+		switch w.Verb {
+		case op.Insert:
+			inserts = append(inserts, w)
+		case op.Delete:
+			inserts = nil
+		}
+	}
+	for i, w := range inserts {
+		isReplaced := slices.ContainsFunc(inserts, func(by write) bool { return replaces(by) && w.isCoveredBy(by.Ends) })
+		stands := i == len(inserts)-1 || !isReplaced && !db.isEnded(parent, w)
+		if stands && slices.ContainsFunc(named, w.isCoveredBy) {
+			return true
+		}
+	}
+	return false
 }
 
 // claim gives r each UNIQUE value that w writes, unless a write that is later by depth,
@@ -220,7 +265,7 @@ func (db database) lost(t *schema.Table, r *row) (givesWay []*schema.ForeignKey)
 
 // newRow has what no write has touched: counters at 0, and defaults.
 func newRow(t *schema.Table, key []op.Value) *row {
-	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte]uint32{}, ended: make([]bool, len(t.Columns))}
+	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte][]op.Seen{}}
 	for i, c := range t.Columns {
 		r.values[i] = c.Default
 		if c.Counter {
@@ -272,10 +317,7 @@ func (db database) broken(r *row, fk schema.ForeignKey) bool {
 	if parent == nil || !parent.shows {
 		return true
 	}
-	if fk.OnDelete == schema.Cascade || fk.OnDelete == schema.SetNull {
-		return r.named[fk.ID] < parent.generation
-	}
-	return r.named[fk.ID] < parent.plainGeneration
+	return !db.admits(parent, r.named[fk.ID], fk.OnDelete == schema.Cascade || fk.OnDelete == schema.SetNull)
 }
 
 // read is the values of a row that shows, with NULL for each reference that is broken or gives way.
@@ -291,34 +333,6 @@ func (db database) read(t *schema.Table, r *row) []op.Value {
 	return values
 }
 
-// noteCancelled marks the rows that a cancelled operation inserts or deletes. That changes no table.
-func (db database) noteCancelled(n *node) {
-	rows, _ := n.Body.(op.Rows)
-	for _, c := range rows {
-		t := db.catalog.TableByID(n.catalog.TableByNumber(c.Table).ID)
-		if t == nil || c.Verb == op.Update {
-			continue
-		}
-		r := cmp.Or(db.rows[t.ID][spell(c.Key)], newRow(t, c.Key))
-		r.unmade = !r.exists
-		db.rows[t.ID][spell(c.Key)] = r
-	}
-}
-
-func (db database) reachesUnmade(t *schema.Table, r *row, visited map[*row]bool) bool {
-	if r == nil || r.shows || visited[r] {
-		return false
-	}
-	visited[r] = true
-	return r.unmade || r.exists && slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
-		var key []op.Value
-		for _, column := range fk.Columns {
-			key = append(key, r.values[column])
-		}
-		return db.reachesUnmade(db.catalog.TableByID(fk.Parent), db.rows[fk.Parent][spell(key)], visited)
-	})
-}
-
 func (db database) show(t *schema.Table) *Table {
 	shown := &Table{Name: t.Name}
 	for _, c := range t.Columns {
@@ -330,9 +344,6 @@ func (db database) show(t *schema.Table) *Table {
 			shown.Rows = append(shown.Rows, db.read(t, r))
 		} else if r.exists {
 			shown.Hidden++
-		}
-		if !r.shows && db.reachesUnmade(t, r, map[*row]bool{}) {
-			shown.Unmade = append(shown.Unmade, r.values)
 		}
 	}
 	return shown

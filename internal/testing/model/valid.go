@@ -141,9 +141,9 @@ func (h *History) validBody(n *node) (err error) {
 
 func (h *History) validRows(n *node, rows op.Rows) error {
 	for i := range rows {
-		tooGreat := func(generation uint32) bool { return generation > n.depth }
-		if tooGreat(rows[i].Generation) || slices.ContainsFunc(rows[i].References, tooGreat) {
-			return errors.New("a generation is above its depth")
+		tooDeep := func(seen op.Seen) bool { return seen.Depth() > n.depth }
+		if rows[i].Ends.Depth() >= n.depth || slices.ContainsFunc(rows[i].References, tooDeep) {
+			return errors.New("what it has seen is above its depth")
 		}
 		if err := n.catalog.Validate(&rows[i]); err != nil {
 			return err
@@ -154,8 +154,8 @@ func (h *History) validRows(n *node, rows op.Rows) error {
 		}
 		for number, fk := range table.ForeignKeys {
 			pointsAtRoot := n.Partition != schema.Root && n.catalog.TableByID(fk.Parent).PartitionColumn() < 0
-			if pointsAtRoot && rows[i].Named(number) > h.rootDepth(n) {
-				return errors.New("a generation is above the root's depth")
+			if pointsAtRoot && rows[i].Named(number).Depth() > h.rootDepth(n) {
+				return errors.New("what it has seen is above the root's depth")
 			}
 		}
 		if err := n.catalog.Allows(&rows[i], n.Author, h.held(n)); err != nil {

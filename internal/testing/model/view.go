@@ -27,9 +27,6 @@ type Table struct {
 	Columns []string
 	Rows    [][]op.Value
 	Hidden  int // rows that exist, and that a foreign key hides
-	// Unmade is the rows that do not show, and whose own insert or an ancestor's may be all
-	// that they lack, since an insert or a delete of that row has been cancelled.
-	Unmade [][]op.Value
 }
 
 // Current is the view of everything, judged by everything. The history must
@@ -48,12 +45,12 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Lapsed: map[op.ID]bool{}, Live: map[op.ID]bool{}, Cancelled: map[op.ID]bool{}}
 	j, shown := h.judge(barriersOf(fromHeads), closure(slices.Concat(atHeads, fromHeads))), closure(atHeads)
-	var live, cancelled []*node
+	var live []*node
 	for _, n := range h.nodes {
 		if shown[n.ID] && j.live(n) {
 			live, v.Live[n.ID] = append(live, n), true
 		} else if shown[n.ID] {
-			cancelled, v.Cancelled[n.ID] = append(cancelled, n), true
+			v.Cancelled[n.ID] = true
 		}
 	}
 	for _, n := range live {
@@ -66,7 +63,7 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
-	v.Tables = fold(v.Catalog, live, cancelled, v.Live)
+	v.Tables = fold(v.Catalog, live)
 	return v
 }
 

@@ -63,25 +63,26 @@ func (t *turn) rows() op.Body {
 		rows = append(rows, again)
 	}
 	for i := range rows {
-		t.addGenerations(&rows[i])
+		t.addSeen(&rows[i])
 	}
 	return rows
 }
 
-// addGenerations draws on small numbers, so that references come and go, and now and
-// then on one that may be above the operation's depth. A cause mentions anything in the past.
-func (t *turn) addGenerations(c *op.Change) {
-	if c.Verb != op.Update {
-		c.Generation = pick[uint32](t.rng, 0, 0, 0, 0, 1, 1, 2)
+// addSeen has a change name writes in its past, so that references come and go, and now and then
+// a depth that may be above the operation's. A cause mentions any operation that has been made.
+func (t *turn) addSeen(c *op.Change) {
+	seen := func() op.Seen {
+		return ledgertest.RandomSeen(t.rng, pick(t.rng, t.past...).Depth, func() op.Origin {
+			o := pick(t.rng, t.past...)
+			return op.OriginOf(o.Author, o.ID, o.Depth)
+		})
 	}
-	if c.Verb == op.Insert && c.Generation != 0 && t.chance(0.7) {
-		c.Cause = ledgertest.RandomCause(t.rng, func() op.ID { return pick(t.rng, t.past...).ID })
-	}
+	ledgertest.ForgeEntry(t.rng, c, seen, func() op.ID { return pick(t.rng, pick(t.rng, t.past...), pick(t.rng, t.ops...).Op()).ID })
 	for range t.rng.IntN(4) {
-		c.References = append(c.References, pick[uint32](t.rng, 0, 1, 2, 2))
+		c.References = append(c.References, seen())
 	}
 	if t.chance(0.05) {
-		c.References = append(c.References, t.rng.Uint32N(20))
+		c.References = append(c.References, op.MakeSeen(op.Dot{Depth: t.rng.Uint32N(20)}))
 	}
 }
 

@@ -39,9 +39,8 @@ func (d *delivery) writeRow() {
 		c.Key[0] = op.Int(*result.Results[0].LastInsertID)
 	}
 	want := expectedRow(table, c, findRow(before.Tables[table.Number].Rows, table, c.Key))
-	unmade := findRow(before.Tables[table.Number].Unmade, table, c.Key)
 	got := findRow(d.commitOwn().Tables[table.Number].Rows, table, c.Key)
-	if !slices.Equal(withoutInherited(table, got, want, unmade), want) {
+	if !slices.Equal(got, want) {
 		panic(fmt.Sprintf("after %+v the row is %v, not %v", statementOf(table, c), got, want))
 	}
 	d.reached.add("an honest " + c.Verb.String())
@@ -90,18 +89,6 @@ func findRow(rows [][]op.Value, t *schema.Table, key []op.Value) []op.Value {
 		}
 	}
 	return nil
-}
-
-// withoutInherited excuses the open bug reused-key-inherits-children. If a row only lacked a live insert, each of
-// its counters may go on from its old count. One does not if the insert is its first opening since an ending.
-func withoutInherited(t *schema.Table, got, want, unmade []op.Value) []op.Value {
-	row := slices.Clone(got)
-	for i := range min(len(row), len(want), len(unmade)) {
-		if t.Columns[i].Counter && row[i] == op.Int(want[i].Int()+unmade[i].Int()) {
-			row[i] = want[i]
-		}
-	}
-	return row
 }
 
 // expectedRow is what any SQL database would make of the row.

@@ -10,7 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -25,7 +25,7 @@ func TestRowsAreAsIfThievesHadNeverWritten(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := &heist{world: newWorld(t), rng: rand.New(rand.NewPCG(seed, 0)), book: book{}, revoked: map[string]string{}}
+			h := &heist{world: newWorld(t), rng: rand.New(rand.NewPCG(seed, 0)), book: book{}, meddled: map[rowName][]int{}, revoked: map[string]string{}}
 			defer h.close()
 			defer blame(t, func() string {
 				return fmt.Sprintf("repeat with -first %d -seeds 1:\n%s\n", seed, strings.Join(h.story, "\n"))
@@ -47,6 +47,7 @@ type heist struct {
 	rng     *rand.Rand
 	story   []string
 	book    book
+	meddled map[rowName][]int // the places in world.ops of the thieves' writes to each row, or that may point at it
 	revoked map[string]string // the label of each thief's standing revocation
 }
 
@@ -84,7 +85,7 @@ func (h *heist) play(schemaName string) {
 		case n < 39:
 			h.deleteHonestly(pick(h.rng, honestPeople...))
 		case n < 47:
-			h.say("%s: %s", pick(h.rng, thieves...), h.anyRow().statement(h.rng.IntN(2) == 0, 1000))
+			h.meddle(pick(h.rng, thieves...))
 		case n < 57:
 			h.forge(pick(h.rng, thieves...))
 		case n < 58:
@@ -158,41 +159,9 @@ func (h *heist) writeHonestly(name string, r rowName) {
 			"ON CONFLICT DO UPDATE SET occupancy = occupancy + %[2]d", r.place, amount)
 	}
 	if refusal := h.say("%s: %s", name, sql); refusal == nil {
-		if e := h.book.of(r); !showed && e.wasRemoved && h.lacksHonestWork(p) {
-			e.mayInherit = true
-		}
-		h.noteRivals(r, p)
+		knewOfThieves := slices.ContainsFunc(h.meddled[r], func(place int) bool { return p.heard[place] })
+		h.book.of(r).isReused = h.book.of(r).isReused || !showed && knewOfThieves
 		h.book.write(r, len(h.ops)-1, p.heard, !showed, amount)
-	}
-}
-
-// lacksHonestWork reports whether a thief's revocation cancels some honest work on someone's device.
-func (h *heist) lacksHonestWork(p *person) bool {
-	return slices.ContainsFunc(h.ops, func(o written) bool {
-		return p.device.holds(o.Verified) && slices.Contains(honestPeople, o.by.name) && !p.sees(o)
-	})
-}
-
-// sees reports whether an operation is live in the tables that someone last read.
-func (p *person) sees(o written) bool {
-	at := p.device.Log.Find(o.Op().ID)
-	return at != 0 && (at > p.device.shown.Position() || p.device.shown.Status(at) == replica.Live)
-}
-
-// noteRivals excuses a row from the open bug live-thief-parts-retypers, and is the only part of the
-// judge that looks into operations. The last one has just been written by p.
-func (h *heist) noteRivals(r rowName, p *person) {
-	changeAt := func(place int) op.Change { return h.ops[place].Op().Body.(op.Rows)[0] }
-	e, last := h.book.of(r), changeAt(len(h.ops)-1)
-	if !e.wasRemoved || last.Verb != op.Insert {
-		return
-	}
-	for _, place := range e.inserts {
-		other := changeAt(place).Generation
-		bothEnd := min(other, last.Generation) != 0
-		if !p.sees(h.ops[place]) && other != last.Generation && (bothEnd || e.mayInherit) {
-			e.isDoubtful = true
-		}
 	}
 }
 
@@ -203,6 +172,20 @@ func (h *heist) deleteHonestly(name string) {
 		h.book.remove(r)
 	}
 	h.meet(honestPeople...)
+}
+
+// meddle has a thief write by SQL.
+func (h *heist) meddle(name string) {
+	r := h.anyRow()
+	if refusal := h.say("%s: %s", name, r.statement(h.rng.IntN(2) == 0, 1000)); refusal == nil {
+		h.noteMeddling(r, r.parent())
+	}
+}
+
+func (h *heist) noteMeddling(rows ...rowName) {
+	for _, r := range rows {
+		h.meddled[r] = append(h.meddled[r], len(h.ops)-1)
+	}
 }
 
 // forge has a thief sign any change that the policies allow, with any stamp.
@@ -220,19 +203,25 @@ func (h *heist) forge(name string) {
 			c.Sets = append(c.Sets, op.Set{Column: i, Add: column.Counter && h.rng.IntN(2) == 0, Value: elsewhere.value(column)})
 		}
 	}
-	anyGeneration := func() uint32 { return pick[uint32](h.rng, 0, 0, 1, 2, 3, math.MaxUint32) }
-	c.References = []uint32{anyGeneration()}
-	if c.Verb != op.Update {
-		c.Generation = anyGeneration()
+	anyOp := func() oplog.Entry {
+		return d.Log.Entry(d.Log.Len() - pick(h.rng, 0, 0, 1, d.Log.Len()-1, oplog.Pos(h.rng.Int64N(int64(d.Log.Len())))))
 	}
-	if c.Verb == op.Insert && c.Generation != 0 && h.rng.IntN(2) == 0 {
-		c.Cause = ledgertest.RandomCause(h.rng, func() op.ID { return d.Log.ID(d.Log.Len() - pick(h.rng, 0, 0, 1, d.Log.Len()-1)) })
+	anySeen := func() op.Seen {
+		return ledgertest.RandomSeen(h.rng, math.MaxUint32, func() op.Origin {
+			e := anyOp()
+			return op.OriginOf(d.Log.KeyOf(e.Author), e.ID, e.Depth)
+		})
 	}
+	c.References = []op.Seen{anySeen()}
+	ledgertest.ForgeEntry(h.rng, &c, anySeen, func() op.ID { return anyOp().ID })
 	now := h.now.UnixMilli()
 	time := pick(h.rng, now, now, now-20_000, now+20_000, 0, math.MaxInt64)
 	_, err := d.Ledger.Write(d.Signer, time, op.Rows{c})
 	refusal := (&act{world: h.world, by: h.people[name]}).finish(err)
-	h.story = append(h.story, fmt.Sprintf("# %s forges, %d ms ahead: %s %v %s %v", name, time-now, c.Verb, r, h.humanize(fmt.Sprint(c.Generation, c.Cause, c.References, c.Sets)), refusal))
+	if err == nil {
+		h.noteMeddling(r, r.parent(), elsewhere.parent())
+	}
+	h.story = append(h.story, fmt.Sprintf("# %s forges, %d ms ahead: %s %v %s %v", name, time-now, c.Verb, r, h.humanize(fmt.Sprint(c.Entry, c.Ends.AppendDots(nil), c.Cause, c.References[0].AppendDots(nil), c.Sets)), refusal))
 }
 
 // A rowName is one of the few rows that everybody writes. Each table has one for each place.
@@ -295,18 +284,14 @@ type book map[rowName]*entry
 type entry struct {
 	inserts []int // places in world.ops
 	sum     int64
-	// Honest work on a row that only a thief had inserted goes with that row. If honest people had removed
-	// an earlier one, it need not come back. Doubtful is the sum of such additions.
-	doubtful int64
-	// isDoubtful says that the row was inserted under such a parent, or is excused.
-	isDoubtful bool
+	// Honest work on a row that only a thief had inserted goes with that row. It comes back if honest people
+	// enter the same row without knowing of the thief's, but not if they use its key again.
+	doubtful   int64 // the sum of such additions
+	isOrphan   bool  // it was inserted under such a parent
 	wasRemoved bool
+	isReused   bool // an honest person entered it who had heard of a thief's use of its key
 	// mayLinger is for an assignment to a thief's task, which need not have been at the shelter that was removed.
 	mayLinger bool
-	// mayInherit says that an insert's writer could not see all honest work, and so was in effect
-	// concurrent with the removal. The row may then have more than it should, but never less.
-	// That is the open bug retyped-row-inherits.
-	mayInherit bool
 }
 
 func (b book) of(r rowName) *entry {
@@ -316,18 +301,22 @@ func (b book) of(r rowName) *entry {
 	return b[r]
 }
 
-// isThiefs reports whether honest people had removed a row, and someone has heard of no honest insert since. A task
-// needs no removal, since its thief may have put it at a shelter that honest people then remove.
+// isThiefs reports whether someone has heard of no honest insert of a row since it was last removed.
 func (b book) isThiefs(r rowName, heard map[int]bool) bool {
-	e := b.of(r)
-	return (e.wasRemoved || r.table == "tasks") && !slices.ContainsFunc(e.inserts, func(place int) bool { return heard[place] })
+	return r != rowName{} && !slices.ContainsFunc(b.of(r).inserts, func(place int) bool { return heard[place] })
+}
+
+// startsAfresh reports whether work on a thief's row may be left out of the honest one with its key. A task
+// needs no removal, since its thief may have put it at a shelter that honest people then remove.
+func (b book) startsAfresh(r rowName) bool {
+	return b.of(r).wasRemoved || b.of(r).isReused || r.table == "tasks"
 }
 
 func (b book) write(r rowName, place int, heard map[int]bool, inserts bool, amount int64) {
 	e := b.of(r)
 	if inserts {
 		e.inserts = append(e.inserts, place)
-		e.isDoubtful = e.isDoubtful || b.isThiefs(r.parent(), heard)
+		e.isOrphan = e.isOrphan || b.isThiefs(r.parent(), heard)
 	}
 	e.sum += amount
 	if b.isThiefs(r, heard) {
@@ -335,9 +324,20 @@ func (b book) write(r rowName, place int, heard map[int]bool, inserts bool, amou
 	}
 }
 
+// isDoubtful reports whether a row was inserted under a thief's, and may have gone with that.
+func (b book) isDoubtful(r rowName) bool { return b.of(r).isOrphan && b.startsAfresh(r.parent()) }
+
+// least is the least count that a row may have.
+func (b book) least(r rowName) int64 {
+	if b.startsAfresh(r) {
+		return b.of(r).sum - b.of(r).doubtful
+	}
+	return b.of(r).sum
+}
+
 func (b book) remove(r rowName) {
 	assignment := rowName{"assignments", r.place}
-	mayLinger := r.table == "shelters" && (b.of(assignment).isDoubtful || b.of(assignment).mayLinger)
+	mayLinger := r.table == "shelters" && (b.isDoubtful(assignment) || b.of(assignment).mayLinger)
 	b[r] = &entry{wasRemoved: true}
 	for table := range flows {
 		if child := (rowName{table, r.place}); child.parent() == r {
@@ -355,18 +355,18 @@ func (b book) shows(r rowName) (shows, isDoubtful bool) {
 		return true, false
 	}
 	shows, isDoubtful = b.shows(r.parent())
-	return shows && len(b.of(r).inserts) > 0, isDoubtful || b.of(r).isDoubtful
+	return shows && len(b.of(r).inserts) > 0, isDoubtful || b.isDoubtful(r)
 }
 
 // judge panics unless the result of a row's query is what the book says.
 func (b book) judge(r rowName, rows [][]op.Value) {
 	shows, isDoubtful := b.shows(r)
 	switch e := b.of(r); {
-	case shows && isDoubtful, !shows && (e.mayLinger || b.of(r.parent()).mayInherit):
+	case shows && isDoubtful, !shows && e.mayLinger:
 	case shows != (len(rows) > 0):
 		panic(fmt.Sprintf("%v should show: %v", r, shows))
 	case !shows || rows[0][0].Type() == op.TypeNull:
-	case rows[0][0].Int() > e.sum && !e.mayInherit || rows[0][0].Int() < e.sum-e.doubtful:
-		panic(fmt.Sprintf("%v has the count %v, and should have %d, of which %d is in doubt", r, rows[0][0], e.sum, e.doubtful))
+	case rows[0][0].Int() > e.sum || rows[0][0].Int() < b.least(r):
+		panic(fmt.Sprintf("%v has the count %v, and should have %d, of which %d is in doubt", r, rows[0][0], e.sum, e.sum-b.least(r)))
 	}
 }

@@ -1,0 +1,124 @@
+package op
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+)
+
+// A Seen says which writes to one row a writer held. It is a version vector that counts in depths,
+// which grow along a chain whether or not it has forked. It is kept as it is encoded: ascending
+// dots of one size. The empty Seen covers nothing.
+type Seen string
+
+// A Dot is one entry of a Seen. It covers the writes, up to its depth, of the author whose key
+// begins with its tag, or of every author if the tag is Anyone. With depth 0, it covers instead
+// the writes of the operation whose id begins with its tag.
+type Dot struct {
+	Tag   uint64
+	Depth uint32
+}
+
+// Anyone is the tag that stands for every author.
+const Anyone = 0
+
+const dotBytes = 12
+
+// An Origin is as much of an operation as a Seen tells apart.
+type Origin struct {
+	Author, Op uint64 // the tags of its author's key and of its id
+	Depth      uint32
+}
+
+// OriginOf is the origin of the operation with that author, id and depth.
+func OriginOf(author Key, id ID, depth uint32) Origin {
+	return Origin{binary.BigEndian.Uint64(author[:]), id.Word(), depth}
+}
+
+func (d Dot) encode() string {
+	var b [dotBytes]byte
+	binary.BigEndian.PutUint64(b[:], d.Tag)
+	binary.BigEndian.PutUint32(b[8:], d.Depth)
+	return string(b[:])
+}
+
+// MakeSeen puts dots in order, and leaves out repeats.
+func MakeSeen(dots ...Dot) Seen {
+	encoded := make([]string, len(dots))
+	for i, d := range dots {
+		encoded[i] = d.encode()
+	}
+	slices.Sort(encoded)
+	return Seen(strings.Join(slices.Compact(encoded), ""))
+}
+
+// Len is the number of dots.
+func (s Seen) Len() int { return len(s) / dotBytes }
+
+// At is the dot at a place.
+func (s Seen) At(i int) Dot {
+	b := []byte(s[i*dotBytes : (i+1)*dotBytes])
+	return Dot{binary.BigEndian.Uint64(b), binary.BigEndian.Uint32(b[8:])}
+}
+
+// AppendDots appends all the dots.
+func (s Seen) AppendDots(dots []Dot) []Dot {
+	for i := range s.Len() {
+		dots = append(dots, s.At(i))
+	}
+	return dots
+}
+
+// Seek finds the shallowest dot that has a tag and at least a depth.
+func (s Seen) Seek(tag uint64, depth uint32) (_ Dot, found bool) {
+	i := sort.Search(s.Len(), func(i int) bool {
+		d := s.At(i)
+		return d.Tag > tag || d.Tag == tag && d.Depth >= depth
+	})
+	if i == s.Len() || s.At(i).Tag != tag {
+		return Dot{}, false
+	}
+	return s.At(i), true
+}
+
+// Covers reports whether a dot covers an operation's writes.
+func (s Seen) Covers(o Origin) bool {
+	_, byAuthor := s.Seek(o.Author, o.Depth)
+	_, byAnyone := s.Seek(Anyone, o.Depth)
+	dot, byID := s.Seek(o.Op, 0)
+	return byAuthor || byAnyone || byID && dot.Depth == 0
+}
+
+// Depth is the greatest that a dot has.
+func (s Seen) Depth() (depth uint32) {
+	for i := range s.Len() {
+		depth = max(depth, s.At(i).Depth)
+	}
+	return depth
+}
+
+// Reach is the greatest depth that a covered write can have.
+func (s Seen) Reach() uint32 {
+	for i := range s.Len() {
+		if s.At(i).Depth == 0 {
+			return math.MaxUint32
+		}
+	}
+	return s.Depth()
+}
+
+func (s Seen) appendTo(b []byte) []byte { return append(codec.AppendInt(b, s.Len()), s...) }
+
+func (d *decoder) seen(most int) Seen {
+	s := Seen(d.Take(dotBytes * d.Count(most, dotBytes, "the number of dots")))
+	for at := dotBytes; at < len(s); at += dotBytes {
+		if s[at-dotBytes:at] >= s[at:at+dotBytes] {
+			d.Failf("dots out of order")
+		}
+	}
+	return s
+}

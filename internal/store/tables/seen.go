@@ -1,0 +1,122 @@
+package tables
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// This file says what a writer has seen of a row. Cancelled writes are included, since they may be revived.
+
+// These bound a reference, which every child of a row pays for, however many keys have inserted that row.
+const (
+	mostLiveAuthors      = 32 // the rest are covered by depth alone
+	mostCancelledAuthors = 16 // the rest are left out
+	mostIDs              = 4  // of one author's cancelled inserts, which may be too deep for a dot
+)
+
+// An authorsWrites sums up one author's writes to a row.
+type authorsWrites struct {
+	op.Dot
+	hasLive   bool
+	latest    Pos
+	cancelled []op.Dot // the ids of the last of its cancelled inserts
+}
+
+// sightings sums up the writes to a row by author, as they are given in the order of the log.
+type sightings map[uint64]*authorsWrites
+
+func (s sightings) add(write merge.Stamp, isInsert bool, log merge.Log) {
+	if write.Pos >= firstProvisional {
+		return
+	}
+	origin := log.Origin(write.Pos)
+	w := cmp.Or(s[origin.Author], &authorsWrites{Dot: op.Dot{Tag: origin.Author}})
+	s[origin.Author] = w
+	w.Depth, w.latest = max(w.Depth, origin.Depth), write.Pos
+	switch {
+	case log.Live(write.Pos):
+		w.hasLive = true
+	case isInsert:
+		w.cancelled = append(w.cancelled[max(0, len(w.cancelled)-mostIDs+1):], op.Dot{Tag: origin.Op})
+	}
+}
+
+// dots covers the writes of the authors that have a live one, deepest first, and then those of
+// the others that wrote last. It gives the greatest depth of the live authors that it left out.
+func (s sightings) dots(mostLive, mostCancelled int) (dots []op.Dot, leftOut uint32) {
+	authors := slices.SortedFunc(maps.Values(s), func(a, b *authorsWrites) int { return cmp.Compare(b.latest, a.latest) })
+	var live []op.Dot
+	withIDs := 0
+	for _, w := range authors {
+		switch {
+		case w.hasLive:
+			live = append(live, w.Dot)
+		case len(dots) < mostCancelled:
+			dots = append(dots, w.Dot)
+		}
+	}
+	for _, w := range authors {
+		if len(w.cancelled) > 0 && withIDs < mostCancelledAuthors {
+			dots, withIDs = append(dots, w.cancelled...), withIDs+1
+		}
+	}
+	slices.SortStableFunc(live, func(a, b op.Dot) int { return cmp.Compare(b.Depth, a.Depth) })
+	if len(live) > mostLive {
+		live, leftOut = live[:mostLive], live[mostLive].Depth
+	}
+	return append(dots, live...), leftOut
+}
+
+// insertsSeen covers a row's inserts, for a reference to it or a REPLACE of it.
+// If those are many, the answer is kept until they change, since every child of the row needs it.
+func (f *fold) insertsSeen(key string) op.Seen {
+	const manyInserts, mostKept = 64, 1024
+	if seen, found := f.seen[key]; found {
+		return seen
+	}
+	row := f.own.decode(f.rows.peek(key))
+	inserts, err := row.Inserts(&f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	slices.SortFunc(inserts, func(a, b merge.Insert) int { return cmp.Compare(a.Pos, b.Pos) })
+	seen := sightings{}
+	for _, insert := range inserts {
+		seen.add(insert.Stamp, true, f.own)
+	}
+	dots, leftOut := seen.dots(mostLiveAuthors, mostCancelledAuthors)
+	if leftOut != 0 {
+		dots = append(dots, op.Dot{Tag: op.Anyone, Depth: leftOut})
+	}
+	if len(inserts) < manyInserts {
+		return op.MakeSeen(dots...)
+	}
+	if f.seen == nil || len(f.seen) == mostKept {
+		f.seen = map[string]op.Seen{}
+	}
+	f.seen[key] = op.MakeSeen(dots...)
+	return f.seen[key]
+}
+
+// writesSeen covers a row's inserts and counts, for an insert that is to end them. It has no dot
+// for anyone, since that could end a concurrent insert.
+func (f *fold) writesSeen(row *merge.Row) op.Seen {
+	var writes []merge.Entry
+	err := row.Since(&f.own.archive, 0, func(write merge.Stamp, it merge.Item) {
+		if it.IsCountOrInsert() {
+			writes = append(writes, merge.Entry{Stamp: write, Item: merge.Item{Effect: it.Effect}})
+		}
+	})
+	f.db.ok(asDamage(err))
+	slices.SortFunc(writes, func(a, b merge.Entry) int { return cmp.Compare(a.Pos, b.Pos) })
+	seen := sightings{}
+	for _, w := range writes {
+		seen.add(w.Stamp, w.Effect == merge.Note, f.own)
+	}
+	const spare = limit.ReferenceDots // for ids, and for this device's own writes
+	dots, _ := seen.dots(limit.EndsDots-2*spare, spare)
+	return op.MakeSeen(dots...)
+}

@@ -1,0 +1,16 @@
+# retyped-total-adds-up: a total that is typed in again is added to the old count when the thief is revoked
+
+**Status:** open.
+
+**How it showed.** A shelter has 400 bottles, and a thief deletes it. The founder types in the shelter and its 400 bottles from memory. After the revocation it has 800. Nothing is lost, and a recount mends it.
+docs/guarantees.md had gained a sentence that excused this, which is taken out again.
+
+**Cause.** An insert adds to its counters, and the revocation brings the old count back.
+
+**Why no fix is possible.** Take a second history, in which 400 more bottles have really come, and the founder records them with the same statement, since the tables show no stock. The statements, their arguments, the clocks and so the
+operations are the same in both, byte for byte. The first needs 400 and the second 800, since an honest delivery is promised to stay. No replica can tell them apart. Telling a plain `INSERT` from an upsert would not do: an app that sees no row
+records its first delivery with a plain `INSERT` too. At b834b71 the insert was taken for a total, which lost deliveries for good ([retyping-wipes-counters](retyping-wipes-counters.md)).
+
+Whoever means a total can say so in a second transaction, after the insert: a recount, such as `SET quantity = 400`, replaces the old count too.
+
+**Test.** `TestBugATotalThatIsTypedInAgainIsAddedToTheOldOne` in bug_retyped_total_adds_up_test.go, which is expected to fail.

@@ -1,0 +1,289 @@
+package tidewatch_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+)
+
+// These tests hold that a key which is used again inherits nothing, and that concurrent inserts of it
+// lose nothing, whatever thieves have done.
+
+// Two devices enter again a row that an honest cascade removed. Only one has heard of a thief's live write to that row.
+func TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsAThiefsLiveWrite(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	vera, thief := w.hiddenStockThatAThiefReplaced()
+	w.exec(vera, addWater, 500)
+	w.exec(w.hq, addWater, 20)
+	w.carry(vera, w.hq)
+	w.revoke(thief)
+	w.want(`[["water" 520]]`, selectSupplies)
+}
+
+// There is no thief here, but one of the two devices has never had the old row.
+func TestAnInsertAfterACascadeAddsToThatOfADeviceWhichLacksTheOldRow(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	sam, vera := w.enrol("volunteer"), w.enrol("volunteer")
+	w.exec(sam, addWater, 0)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.carry(w.hq, vera)
+	w.carry(sam, w.hq)
+	w.exec(vera, addWater, 500)
+	w.exec(w.hq, addWater, 20)
+	w.carry(vera, w.hq)
+	w.want(`[["water" 520]]`, selectSupplies)
+}
+
+// Five stolen keys plant an item at a shelter that has closed since.
+func TestConcurrentInsertsAddUpHoweverManyKeysPlantedTheRow(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	var thieves []*tidewatch.DB
+	for range 5 {
+		thieves = append(thieves, w.enrol("volunteer"))
+	}
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	vera := w.enrol("volunteer")
+	for _, thief := range thieves {
+		w.exec(thief, addWater, 1)
+		w.carry(thief, w.hq)
+	}
+	w.exec(vera, addWater, 500)
+	w.exec(w.hq, addWater, 20)
+	w.carry(vera, w.hq)
+	for _, thief := range thieves {
+		w.revoke(thief.Key())
+	}
+	w.want(`[["water" 520]]`, selectSupplies)
+}
+
+// One key plants a task that has 256 assignments.
+func TestConcurrentInsertsKeepTheirChildrenHoweverManyAThiefPlanted(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	thief := w.enrol("coordinator")
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	carla := w.enrol("coordinator")
+	w.exec(thief, enterTask)
+	w.exec(thief, `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 256)
+		INSERT INTO assignments (org, task, volunteer) SELECT 'north', 't', 'v' || i FROM n`)
+	w.exec(carla, enterTask)
+	w.exec(carla, assignVera)
+	w.carry(thief, w.hq)
+	w.exec(w.hq, enterTask)
+	w.carry(carla, w.hq)
+	w.revoke(thief.Key())
+	w.want(`[["t" "vera"]]`, selectAssignments)
+}
+
+// A coordinator's delivery, and her closing of that shelter, are both cancelled by a thief when the founder records another.
+func TestARetypedRowInheritsNoCountsThatAThiefHadCancelled(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	carla := w.enrol("coordinator")
+	w.exec(carla, addWater, 400)
+	w.exec(carla, closeShelters)
+	w.exec(carla, enterGym)
+	thief := w.enrol("lead")
+	must(thief.Revoke(t.Context(), tidewatch.Revocation{Key: carla.Key(), KeepNone: true}))
+	w.carry(thief, w.hq)
+	w.carry(carla, w.hq)
+	w.exec(w.hq, addWater, 5)
+	w.revoke(thief.Key())
+	w.want(`[["water" 5]]`, selectSupplies)
+}
+
+// An assignment is made to a task that one thief has replaced, and another thief has deleted it when its task is typed in again.
+func TestARetypedRowInheritsNoChildThatTwoThievesHadHidden(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	first, second := w.enrol("coordinator"), w.enrol("coordinator")
+	w.exec(first, strings.Replace(enterTask, "INSERT", "REPLACE", 1))
+	w.carry(first, w.hq)
+	w.exec(w.hq, assignVera)
+	w.revoke(first.Key())
+	w.carry(w.hq, second)
+	w.exec(second, `DELETE FROM assignments`)
+	w.carry(second, w.hq)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.revoke(second.Key())
+	w.want(`[]`, selectAssignments)
+}
+
+// A thief who is still live has set the old row's foreign key many times.
+func TestARetypedRowInheritsNoChildHoweverOftenAThiefMovedIt(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.exec(w.hq, assignVera)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	thief := w.forger("coordinator", "north")
+	w.sendMany(thief, 300, forgedMove("nowhere"))
+	w.exec(w.hq, enterTask)
+	w.revoke(thief.Key())
+	w.want(`[]`, selectAssignments)
+}
+
+// A shelter goes with the revocation of whoever entered it, and somebody uses its key for another.
+func TestAKeyWhoseOnlyInsertWasCancelledInheritsNothing(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	thief := w.enrol("coordinator")
+	w.exec(thief, enterGym)
+	w.carry(thief, w.hq)
+	w.exec(w.hq, countIn, 190)
+	w.exec(w.hq, addWater, 40)
+	revocation := w.revoke(thief.Key())
+	w.exec(w.hq, `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Another gym', 51, 2, 30)`)
+	w.want(`[]`, selectSupplies)
+	w.exec(w.hq, addWater, 5)
+	w.want(`[[0 5]]`, `SELECT occupancy, quantity FROM shelters, supplies`)
+	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	w.want(`[[190 45]]`, `SELECT occupancy, quantity FROM shelters, supplies`)
+}
+
+// The child names a thief's insert, which is deeper than a delete whose writer holds neither.
+func TestADeleteEndsAChildThatItsWriterHasNotSeen(t *testing.T) {
+	w := newFloodTown(t, examples.FloodGroups)
+	vera := w.deepReference()
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.carry(vera, w.hq)
+	w.want(`[]`, selectSupplies)
+}
+
+// Only a group's history descends from a thief's cancelled writes when the founder deletes a shelter.
+func TestADeleteInTheRootBuildsOnNoCancelledWork(t *testing.T) {
+	w := newFloodTown(t, examples.FloodGroups)
+	w.carry(w.deepReference(), w.hq)
+	w.exec(w.hq, closeShelters)
+
+	var file bytes.Buffer
+	must(0, w.hq.Export(t.Context(), &file, tidewatch.Holdings{}))
+	authors := map[op.ID]op.Key{}
+	var deletesParents []op.ID
+	in := opfile.NewReader(&file)
+	for o, err := in.Next(); err == nil; o, err = in.Next() {
+		authors[o.ID], deletesParents = o.Author, o.Parents
+	}
+	for _, parent := range deletesParents {
+		if authors[parent] != w.hq.Key() { // Only the founder and the thief have written in the root.
+			t.Errorf("the delete names %s, which is the revoked thief's", parent)
+		}
+	}
+}
+
+// Stocked shelters have been deleted one by one, and are loaded again. So are their supplies, in one transaction.
+func TestOneTransactionMayHaveManyCauses(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.emptiedOneByOne(900)
+	w.exec(w.hq, loadShelters, 900)
+	if _, err := w.hq.Exec(t.Context(), loadSupplies, 1); err != nil {
+		t.Fatal(err)
+	}
+	w.want(`[[900 900]]`, `SELECT count(*), sum(quantity) FROM supplies`)
+}
+
+// A retyped row leaves an addition out only once the delete in its cause is revived.
+func TestAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 7)
+	vera, carla := w.enrol("volunteer"), w.enrol("coordinator")
+	w.exec(vera, addWater, 500)
+	w.exec(carla, closeShelters)
+	w.carry(carla, w.hq)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 20)
+	revocation := w.revoke(carla.Key())
+	w.carry(w.hq, vera)
+	wantRows(t, `[["water" 527]]`, must(vera.Query(t.Context(), selectSupplies)))
+	position := must(vera.Status()).Position
+	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	w.carry(w.hq, vera)
+	wantRows(t, `[["water" 20]]`, must(vera.Query(t.Context(), selectSupplies)))
+	if told := overwrites(t, vera, position); len(told) != 1 {
+		t.Errorf("she is told of %d deliveries, and has lost 1", len(told))
+	}
+}
+
+// A thief enters the stock, which the founder replaces before the thief deletes it.
+func TestACountThatReplacedAThiefsComesBackWithARetypedRow(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	thief := w.enrol("coordinator")
+	w.exec(thief, addWater, 1)
+	w.carry(thief, w.hq)
+	w.exec(w.hq, `REPLACE INTO supplies VALUES ('north', 'north', 'gym', 'water', 40, '')`)
+	w.carry(w.hq, thief)
+	w.exec(thief, `DELETE FROM supplies`)
+	w.carry(thief, w.hq)
+	w.exec(w.hq, addWater, 5)
+	w.revoke(thief.Key())
+	w.want(`[["water" 45]]`, selectSupplies)
+}
+
+// A thief cancels a volunteer's delivery for a while, and revoked keys have entered the same stock.
+func TestNoNumberOfThievesMakesARetypedRowEndADelivery(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 7)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	vera, thief := w.enrol("volunteer"), w.enrol("lead")
+	w.exec(vera, addWater, 500)
+	w.plantWaterAndRevoke(20)
+	must(thief.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key(), KeepNone: true}))
+	w.carry(thief, w.hq)
+	w.carry(vera, w.hq)
+	w.exec(w.hq, addWater, 20)
+	w.want(`[["water" 20]]`, selectSupplies)
+	w.revoke(thief.Key())
+	w.want(`[["water" 520]]`, selectSupplies)
+}
+
+// plantWaterAndRevoke has many keys each enter the stock of the gym that is open now, and then revokes them.
+func (w *floodTown) plantWaterAndRevoke(keys int) {
+	const reopened = 5 // the depth of the gym's second insert
+	planted := forgedSupplies("north", "water")
+	planted[0].References = []op.Seen{op.MakeSeen(op.Dot{Tag: op.Anyone, Depth: reopened})}
+	for range keys {
+		thief := w.forger("volunteer", "north")
+		w.send(thief.Next(planted))
+		w.revoke(thief.Key())
+	}
+}
+
+// A cause may mention an operation that comes later, as a leftover does once a revocation is withdrawn.
+func TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 7)
+	retyper, other, mistaken := w.forger("volunteer", "north"), w.forger("volunteer", "north"), w.enrol("volunteer")
+	w.exec(w.hq, `UPDATE supplies SET quantity = quantity + 500`)
+	awaited, again := other.Next(op.Merge{}), forgedSupplies("north", "water")
+	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{{{Op: awaited.Op().ID}}}
+	retyper.Time += 60_000
+	w.send(retyper.Next(again))
+	revocation := w.revoke(mistaken.Key())
+	w.want(`[["water" 507]]`, selectSupplies)
+	position := must(w.hq.Status()).Position
+	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	w.send(awaited)
+	w.want(`[["water" 0]]`, selectSupplies)
+	if told := overwrites(t, w.hq, position); len(told) != 1 {
+		t.Errorf("the founder is told of %d deliveries, and has lost 1 that the retyper had not seen", len(told))
+	}
+}
