@@ -14,7 +14,7 @@ Two other designs were set aside. Refusing every grant from a group that is not 
 signature from the founders for each revocation, and an allowance there for every revoker.
 
 **Test.** `TestARevokedMemberReadsNoMoreOfTheRootInAnotherGroup` in notices_test.go is the first reproduction. Without the fix it fails with "the revoked key has read a row that was written after its revocation".
-`TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn` is beside it, and internal/core/ledger/notice_test.go has the liars and the bounds. The outside check's story "a revoked member reads no more of the root" now passes.
+`TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn` is beside it, and internal/core/ledger/notice_test.go has the liars and the bounds. `TestAHubVoidsANoticeThatARevokedThiefForged` in internal/testing/sim has a forgery on simulated links. The outside check's story "a revoked member reads no more of the root" now passes.
 
 **Cost.** Three messages and the file `notices`.
 
