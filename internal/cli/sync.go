@@ -66,6 +66,7 @@ func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, n
 	defer bar.Clear()
 	var state tidewatch.SyncState
 	var last progress
+	var record highWater
 	for moved := time.Now(); ; time.Sleep(pollGap) {
 		state, err = client.Post[tidewatch.SyncState](ctx, c, "/v1/sync", client.Object{"since": state.Since, "peers": named})
 		if err == nil {
@@ -75,8 +76,12 @@ func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, n
 			return s, err
 		}
 		if present := progressOf(s, state); present.hasMovedFrom(last) {
-			last, moved = present, time.Now()
-		} else if time.Since(moved) > patience {
+			last = present
+			if record.raise(s) {
+				moved = time.Now()
+			}
+		}
+		if time.Since(moved) > patience {
 			return s, stalledAt(s, state, patience)
 		}
 		bar.Show(s.Position, syncedShare(s), s.SecondsLeft)
@@ -105,8 +110,31 @@ func progressOf(s tidewatch.Status, state tidewatch.SyncState) progress {
 	return p
 }
 
+// idleBytes is more than a link with nothing to carry takes while one waits.
+const idleBytes = 8 << 10
+
+// A highWater is the most bytes that a link to each peer has carried, since anything was last saved or
+// acknowledged. A link that keeps breaking and sending the same bytes again does not raise it.
+type highWater struct {
+	position       int64
+	unacknowledged int
+	bytes          map[tidewatch.Key]uint64
+}
+
+// raise takes in a status, and reports whether that goes beyond the earlier ones.
+func (h *highWater) raise(s tidewatch.Status) (isHigher bool) {
+	if h.bytes == nil || s.Position != h.position || s.Unacknowledged != h.unacknowledged {
+		*h, isHigher = highWater{s.Position, s.Unacknowledged, map[tidewatch.Key]uint64{}}, true
+	}
+	for _, peer := range s.Peers {
+		if bytes := peer.BytesIn + peer.BytesOut; bytes > h.bytes[peer.Key]+idleBytes {
+			h.bytes[peer.Key], isHigher = bytes, true
+		}
+	}
+	return isHigher
+}
+
 func (p progress) hasMovedFrom(last progress) bool {
-	const idleBytes = 8 << 10 // more than a link with nothing to carry takes while one waits
 	return p.position != last.position || p.unacknowledged != last.unacknowledged || p.bytes < last.bytes || p.bytes > last.bytes+idleBytes
 }
 

@@ -127,3 +127,34 @@ func TestSyncGoesOnWhileItsWritesAreGoingOut(t *testing.T) {
 	f.check(f.sync(5*time.Second, f.slowLine(f.office, 100_000)))
 	f.wantNotes(f.office, 100)
 }
+
+// Each link brings the beginning of one large write, and then breaks.
+func TestSyncGivesUpOnALinkThatKeepsBreaking(t *testing.T) {
+	f := newField(t)
+	f.write(f.office, 1, 400_000)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	f.check(err)
+	defer listener.Close()
+	addr := f.addr(f.office)
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", addr); err == nil {
+				go io.Copy(far, near)
+				io.CopyN(near, far, 100_000)
+				time.Sleep(500 * time.Millisecond)
+				far.Close()
+			}
+			near.Close()
+		}
+	}()
+	outcome := make(chan error, 1)
+	go func() { outcome <- f.sync(12*time.Second, listener.Addr().String()) }()
+	select {
+	case err := <-outcome:
+		if err == nil {
+			t.Error("sync has succeeded without the write")
+		}
+	case <-time.After(50 * time.Second):
+		t.Error("sync has not given up")
+	}
+}

@@ -153,7 +153,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-synced](stale-synced.md): synced stayed true after the only peer had refused the device
 - [strangers-open-the-gate](strangers-open-the-gate.md): 256 strangers ended a restored replica's wait in the middle of its backlog
 - [sync-does-not-wait-for-its-peers](sync-does-not-wait-for-its-peers.md): the command sync said "In sync" while the device lacked what its peers had
-- [sync-gives-up-while-sending](sync-gives-up-while-sending.md): the command sync failed while its writes were steadily going out †
+- [sync-gives-up-while-sending](sync-gives-up-while-sending.md): the command sync failed while its writes were steadily going out
 - [synced-without-reinstated-write](synced-without-reinstated-write.md): the first read said synced, and lacked a live write that followed a withdrawal
 - [unfollowed-grants-show](unfollowed-grants-show.md): a narrowed hub called a revoked grant live
 - [unhashed-group](unhashed-group.md): a hub's state hash left out rows that it showed
@@ -347,6 +347,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances †
+- [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another †
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
