@@ -14,7 +14,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
-- [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 s
+- [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog

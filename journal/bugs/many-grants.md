@@ -1,4 +1,4 @@
-# many-grants: with 1.8 million live grants a start takes 6 s
+# many-grants: with 1.8 million live grants a start takes 6 to 10 s
 
 **Status:** open.
 
@@ -7,6 +7,8 @@
 **Cause.** The ledger unmade each cancelled grant under the step's lock, and a start reads every live one.
 
 **Fix.** The wait of writes is mended, and the start is not. A barrier whose forecast makes or unmakes more than 16,384 grants is worked out on a copy of the authority's state, off the lock (`ledger/speculate.go`, `authority/assume.go`). When the barrier is staged, the copy takes in what has been saved meanwhile and replaces the original. That holds for a revocation, a withdrawal, a suspension and a late mark, from a peer, a file or this device, and for the dry run. The plan passes over a thief's own grants by the operation, and the list of members for choosing peers follows on another goroutine. What is left under the lock is copying the state, and one pass over the ids of the revoked key's grants. As for rows, a backlog of barriers is taken in batches with no copy, and so is the dry run of a plan of several revocations, but for its last.
+
+With the command above, on an idle machine of 32 cores, the longest wait of a write during the revocation was 9.7 to 10.1 s in three runs before, and 0.44 to 0.62 s in three after. That is about the bar of 500 ms, and not safely below it. A start took 7.5 to 9.6 s in both. While the grants arrive, a write still waits up to about a second.
 
 A start still reads every live grant, until the thief is revoked. Nothing was built for that. It needs an index of grants by key on disk, which every verdict would then consult. Keeping grants by the operation was worked through on paper, and only moves the cost to a thief who makes one grant in each.
 
