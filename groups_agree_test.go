@@ -273,3 +273,25 @@ func TestANarrowedDeviceHasTheRolesThatItHoldsInOtherGroups(t *testing.T) {
 		t.Errorf("synced is %t with the grant in the south, and %t without it", elsewhere.Synced, here.Synced)
 	}
 }
+
+// The clerk's grant opened the south, so it lies in the root, and the clerk holds nothing of the south. It is
+// offered the first write there just before the withdrawal, and passes over it.
+func TestADeviceThatIsReinstatedWhileAwayIsNotSyncedWithoutItsGroup(t *testing.T) {
+	t.Parallel()
+	r := newRandomRun(t, 100226)
+	clerk := r.devices[len(r.devices)-1]
+	revoked := must(r.hub.Revoke(t.Context(), tidewatch.Revocation{Key: clerk.Key(), KeepNone: true}))
+	eventually(t, "the clerk hears of it", func() bool { return r.holds(clerk, *revoked.Op) })
+	must(0, clerk.Close())
+	write := must(r.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1)`))
+	must(r.hub.Do(t.Context(), tidewatch.Action{Withdraw: revoked.Op}))
+	clerk.options.Peers = r.hub.options.Listen
+	r.open(clerk)
+	eventually(t, "the clerk is synced in the south", func() bool {
+		answer := r.read(clerk, `SELECT 1`)
+		return answer.Synced && len(answer.Groups) > 0
+	})
+	if !r.holds(clerk, *write.Op) {
+		t.Fatal("it is synced, and lacks the write")
+	}
+}

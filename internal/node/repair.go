@@ -74,6 +74,9 @@ type repair struct {
 	ownLost  []op.ID // the device's own operations that are neither in the file nor back
 	trimmed  int     // how many operations the file was last cut down to, or -1
 
+	// isEnding is set once all is back. The salvage file may be gone from then on, even if its removal has failed.
+	isEnding bool
+
 	search *engine.Question // the last that was put to the peers
 	sought []op.ID          // what that asks for
 	// patience is how long the answers to a question are waited for. It doubles when some are late, since
@@ -160,6 +163,9 @@ func (r *repair) awaitNews(before outlook, pause time.Duration, retry bool) {
 
 // round brings back what it can, and reports whether the repair is over.
 func (r *repair) round(o outlook) (done bool, err error) {
+	if r.isEnding {
+		return r.end(true)
+	}
 	for again := true; again; {
 		if err := r.importSalvage(); err != nil {
 			return false, err
@@ -178,10 +184,19 @@ func (r *repair) round(o outlook) (done bool, err error) {
 	if !isWhole {
 		return false, nil
 	}
+	if !isAllBack {
+		if err := r.keepStranded(lacksOwn); err != nil {
+			return false, err
+		}
+	}
+	return r.end(isAllBack)
+}
+
+// end takes the log for whole, and removes the salvage file if all of that is back.
+func (r *repair) end(isAllBack bool) (done bool, err error) {
 	if isAllBack {
+		r.isEnding = true
 		err = oplog.EndRepair(r.folder)
-	} else {
-		err = r.keepStranded(lacksOwn)
 	}
 	if err == nil && r.readiness.get().damaged {
 		r.logger.Info("the log is repaired", "position", r.shown.position(), "stranded", r.stranded.Count)

@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -404,5 +405,29 @@ func TestBriefRunsScrubEveryPartOfALongLog(t *testing.T) {
 		if !starts[1+part*limit.ScrubOps] || len(starts) != parts || scrubStart(0) != 1 {
 			t.Fatalf("the passes begin only at %v", starts)
 		}
+	}
+}
+
+// The salvage file is removed, and the fsync of the folder then fails once.
+func TestARepairEndsThoughItsLastStepFailsOnce(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("decays", a.note("decays"))
+	b.Close()
+	decay(b.fs, "decays")
+	var isRemoved, hasFailed atomic.Bool
+	b.fs.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Remove && c.Name == oplog.SalvageFile {
+			isRemoved.Store(true)
+		}
+		if c.Kind == disktest.SyncDir && isRemoved.Load() && !hasFailed.Swap(true) {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	b = startHost(t, b.fs, b.config)
+	b.eventually("it is synced", b.synced)
+	if status := must(b.Status()); status.Reason != "" {
+		t.Fatalf("all is back, and it says: %s", status.Reason)
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The only durable copy of the request id was a note on the write's own record. The file `requests` was written at once, and fsynced only much later. A peer's copy has no note.
 
-**Fix.** `requests` is fsynced after the log, and before the answer. If that fails the write still counts, and the next one tries again. The retry of a write whose record was destroyed has its operation and its count of rows, and still no `results`, whose only copy was in that record.
+**Fix.** `requests` is fsynced before the log, and the write fails if that does. At first it was fsynced after the log, and was allowed to fail. The same search then found the bug again in 3 of about 500 seeds. The retry of a write whose record was destroyed has its operation and its count of rows, and still no `results`, whose only copy was in that record.
 
 **Test.** `TestARequestIDOutlastsAPowerCutAndTheLossOfItsWrite` in internal/node/repair_test.go. It fails without the fix with "the retry wrote again".
 

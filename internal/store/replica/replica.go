@@ -219,17 +219,17 @@ func (r *Replica) saved(b ledger.Batch) Saved {
 
 // Commit makes all that is staged durable, or forgets it.
 func (r *Replica) Commit(now time.Time) (Saved, error) {
-	if err := r.requests.beforeCommit(r.answers, r.Log.Len(), r.Aside); err != nil {
+	answers, err := r.requests.beforeCommit(r.answers, r.Log.Len(), r.Aside)
+	if err != nil {
 		r.Abort()
 		return Saved{}, fmt.Errorf("saving request ids: %w", err)
 	}
-	answers := r.answers
 	r.answers = nil
 	batch, err := r.Ledger.CommitAside(millis(now), r.Aside)
 	if err != nil {
 		return Saved{}, err
 	}
-	r.requests.afterCommit(answers, r.Aside)
+	r.requests.afterCommit(answers)
 	if batch.From == 0 && batch.To > 0 {
 		db := r.Log.DB()
 		r.Aside(func() { noteDB(r.folder, db) })

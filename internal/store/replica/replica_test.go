@@ -187,7 +187,7 @@ func TestRequestIDsAreBounded(t *testing.T) {
 	fs := disktest.New()
 	r := must(openRequests(fs, 4, 1))
 	for _, id := range strings.Split("abcdaefg", "") { // "a" is answered twice, as after a failed Commit
-		must(0, r.beforeCommit([]answer{{key: keyOfRequest(id)}}, 1, func(f func()) { f() }))
+		must(r.beforeCommit([]answer{{key: keyOfRequest(id)}}, 1, func(f func()) { f() }))
 	}
 	for _, r := range []*requests{r, must(openRequests(fs.Crash(nil), 4, 1))} {
 		var known string

@@ -80,10 +80,9 @@ func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 // requests remembers the latest answers, in a file used as a ring.
 //
 // No operation may be durable without its answer, or a retry would write twice.
-// Row changes carry theirs into the log as a memo, and the ring is fsynced just after
-// it, since damage to the log would take the memo. If that fails, the ring catches up
-// before the log has grown by lag, and Open reads that much of the log's end. The other
-// answers are fsynced before the log is.
+// So the ring is fsynced before the log is. Row changes also carry theirs into the log
+// as a memo, which has their results, and Open reads the last lag of those in case the
+// ring has been damaged.
 type requests struct {
 	folder   disk.FS
 	file     disk.File // nil until the first save
@@ -288,58 +287,42 @@ func (r *requests) syncRecalled() error {
 	return r.file.Sync()
 }
 
-// beforeCommit fsyncs the ring if the log may not otherwise grow to length.
-func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())) (err error) {
-	due := len(r.unsynced) > 0 && length-r.unsynced[0].inLog >= r.lag
-	var early []answer
-	for _, a := range answers {
-		if a.inLog == 0 || length-a.inLog >= r.lag {
-			a.serial = r.serial + uint64(len(early)) + 1
-			early = append(early, a)
-		}
+// beforeCommit fsyncs the answers of what is about to be saved, and returns those that afterCommit must be given.
+// Until then their slots stay free, so that writes which keep failing do not push older answers out.
+func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())) (inLog []answer, err error) {
+	isDue := len(r.unsynced) > 0 && length-r.unsynced[0].inLog >= r.lag
+	if !isDue && len(answers) == 0 {
+		return nil, nil
 	}
-	if !due && len(early) == 0 {
-		return nil
+	others := slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.inLog != 0 })
+	all := append(others, slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.inLog == 0 })...)
+	for i := range all {
+		all[i].serial = r.serial + uint64(i) + 1
 	}
+	others, inLog = all[:len(others)], all[len(others):]
 	// A failed fsync may have lost any earlier write, so all are made again.
 	aside(func() {
-		if err = r.saveWarnings(early); err != nil {
+		if err = r.saveWarnings(others); err != nil {
 			return
 		}
-		if err = r.write(slices.Concat(r.unsynced, early)); err == nil {
+		if err = r.write(slices.Concat(r.unsynced, all)); err == nil {
 			err = r.file.Sync()
 		}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r.unsynced = nil
-	for _, a := range early {
+	for _, a := range others {
 		r.remember(a)
 	}
-	return nil
+	return inLog, nil
 }
 
-// afterCommit remembers the answers that the log has saved. They are fsynced at
-// once, so that the ring has them if the log's end is damaged, also after a power cut.
-func (r *requests) afterCommit(answers []answer, aside func(func())) {
-	first := len(r.unsynced)
-	for _, a := range answers {
-		if known := r.byKey[a.key]; a.inLog != 0 && known.witness != a.witness {
-			r.unsynced = append(r.unsynced, r.add(a))
-		}
-	}
-	if first == len(r.unsynced) {
-		return
-	}
-	var err error
-	aside(func() {
-		if err = r.write(r.unsynced); err == nil {
-			err = r.file.Sync()
-		}
-	})
-	if err == nil { // Otherwise a later commit tries again.
-		r.unsynced = nil
+// afterCommit remembers the answers whose row changes the log has saved.
+func (r *requests) afterCommit(inLog []answer) {
+	for _, a := range inLog {
+		r.remember(a)
 	}
 }
 

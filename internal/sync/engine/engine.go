@@ -260,6 +260,7 @@ func (e *Engine) observe(now time.Time) {
 	if e.history.Generation() != e.generation {
 		e.updateNotices()
 		e.generation = e.history.Generation()
+		e.pool.NoteRevision()
 		e.reviewAccess()
 	}
 	if revivals := e.history.Revivals(); revivals != e.revivals {

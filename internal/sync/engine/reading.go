@@ -172,7 +172,10 @@ func (l *link) onStart(m *wire.Start) error {
 	l.updateShared()
 	l.noteScope(m)
 	l.caughtUp = l.caughtUp && l.refusal == "" // To have read a list that ended early says nothing of this one.
-	l.judgedIn, l.revisedAt, l.maySign = l.engine.history.Generation(), time.Time{}, true
+	l.judgedIn, l.revisedAt, l.maySign = l.engine.generation, time.Time{}, true
+	if l.engine.pool.HasStaleCopies() {
+		l.judgedIn-- // Some of its entries may be passed over on an earlier generation's verdict.
+	}
 	l.started, l.refusal, l.ours = true, m.Notice, m.Yours
 	l.credentialsDue = true
 	l.source.WrongStart, l.source.Unjudged = false, op.ID{}

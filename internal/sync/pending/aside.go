@@ -20,6 +20,8 @@ type aside struct {
 	bytes  int
 	// reviewedAt is when they were last judged.
 	reviewedAt time.Time
+	// isStale is set if what is wanted has changed since some of them were judged.
+	isStale bool
 }
 
 type asideCopy struct {
@@ -87,6 +89,12 @@ func (p *Pool) expireAside(now time.Time) {
 // asideReviewGap is how often the copies that are aside are judged again.
 const asideReviewGap = 250 * time.Millisecond
 
+// NoteRevision says that what is wanted may have changed.
+func (p *Pool) NoteRevision() { p.aside.isStale = len(p.aside.copies) > 0 }
+
+// HasStaleCopies reports whether a copy is aside that may be wanted by now. It would settle an entry of a new list too.
+func (p *Pool) HasStaleCopies() bool { return p.aside.isStale }
+
 // reviewAside drops the copies that have become wanted, and those whose seals have proved wrong.
 // A copy that is aside settles the entries of every link, so the operation cannot be fetched until
 // it has gone. How long it is otherwise kept depends on its link, which may lie.
@@ -94,7 +102,7 @@ func (p *Pool) reviewAside(now time.Time) {
 	if now.Sub(p.aside.reviewedAt) < asideReviewGap {
 		return
 	}
-	p.aside.reviewedAt = now
+	p.aside.reviewedAt, p.aside.isStale = now, false
 	for _, s := range p.sources {
 		for n := s.aside.First(); n < s.aside.End(); n++ {
 			o := s.aside.At(n).op
