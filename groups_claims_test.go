@@ -146,7 +146,7 @@ func (c *claims) checkAck(d *randomDevice, w randomWrite) {
 // checkSynced demands, for each partition that an answer calls synced, a linked peer that may have it, and all that
 // this peer held there before they linked. A write that may have been cancelled is passed over, since it need not be sent.
 func (c *claims) checkSynced(d *randomDevice) (isSynced bool) {
-	linked := linkedKeys(d)
+	linked, known := linkedKeys(d), must(d.Status()).Partitions
 	answer := c.read(d, `SELECT 1`)
 	if !answer.Synced {
 		return false
@@ -154,7 +154,9 @@ func (c *claims) checkSynced(d *randomDevice) (isSynced bool) {
 	lacked := slices.DeleteFunc(slices.Clone(c.writes), func(w randomWrite) bool { return c.holds(d, w.op) || c.isInDispute(w) })
 	linked = append(linked, linkedKeys(d)...)
 	for _, group := range append([]string{""}, randomGroups...) {
-		isCovered := group == "" || slices.Contains(answer.Groups, group) || slices.Contains(answer.Groups, "*")
+		// A hub says nothing of a group that an absent device has opened.
+		isKnown := slices.ContainsFunc(known, func(p tidewatch.Partition) bool { return p.Group != nil && *p.Group == group })
+		isCovered := group == "" || slices.Contains(answer.Groups, group) || slices.Contains(answer.Groups, "*") && isKnown
 		if !isCovered || slices.Contains(answer.UnsyncedGroups, group) {
 			continue
 		}
@@ -169,7 +171,7 @@ func (c *claims) checkSynced(d *randomDevice) (isSynced bool) {
 		isExisting := slices.ContainsFunc(c.writes, func(w randomWrite) bool { return w.group == group })
 		c.judgedSynced++
 		if isExisting && !slices.ContainsFunc(c.all(), couldVouch) {
-			c.t.Errorf("%s is synced in %q, with the peers %.12v, and lacks %v", d.Key().Short(), group, linked, lacked)
+			c.t.Errorf("%s is synced in %q, with the peers %.12v, and lacks %d writes", d.Key().Short(), group, linked, len(lacked))
 		}
 	}
 	return true
