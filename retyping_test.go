@@ -287,3 +287,30 @@ func TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
 		t.Errorf("the founder is told of %d deliveries, and has lost 1 that the retyper had not seen", len(told))
 	}
 }
+
+// Each of two thieves' deletes of the shelter would hide the task, under the reference that one of them gave it.
+func TestTwoThievesDeletesCrowdNoHonestCascadeOutOfACause(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.exec(w.hq, assignVera)
+	w.exec(w.hq, closeShelters)
+	thieves := []*tidewatch.DB{w.enrol("coordinator"), w.enrol("coordinator")}
+	for _, thief := range thieves {
+		w.carry(w.hq, thief)
+		w.exec(thief, enterGym)
+		w.exec(thief, enterTask)
+		for range 9 {
+			w.exec(thief, closeShelters)
+			w.exec(thief, enterGym)
+		}
+		w.exec(thief, closeShelters)
+		w.carry(thief, w.hq)
+	}
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	for _, thief := range thieves {
+		w.revoke(thief.Key())
+	}
+	w.want(`[]`, selectAssignments)
+}

@@ -46,12 +46,12 @@ With generations it needed three more excuses, which are gone. To search further
 - A write that sets a foreign key reads the list of its parent's inserts. An insert of a key that was used before reads that row's history, and its ancestors' if they are hidden.
 - The fold's work for a step grows with the inserts of the rows in it that have been deleted or replaced. Only a thief's allowance bounds that.
 - A delete ends the children of every insert that precedes it, also of one that its writer had not seen. So if two devices each delete a row and enter it again while they are apart, the children of the earlier are hidden, as its counts always were.
-- Two inserts that have not seen each other add up, even if one was made under a parent that has gone since.
 
 ## What remains
 
 - [many-keys-clock-lasts](bugs/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [many-keys-row-inherits](bugs/many-keys-row-inherits.md).
+- [stale-insert-adds-up](bugs/stale-insert-adds-up.md).
 - [retyped-total-adds-up](bugs/retyped-total-adds-up.md), which has no cure.
 
 Honest work on a row that only a thief had inserted goes with that row, as docs/guarantees.md has always said.

@@ -36,11 +36,12 @@ type overwriteWatch struct {
 	anchors *anchorFinder
 
 	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
-	awaited  map[op.ID]bool       // those that had not come when an insert of a watched row was taken
-	unread   bool                 // the watch was resumed, and has not read the inserts that came before
-	isStale  bool                 // the last scan may have brought an operation that a cause awaits
-	isNews   func(oplog.Pos) bool // set while the log is read again
-	recaused map[overwrite]bool   // the overwrites found then, by inserts whose causes mention news
+	mentioned map[oplog.Pos]bool   // those in the causes of inserts of watched rows
+	awaited   map[op.ID]bool       // the same, if they had not come
+	unread    bool                 // the watch was resumed, and has not read the inserts that came before
+	isStale   bool                 // the last scan may have brought an operation that a cause awaits
+	isNews    func(oplog.Pos) bool // set while the log is read again
+	recaused  map[overwrite]bool   // the overwrites found then, by inserts whose causes mention news
 
 	awareness awarenessIndex // it spares nearly every search
 	parents   []oplog.Pos    // scratch space
@@ -96,7 +97,8 @@ type overwrite struct{ own, by oplog.Pos }
 func newOverwriteWatch(self op.Key, anchors *anchorFinder) *overwriteWatch {
 	return &overwriteWatch{
 		self: self, anchors: anchors, awareness: awarenessIndex{remembered: rememberedOps},
-		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{}, awaited: map[op.ID]bool{},
+		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{},
+		mentioned: map[oplog.Pos]bool{}, awaited: map[op.ID]bool{},
 	}
 }
 
@@ -140,7 +142,7 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudged []oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
 	w.log, w.view = log, view
 	concerned, err := w.concernedBy(rejudged)
-	if err != nil || len(concerned) == 0 && !w.watchesCounts() {
+	if err != nil || len(concerned) == 0 && !w.mayBeCauses(rejudged) {
 		return w, nil, cmp.Or(err, log.Err())
 	}
 	isRejudged := make(map[oplog.Pos]bool, len(rejudged))

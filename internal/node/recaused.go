@@ -22,6 +22,7 @@ func (w *overwriteWatch) cascadeBefore(cause op.Cause, p oplog.Pos) (cascade opl
 			if at == 0 || at > w.view.Len {
 				at, w.awaited[term.Op] = 0, true
 			}
+			w.mentioned[at] = true
 			isLive := at != 0 && !w.view.Cancelled.Has(at) && slices.Contains([]string{schema.Root, w.partitionAt(p)}, w.partitionAt(at))
 			last, holds = max(last, at), holds && isLive != term.Cancelled
 		}
@@ -52,6 +53,12 @@ func (w *overwriteWatch) watchesCounts() bool {
 func isCounter(t *schema.Table, id schema.ColumnID) bool {
 	column := t.ColumnByID(id)
 	return column >= 0 && t.Columns[column].Counter
+}
+
+// mayBeCauses reports whether one of some operations may be in a cause that leaves a watched count out.
+func (w *overwriteWatch) mayBeCauses(ops []oplog.Pos) bool {
+	isMentioned := func(p oplog.Pos) bool { return w.mentioned[p] }
+	return (w.unread || slices.ContainsFunc(ops, isMentioned)) && w.watchesCounts()
 }
 
 // noteArrival is told of each operation that is taken. A watch that was resumed does not know what is

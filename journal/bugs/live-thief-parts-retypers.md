@@ -12,6 +12,6 @@ The same follows if the two hold different honest writes to the old row: when a 
 
 **Test.** `TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsAThiefsLiveWrite` and `TestAnInsertAfterACascadeAddsToThatOfADeviceWhichLacksTheOldRow` in retyping_test.go. Both give 20 for 520 without the fix. The judge of thefts no longer excuses such rows.
 
-**Cost.** The format of a change, as that page says. An insert that was concurrent with the cascade, and that the retyper had not seen, is now added to the retyped row whatever its time. That was so before only if it was the later, or if the retyper had never had the old row.
+**Cost.** The format of a change, as that page says. An insert that was concurrent with the cascade, and that the retyper had not seen, is now always added to the retyped row: [stale-insert-adds-up](stale-insert-adds-up.md).
 
 **Attempts to break it.** None yet.

@@ -15,6 +15,7 @@ In the third the honest write was beyond the bounds of its search.
 Dozens of stolen keys can still outnumber a cause: [many-keys-row-inherits](many-keys-row-inherits.md).
 
 **Test.** `TestARetypedRowInheritsNoCountsThatAThiefHadCancelled`, `TestARetypedRowInheritsNoChildThatTwoThievesHadHidden` and `TestARetypedRowInheritsNoChildHoweverOftenAThiefMovedIt` in retyping_test.go. Without the fix the first gives 405 for 5, and the others an assignment. The judge of thefts no longer excuses such rows.
+With longer stories it found that two thieves' deletes could still fill a cause (seed 130138, `-size 400`). `TestTwoThievesDeletesCrowdNoHonestCascadeOutOfACause` holds the cure of that.
 
 **Cost.** The format of a change, as that page says.
 

@@ -7,11 +7,11 @@ A stream that resumes from before the withdrawal has no `overwritten` line. A re
 
 **Cause.** After a change of verdicts, the watch read the log again only if a rejudged operation wrote a watched row or `UNIQUE` value. The delete writes the row's parent.
 
-**Fix.** If the watch has counts that a cause could leave out, it reads the log again at every change of verdicts, and tells of the inserts whose causes mention a rejudged operation. It does the same when an operation comes that such a cause awaits.
-A resumed watch learns what is awaited at its first revocation or withdrawal. So one that resumes between that and the arrival of a leftover in a cause is not told, though a replay from before is.
+**Fix.** If the watch has counts that a cause could leave out, it reads the log again when the verdict changes on an operation in a cause, and tells of the inserts whose causes mention that. It does the same when an operation comes that such a cause awaits.
+A resumed watch learns what causes mention at its first change of verdicts, revocation or withdrawal. So one that resumes between that and the arrival of a leftover in a cause is not told, though a replay from before is.
 
 **Test.** `TestAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut` and `TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome` in retyping_test.go. The first fails without the fix with "she is told of 0 deliveries, and has lost 1".
 
-**Cost.** A change stream of a device that has lately counted in a table with a foreign key or a `UNIQUE` reads the log from its oldest watched write at each change of verdicts.
+**Cost.** A change stream of a device that has lately counted in a table with a foreign key or a `UNIQUE` reads the log from its oldest watched write at the first change of verdicts after it resumes.
 
 **Attempts to break it.** None yet.

@@ -17,7 +17,8 @@ type alternative []term
 
 type term struct {
 	merge.Term
-	isTrue bool // under the present verdicts
+	isTrue bool   // under the present verdicts
+	author uint32 // of its operation, or 0 if that has not come
 }
 
 func compareTerms(a, b term) int {
@@ -28,7 +29,8 @@ func compareTerms(a, b term) int {
 }
 
 func (t term) opposite() term {
-	return term{merge.Term{Pos: t.Pos, Awaited: t.Awaited, Cancelled: !t.Cancelled}, !t.isTrue}
+	t.Cancelled, t.isTrue = !t.Cancelled, !t.isTrue
+	return t
 }
 
 var (
@@ -37,8 +39,6 @@ var (
 )
 
 func (c condition) isCertain() bool { return len(c) == 1 && len(c[0]) == 0 }
-
-func (c condition) holdsNow() bool { return slices.ContainsFunc(c, alternative.holdsNow) }
 
 // essence is the first alternative that holds now, if any does.
 func (c condition) essence() condition {
@@ -69,8 +69,7 @@ func (a alternative) implies(b alternative) bool {
 	return len(b) == 0
 }
 
-// or holds if either does. If it has to leave alternatives out, it keeps those that
-// have the fewest false terms, and then the first.
+// or holds if either does, but for what trimmed leaves out.
 func (c condition) or(other condition) condition {
 	either := slices.Clone(c)
 	for _, a := range other {
@@ -79,8 +78,50 @@ func (c condition) or(other condition) condition {
 			either = append(either, a)
 		}
 	}
-	slices.SortStableFunc(either, func(a, b alternative) int { return cmp.Compare(a.falseTerms(), b.falseTerms()) })
-	return either[:min(len(either), limit.CauseAlternatives)]
+	return either.trimmed()
+}
+
+// trimmed puts first the alternatives that have the fewest false terms, in place, and leaves out those that do not fit.
+//
+// A revocation cancels an author's operations together. So an alternative that rests on all the authors of another adds
+// little, and is left out first. Otherwise two thieves' many writes would crowd out the one that holds once they are revoked.
+func (c condition) trimmed() condition {
+	slices.SortStableFunc(c, func(a, b alternative) int {
+		return cmp.Or(cmp.Compare(a.falseTerms(), b.falseTerms()), cmp.Compare(len(a), len(b)), cmp.Compare(a.latest(), b.latest()))
+	})
+	if len(c) <= limit.CauseAlternatives {
+		return c
+	}
+	var distinct, spare condition
+	for _, a := range c {
+		if slices.ContainsFunc(distinct, a.hasAuthorsOf) {
+			spare = append(spare, a)
+		} else {
+			distinct = append(distinct, a)
+		}
+	}
+	return append(distinct, spare...)[:limit.CauseAlternatives]
+}
+
+// latest is the position of the last operation that the alternative mentions. A cut is likeliest to cancel that one.
+func (a alternative) latest() Pos {
+	if len(a) == 0 {
+		return 0
+	}
+	return a[len(a)-1].Pos
+}
+
+// hasAuthorsOf reports whether, for each term of b, a says the same of some operation by that author.
+func (a alternative) hasAuthorsOf(b alternative) bool {
+	type claim struct {
+		author            uint32
+		cancelled, isTrue bool
+	}
+	claims := make(map[claim]bool, len(a))
+	for _, t := range a {
+		claims[claim{t.author, t.Cancelled, t.isTrue}] = true
+	}
+	return !slices.ContainsFunc(b, func(t term) bool { return !claims[claim{t.author, t.Cancelled, t.isTrue}] })
 }
 
 // and holds if both do, but for the alternatives that would be too long.

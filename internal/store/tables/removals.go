@@ -88,13 +88,21 @@ func (row *loadedRow) values() []op.Value {
 	return row.table.values(nil, decodeKey(nil, []byte(row.key)), &row.Row)
 }
 
-// live holds while the operation at p is live.
-func (r *removals) live(p Pos) condition {
-	return condition{{{merge.Term{Pos: p}, r.fold.own.Live(p)}}}
+func (r *removals) termOf(t merge.Term) term {
+	if t.Pos == 0 {
+		return term{Term: t, isTrue: t.Cancelled}
+	}
+	t.Awaited = op.ID{}
+	return term{t, t.IsTrue(r.fold.own), r.fold.own.Author(t.Pos)}
 }
 
+// live holds while the operation at p is live.
+func (r *removals) live(p Pos) condition { return condition{{r.termOf(merge.Term{Pos: p})}} }
+
 // cancelled holds while the operation at p is not live.
-func (r *removals) cancelled(p Pos) condition { return condition{{r.live(p)[0][0].opposite()}} }
+func (r *removals) cancelled(p Pos) condition {
+	return condition{{r.termOf(merge.Term{Pos: p, Cancelled: true})}}
+}
 
 // stretches sums up some writes, and gives the result in the order of writes.
 func (r *removals) stretches(writes []merge.Stamp) (stretches []stretch) {
@@ -193,9 +201,9 @@ func (r *removals) prevailing(row *loadedRow, slot int, of func(merge.Stamp) con
 		case i == 0:
 			c = of(s.last)
 		case s.first != s.last:
-			c = choose(r.live(s.last.Pos)[0][0], of(s.last), c.and(r.cancelled(s.first.Pos)))
+			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), of(s.last), c.and(r.cancelled(s.first.Pos)))
 		default:
-			c = choose(r.live(s.last.Pos)[0][0], of(s.last), c)
+			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), of(s.last), c)
 		}
 	}
 	return c
@@ -382,10 +390,7 @@ func (r *removals) conditionOf(alternatives [][]merge.Term) (c condition) {
 	for _, terms := range alternatives {
 		a := make(alternative, len(terms))
 		for i, t := range terms {
-			if t.Pos != 0 {
-				t.Awaited = op.ID{}
-			}
-			a[i] = term{t, t.IsTrue(r.fold.own)}
+			a[i] = r.termOf(t)
 		}
 		c = c.or(always.and(condition{a})) // That puts the terms in order.
 	}
