@@ -51,7 +51,6 @@ const (
 	tagSigned
 	tagHeard
 	tagNotice
-	tagVoid
 	tagDropped
 )
 
@@ -107,8 +106,7 @@ var layouts = map[byte]string{
 	tagGranted:       "[b]",
 	tagProbe:         "u",
 	tagHeard:         "[88]",
-	tagNotice:        "[b]",
-	tagVoid:          "[i]",
+	tagNotice:        "iiub88u1[88]ii",
 	tagStanding:      "uuu",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",

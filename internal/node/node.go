@@ -217,7 +217,7 @@ func (n *Node) begin() error {
 		return err
 	}
 	n.logger.Info("opened", "db", n.replica.Ledger.DB(), "key", n.key, "position", log.Len())
-	n.recallNotices()
+	n.recallNotices(n.config.Signer)
 	n.watchPeers(repair != nil && !repair.loss.Mended)
 	if !n.config.Offline {
 		if err := n.Resume(); err != nil {

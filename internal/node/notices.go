@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -18,7 +19,7 @@ type noticeKeeper struct {
 }
 
 // recallNotices reads the file, before the first step.
-func (n *Node) recallNotices() {
+func (n *Node) recallNotices(signer *op.Signer) {
 	encoded, err := disk.ReadFile(n.folder, noticesFile)
 	if err == nil {
 		err = n.engine.RestoreNotices(encoded)
@@ -26,6 +27,7 @@ func (n *Node) recallNotices() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("cannot read the revocations of other groups; fetching them again from peers", "error", err)
 	}
+	n.history.Notices().IssueAs(signer)
 	n.notices.due = make(chan struct{}, 1)
 	n.busy.Go(n.keepNotices)
 }

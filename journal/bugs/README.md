@@ -149,7 +149,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [proof-restaged](proof-restaged.md): a failed save of a proof wedged the window, and then logged operations twice
 - [proposal-saved-twice](proposal-saved-twice.md): a revocation that was submitted at two replicas was logged twice at one
 - [restored-peer-vouches](restored-peer-vouches.md): a peer that was still catching up counted as level
-- [revoked-reads-root](revoked-reads-root.md): a revoked volunteer read new rows of the root through any device of another group †
+- [revoked-reads-root](revoked-reads-root.md): a revoked volunteer read new rows of the root through any device of another group
 - [second-group-credentials](second-group-credentials.md): two linked members of two groups never traded the second
 - [stale-synced](stale-synced.md): synced stayed true after the only peer had refused the device
 - [strangers-open-the-gate](strangers-open-the-gate.md): 256 strangers ended a restored replica's wait in the middle of its backlog
@@ -306,6 +306,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out †
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands †
+- [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group †
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link

@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -34,13 +36,48 @@ func newOutsider(t *testing.T) *outsider {
 	return o
 }
 
-// save adds operations to the log, and returns the notices that they make void.
-func (o *outsider) save(ops ...op.Verified) []op.ID {
+func (o *outsider) save(ops ...op.Verified) {
 	o.r.Add(ops...)
-	return o.Update()
+	o.Update()
 }
 
-func (o *outsider) hear(ops ...op.Verified) error { return o.Take(ops, false) }
+// say is a notice about the volunteer's grant, whether true or not.
+func (o *outsider) say(issuer *ledgertest.Author, revocation op.ID, round uint32, stands bool) op.Notice {
+	grants := []op.Alias{op.AliasOf(o.volunteer.Uses[0].ID())}
+	n := op.Notice{Uses: issuer.Uses[0], Group: "north", Revocation: op.AliasOf(revocation), Round: round, Stands: stands, Grants: grants}
+	issuer.Signer.SignNotice(issuer.DB, &n)
+	return n
+}
+
+func (o *outsider) hears(n op.Notice) bool {
+	isTaken, _ := o.Take(n)
+	return isTaken
+}
+
+// follower is the list of a device that holds the root and the volunteer's grant, and issues notices.
+func (o *outsider) follower(t *testing.T, a *ledgertest.Author, more ...op.Verified) *outsider {
+	f := &outsider{group: o.group, r: o.replica(t)}
+	f.r.SetFollower(a.Key(), nil)
+	f.Notices = ledger.NewNotices(f.r.Ledger)
+	f.IssueAs(a.Signer)
+	f.save(append([]op.Verified{o.grant}, more...)...)
+	return f
+}
+
+func (o *outsider) notices() (all []op.Notice) {
+	for _, chain := range o.Chains() {
+		for _, n := range chain.Notices {
+			all = append(all, n.Notice)
+		}
+	}
+	return all
+}
+
+func (o *outsider) hearFrom(peer *outsider) {
+	for _, n := range peer.notices() {
+		o.hears(n)
+	}
+}
 
 func (o *outsider) letsIn(more ...op.Verified) bool {
 	return o.isMember(o.volunteer, append([]op.Verified{o.grant}, more...))
@@ -51,35 +88,63 @@ func (o *outsider) isMember(a *ledgertest.Author, credentials []op.Verified) boo
 	return access.Member
 }
 
-func TestANoticeCountsOnlyIfItsAuthorMayRevoke(t *testing.T) {
+func TestANoticeCountsOnlyIfItsIssuerMayRevoke(t *testing.T) {
 	for role, counts := range map[[2]string]bool{
 		{"coordinator", "north"}: true, {"coordinator", "*"}: true, {"coordinator", "south"}: false, {"volunteer", "north"}: false,
 	} {
 		o := newOutsider(t)
-		author := o.enrol(o.founder, "author", role[0], role[1])
+		issuer := o.enrol(o.founder, "issuer", role[0], role[1])
 		o.save(o.last())
-		err := o.hear(in("north", author).Revoke(o.volunteer))
-		if o.letsIn() == counts || (err == nil) != counts {
-			t.Errorf("after a notice by a %s of %s, the volunteer may read: %v (%v)", role[0], role[1], o.letsIn(), err)
+		isTaken := o.hears(o.say(issuer, op.ID{1}, 0, true))
+		if o.letsIn() == counts || isTaken != counts {
+			t.Errorf("after a notice by a %s of %s, the volunteer may read: %v (taken: %v)", role[0], role[1], o.letsIn(), isTaken)
 		}
 	}
 	o := newOutsider(t)
-	impostor := in("north", o.coordinator)
-	impostor.Signer = signer("impostor")
-	if o.hear(impostor.Revoke(o.volunteer)) == nil || !o.letsIn() {
-		t.Error("a notice counts whose author uses another key's grant")
+	for _, victim := range []*ledgertest.Author{o.coordinator, o.founder} {
+		impostor := in("north", victim)
+		impostor.Signer = signer("impostor")
+		if o.hears(o.say(impostor, op.ID{1}, 0, true)) || !o.letsIn() {
+			t.Error("a notice counts whose issuer uses another key's grant")
+		}
 	}
-	if o.hear(o.grant, in("north", o.lead).Revoke(o.volunteer)) == nil {
-		t.Error("a notice was taken with an operation that its author does not use")
+	altered := o.say(o.lead, op.ID{1}, 0, false)
+	altered.Stands = true
+	if _, err := o.Take(altered); !errors.Is(err, op.ErrSignature) || !o.letsIn() {
+		t.Errorf("a notice that a relay has altered gives %v", err)
+	}
+
+	o.hears(o.say(o.lead, op.ID{1}, 0, true))
+	junior := o.enrol(o.founder, "junior", "coordinator", "south")
+	o.save(o.last())
+	o.hears(o.say(junior, op.ID{1}, 1, false))
+	if o.letsIn() {
+		t.Error("a key that may not reinstate the volunteer has overridden a notice")
+	}
+}
+
+func TestANoticeHasNothingOfItsGroupsOperations(t *testing.T) {
+	o := newOutsider(t)
+	revocation := in("north", o.coordinator).Revoke(o.volunteer)
+	hub := o.follower(t, o.lead, revocation)
+	o.hearFrom(hub)
+	if o.letsIn() {
+		t.Fatal("the volunteer may read")
+	}
+	key, grant := o.volunteer.Key(), o.volunteer.Uses[0].ID()
+	for _, n := range hub.notices() {
+		for _, secret := range [][]byte{revocation.Op().ID[:], revocation.Op().Sig[:], o.grant.Op().ID[:], grant[:], key[:]} {
+			if bytes.Contains(n.Append(nil), secret[:8]) {
+				t.Errorf("a notice has %x", secret)
+			}
+		}
 	}
 }
 
 func TestOnlyALiveSuperiorsWithdrawalAnswersANotice(t *testing.T) {
 	o := newOutsider(t)
 	revocation := in("north", o.lead).Revoke(o.volunteer)
-	if err := o.hear(revocation); err != nil {
-		t.Fatal(err)
-	}
+	o.hearFrom(o.follower(t, o.lead, revocation))
 	withdrawal := op.Withdrawal{Revocation: revocation.Op().ID}
 	if o.letsIn(o.volunteer.Next(withdrawal)) {
 		t.Error("the volunteer has withdrawn its own revocation")
@@ -96,6 +161,24 @@ func TestOnlyALiveSuperiorsWithdrawalAnswersANotice(t *testing.T) {
 	}
 }
 
+// One follower lacks the withdrawal, and hears of the other only through outsiders.
+func TestAWithdrawnRevocationCannotBeKeptAlive(t *testing.T) {
+	o := newOutsider(t)
+	revoker := in("north", o.coordinator)
+	revocation := revoker.Revoke(o.volunteer)
+	behind := o.follower(t, o.coordinator, revocation)
+	hub := o.follower(t, o.lead, revocation, revoker.Next(op.Withdrawal{Revocation: revocation.Op().ID}))
+	for range 5 {
+		hub.hearFrom(behind)
+		behind.hearFrom(hub)
+	}
+	o.hearFrom(hub)
+	o.hearFrom(behind)
+	if !o.letsIn() || len(o.notices()) > 3 {
+		t.Errorf("after %d notices the volunteer may read: %v", len(o.notices()), o.letsIn())
+	}
+}
+
 func TestANoticeEndsTheGrantsThatWereMadeUnderItsOwn(t *testing.T) {
 	o := newOutsider(t)
 	lead := in("north", o.lead)
@@ -106,67 +189,66 @@ func TestANoticeEndsTheGrantsThatWereMadeUnderItsOwn(t *testing.T) {
 	if !o.isMember(puppet, credentials) {
 		t.Fatal("the puppet is kept out from the start")
 	}
-	if err := o.hear(lead.Revoke(thief)); err != nil {
-		t.Fatal(err)
-	}
+	o.hearFrom(o.follower(t, o.lead, made, lead.Revoke(thief)))
 	if o.isMember(puppet, credentials) {
 		t.Error("a revoked key's puppet may read")
 	}
-	if o.hear(made, thief.Revoke(o.volunteer)) == nil || !o.letsIn() {
+	if o.hears(o.say(thief, op.ID{1}, 0, true)) || !o.letsIn() {
 		t.Error("the revoked key has locked out a volunteer")
 	}
 }
 
+// The thief's revocation keeps its work in the north up to a mark, which an outsider cannot follow.
 func TestARevokedThiefsNoticesFall(t *testing.T) {
 	o := newOutsider(t)
 	thief := o.enrol(o.lead, "thief", "coordinator", "north")
 	o.save(o.last())
-	notice := in("north", thief).Revoke(o.volunteer)
-	if o.hear(notice) != nil || o.letsIn() {
+	notice := o.say(thief, op.ID{1}, math.MaxUint32, true)
+	if !o.hears(notice) || o.letsIn() {
 		t.Fatal("the notice does not count")
 	}
-	o.save(o.lead.Revoke(thief))
-	if !o.letsIn() || o.Take([]op.Verified{notice}, true) == nil {
-		t.Error("a notice outlasts its author's revocation, which keeps nothing")
+	kept := in("north", thief).Next(op.Merge{})
+	o.save(o.lead.Next(op.Revocation{Grants: thief.Uses, Marks: []op.Mark{kept.Op().Mark()}}))
+	if o.hears(notice) || !o.letsIn() {
+		t.Error("a notice outlasts its issuer's revocation")
 	}
 }
 
-// The thief's revocation keeps its work in the north up to a mark, and only a follower can tell what that is.
-func TestADoubtfulNoticeCountsUntilAFollowerDeniesIt(t *testing.T) {
-	o := newOutsider(t)
-	thief := o.enrol(o.lead, "thief", "coordinator", "north")
-	o.save(o.last())
-	honest := in("north", thief)
-	kept := []op.Verified{honest.Next(op.Merge{}), honest.Next(op.Merge{})}
-	forged := in("north", thief).Revoke(o.volunteer)
-	if err := o.hear(forged); err != nil {
-		t.Fatal(err)
-	}
-	revocation := o.lead.Next(op.Revocation{Grants: thief.Uses, Marks: []op.Mark{kept[1].Op().Mark()}})
-	o.save(revocation)
-	if o.letsIn() {
-		t.Error("a notice that the cut may keep was forgotten")
-	}
-
-	hub := o.replica(t)
-	hub.Add(append(kept, revocation)...)
-	atHub := ledger.NewNotices(hub.Ledger)
-	atHub.Update()
-	if err := atHub.Take([]op.Verified{forged}, true); !errors.Is(err, ledger.ErrNoticeVoid) {
-		t.Errorf("a follower says of the forged notice: %v", err)
-	}
-	o.Deny(forged.Op().ID)
-	if o.hear(forged) == nil || !o.letsIn() {
-		t.Error("a notice that was denied still counts, or is taken again from anyone")
+func TestAFollowerCorrectsTheListWhenARevokerIsRevoked(t *testing.T) {
+	for _, isKept := range []bool{true, false} {
+		for _, issuer := range []string{"revoker", "hub"} {
+			o := newOutsider(t)
+			revoker := o.enrol(o.lead, "revoker", "coordinator", "north")
+			o.save(o.last())
+			revocation := in("north", revoker).Revoke(o.volunteer)
+			hub := o.follower(t, o.lead)
+			if issuer == "revoker" {
+				hub.hearFrom(o.follower(t, revoker, revocation))
+			}
+			hub.save(revocation)
+			o.hearFrom(hub)
+			if o.letsIn() || len(o.notices()) != 1 {
+				t.Fatalf("after %d notices the volunteer may read: %v", len(o.notices()), o.letsIn())
+			}
+			fall := op.Revocation{Grants: revoker.Uses}
+			if isKept {
+				fall.Marks = []op.Mark{revocation.Op().Mark()}
+			}
+			signed := o.lead.Next(fall)
+			hub.save(signed)
+			o.save(signed)
+			o.hearFrom(hub)
+			if o.letsIn() == isKept {
+				t.Errorf("the %s gave notice, and the revocation is kept: %v; yet the volunteer may read: %v", issuer, isKept, o.letsIn())
+			}
+		}
 	}
 }
 
 func TestANoticeCountsInAGroupThatIsHeldAndNoLongerFollowed(t *testing.T) {
 	o := newOutsider(t)
 	o.save(o.grant)
-	if err := o.hear(in("north", o.lead).Revoke(o.volunteer)); err != nil {
-		t.Fatal(err)
-	}
+	o.hearFrom(o.follower(t, o.lead, in("north", o.lead).Revoke(o.volunteer)))
 	if o.letsIn() {
 		t.Error("the volunteer may read by the stale copy of its group")
 	}
@@ -176,37 +258,52 @@ func TestANoticeCountsInAGroupThatIsHeldAndNoLongerFollowed(t *testing.T) {
 	}
 }
 
+func TestAThiefsRevocationsLeaveAWitnessRoomForItsOwn(t *testing.T) {
+	o := newOutsider(t)
+	thief := in("north", o.enrol(o.lead, "thief", "coordinator", "north"))
+	o.save(o.last())
+	puppet, planted := thief.Enrol(signer("puppet"), "volunteer", "north")
+	flood := []op.Verified{planted}
+	for range limit.NoticeChainBytes / (limit.NoticeBytes / limit.Notices) {
+		flood = append(flood, thief.Revoke(puppet))
+	}
+	hub := o.follower(t, o.lead, flood...)
+	hub.save(in("north", o.lead).Revoke(o.volunteer))
+	o.hearFrom(hub)
+	if o.letsIn() {
+		t.Error("the hub had no room for word of its own revocation")
+	}
+}
+
 func TestAThiefAndItsPuppetsCrowdOutOnlyTheirOwnNotices(t *testing.T) {
 	o := newOutsider(t)
 	thief := o.enrol(o.founder, "thief", "lead", "*")
 	o.save(o.last())
-	var many op.Revocation
-	for i := range uint32(limit.Grants - 1) {
-		many.Grants = append(many.Grants, op.GrantRef{Op: o.grant.Op().ID, Index: i + 1})
+	many := op.Notice{Group: "north", Stands: true}
+	for i := range uint32(limit.Grants) {
+		many.Grants = append(many.Grants, op.AliasOf(op.GrantRef{Index: i}.ID()))
 	}
 	for i, refused := 0, 0; refused < 3; i++ {
 		puppet := o.enrol(thief, fmt.Sprint("puppet", i), "coordinator", "north")
 		o.save(o.last())
-		author, taken := in("north", puppet), 0
-		for o.hear(author.Next(many)) == nil {
-			taken++
+		many.Uses, many.Round = puppet.Uses[0], 0
+		for puppet.Signer.SignNotice(puppet.DB, &many); o.hears(many); puppet.Signer.SignNotice(puppet.DB, &many) {
+			many.Round++
 		}
-		if bytes := taken * author.Next(many).Op().Size(); bytes > limit.NoticeChainBytes {
-			t.Fatalf("one key has had %d bytes kept", bytes)
-		} else if bytes < limit.NoticeChainBytes*9/10 {
+		if kept := int(many.Round) * len(many.Append(nil)); kept > limit.NoticeChainBytes {
+			t.Fatalf("one key has had %d bytes kept", kept)
+		} else if kept < limit.NoticeChainBytes*9/10 {
 			refused++
 		}
 	}
-	if err := o.hear(in("north", o.coordinator).Revoke(o.volunteer)); err != nil || o.letsIn() {
-		t.Errorf("an honest notice has no room: %v", err)
+	if !o.hears(o.say(o.coordinator, op.ID{1}, 0, true)) || o.letsIn() {
+		t.Error("an honest notice has no room")
 	}
-	bytes := 0
-	for _, chain := range o.Chains() {
-		for _, n := range chain.Notices {
-			bytes += len(n.Ops[0])
-		}
+	kept := 0
+	for _, n := range o.notices() {
+		kept += len(n.Append(nil))
 	}
-	if bytes > limit.NoticeBytes {
-		t.Errorf("%d bytes are kept", bytes)
+	if kept > limit.NoticeBytes {
+		t.Errorf("%d bytes are kept", kept)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A NoticeChain is the notices by one author in one group.
+// A NoticeChain is the notices by one issuer in one group.
 type NoticeChain struct {
 	Tag     uint64    // the start of the chain's tag
 	Sum     uint64    // of the starts of their ids
@@ -25,13 +25,11 @@ type NoticeChain struct {
 // level of the tree of grants, so that a thief and its puppets crowd out only each other.
 type noticeBook struct {
 	byID    map[op.ID]*Notice
-	byGrant map[op.GrantRef][]*Notice
+	byGrant map[op.Alias][]*Notice
 	chains  []*NoticeChain // by Tag
 	shares  noticeShare
-	denied  map[op.ID]bool // those that a follower of their group has called void
 
-	changes    uint64 // counts additions and removals
-	overflowed bool   // one has been left out since the last removal
+	changes uint64 // counts additions and removals
 }
 
 // A noticeShare is what some key has signed, or all those whom it has enrolled.
@@ -42,7 +40,7 @@ type noticeShare struct {
 }
 
 func newNoticeBook() noticeBook {
-	return noticeBook{byID: map[op.ID]*Notice{}, byGrant: map[op.GrantRef][]*Notice{}, denied: map[op.ID]bool{}}
+	return noticeBook{byID: map[op.ID]*Notice{}, byGrant: map[op.Alias][]*Notice{}}
 }
 
 // Changes is greater whenever a notice has come or gone.
@@ -52,26 +50,26 @@ func (b *noticeBook) Changes() uint64 { return b.changes }
 func (b *noticeBook) Chains() []*NoticeChain { return b.chains }
 
 func (b *noticeBook) all() []*Notice {
-	return slices.SortedFunc(maps.Values(b.byID), func(m, n *Notice) int { return cmp.Compare(m.Serial, n.Serial) })
+	return slices.SortedFunc(maps.Values(b.byID), compareSerials)
+}
+
+func compareSerials(m, n *Notice) int { return cmp.Compare(m.Serial, n.Serial) }
+
+// withoutNotice takes a notice out of a list that has it, and is in the order of Serial. The newest is the cheapest to take.
+func withoutNotice(list []*Notice, n *Notice) []*Notice {
+	i, _ := slices.BinarySearchFunc(list, n, compareSerials)
+	return slices.Delete(list, i, i+1)
 }
 
 // cost is what a notice is charged. The least charge bounds their number, and that of chains.
-func (n *Notice) cost() (bytes int) {
-	for _, encoded := range n.Ops {
-		bytes += len(encoded)
-	}
-	return max(bytes, limit.NoticeBytes/limit.Notices)
-}
+func (n *Notice) cost() int { return max(n.size, limit.NoticeBytes/limit.Notices) }
 
-func (n *Notice) tag() uint64 {
-	o := n.revocation()
-	sum := sha256.Sum256(slices.Concat(o.Author[:], []byte(o.Partition)))
+func tagOf(n op.Notice) uint64 {
+	sum := sha256.Sum256(slices.Concat(n.Issuer[:], []byte(n.Group)))
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
-func (n *Notice) check() uint64 { return binary.LittleEndian.Uint64(n.revocation().ID[:]) }
-
-func (n *Notice) revoked() []op.GrantRef { return n.revocation().Body.(op.Revocation).Grants }
+func (n *Notice) check() uint64 { return binary.LittleEndian.Uint64(n.id[:]) }
 
 func (n *Notice) path() []op.Key { return append(slices.Clip(n.sponsors), op.Key{}) }
 
@@ -79,15 +77,26 @@ func (b *noticeBook) findChain(tag uint64) (at int, found bool) {
 	return slices.BinarySearchFunc(b.chains, tag, func(c *NoticeChain, tag uint64) int { return cmp.Compare(c.Tag, tag) })
 }
 
+// chainBytes is what is charged to the chain that a notice would join.
+func (b *noticeBook) chainBytes(n op.Notice) int {
+	if at, found := b.findChain(tagOf(n)); found {
+		return b.chains[at].bytes
+	}
+	return 0
+}
+
 // add reports whether there was room for a notice.
 func (b *noticeBook) add(n *Notice) bool {
-	at, found := b.findChain(n.tag())
+	if b.byID[n.id] != nil {
+		return true
+	}
+	at, found := b.findChain(tagOf(n.Notice))
 	if !found {
-		b.chains = slices.Insert(b.chains, at, &NoticeChain{Tag: n.tag()})
+		b.chains = slices.Insert(b.chains, at, &NoticeChain{Tag: tagOf(n.Notice)})
 	}
 	chain := b.chains[at]
 	if chain.bytes+n.cost() > limit.NoticeChainBytes {
-		chain.Full, b.overflowed = true, true
+		chain.Full = true
 		return false
 	}
 	before := b.changes
@@ -96,16 +105,15 @@ func (b *noticeBook) add(n *Notice) bool {
 	chain.Notices = append(chain.Notices, n)
 	chain.Sum += n.check()
 	chain.bytes += n.cost()
-	b.byID[n.revocation().ID] = n
-	for _, ref := range n.revoked() {
-		b.byGrant[ref] = append(b.byGrant[ref], n)
+	b.byID[n.id] = n
+	for _, alias := range n.Grants {
+		b.byGrant[alias] = append(b.byGrant[alias], n)
 	}
 	b.shares.add(n, n.path())
 
 	for b.shares.bytes > limit.NoticeBytes {
 		evicted := b.shares.newestOfLargest(n.path())
 		b.remove(evicted)
-		b.overflowed = true
 		if evicted != n {
 			continue
 		}
@@ -118,24 +126,21 @@ func (b *noticeBook) add(n *Notice) bool {
 }
 
 func (b *noticeBook) remove(n *Notice) {
-	isIt := func(other *Notice) bool { return other == n }
 	b.changes++
-	b.overflowed = false
-	at, _ := b.findChain(n.tag())
+	at, _ := b.findChain(tagOf(n.Notice))
 	chain := b.chains[at]
-	chain.Notices = slices.DeleteFunc(chain.Notices, isIt)
+	chain.Notices = withoutNotice(chain.Notices, n)
 	chain.Sum -= n.check()
 	chain.bytes -= n.cost()
 	chain.Full = false
 	if len(chain.Notices) == 0 {
 		b.chains = slices.Delete(b.chains, at, at+1)
 	}
-	delete(b.byID, n.revocation().ID)
-	delete(b.denied, n.revocation().ID)
-	for _, ref := range n.revoked() {
-		b.byGrant[ref] = slices.DeleteFunc(b.byGrant[ref], isIt)
-		if len(b.byGrant[ref]) == 0 {
-			delete(b.byGrant, ref)
+	delete(b.byID, n.id)
+	for _, alias := range n.Grants {
+		b.byGrant[alias] = withoutNotice(b.byGrant[alias], n)
+		if len(b.byGrant[alias]) == 0 {
+			delete(b.byGrant, alias)
 		}
 	}
 	b.shares.remove(n, n.path())
@@ -159,7 +164,7 @@ func (s *noticeShare) add(n *Notice, path []op.Key) {
 func (s *noticeShare) remove(n *Notice, path []op.Key) {
 	s.bytes -= n.cost()
 	if len(path) == 0 {
-		s.notices = slices.DeleteFunc(s.notices, func(other *Notice) bool { return other == n })
+		s.notices = withoutNotice(s.notices, n)
 		return
 	}
 	next := s.below[path[0]]

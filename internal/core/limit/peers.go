@@ -100,6 +100,5 @@ var (
 const (
 	NoticeBytes      = 8 << 20 // in all
 	Notices          = 16_384  // in all, since each counts as at least NoticeBytes / Notices
-	NoticeChainBytes = 1 << 20 // by one author in one group
-	NoticeOps        = 64      // operations in one
+	NoticeChainBytes = 1 << 20 // by one issuer in one group
 )

@@ -80,8 +80,6 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		l.onHeard(now, m)
 	case *wire.Notice:
 		return l.onNotice(m)
-	case *wire.Void:
-		l.onVoid(m)
 	case *wire.Dropped:
 		return l.onDropped(m)
 	default:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -45,17 +44,10 @@ const (
 	strangersChains = 2048
 )
 
-// updateNotices takes in the revocations that have been saved, and tells the peers of any notice that those make void.
+// updateNotices takes in the revocations that have been saved.
 func (e *Engine) updateNotices() {
-	if e.notices == nil {
-		return
-	}
-	for void := range slices.Chunk(e.notices.Update(), wire.MaxWanted) {
-		for _, l := range e.links {
-			if l.heard != nil && l.permit.member {
-				l.out.add(&wire.Void{IDs: void})
-			}
-		}
+	if e.notices != nil {
+		e.notices.Update()
 	}
 }
 
@@ -118,7 +110,7 @@ func (l *link) sendNotices(now time.Time, queued int) {
 				e.wakeBy(now.Add(tick))
 				return
 			}
-			l.out.add(&wire.Notice{Ops: n.Ops})
+			l.out.add(&wire.Notice{Notice: n.Notice})
 			l.spendReads(now, (l.out.size()-before)/bytesPerRead)
 			told.serial = n.Serial
 			l.heard[chain.Tag] = told
@@ -132,49 +124,22 @@ func (l *link) onNotice(m *wire.Notice) error {
 	if l.askedAt.IsZero() {
 		return errors.New("a notice that was not asked for")
 	}
-	revocation, err := op.Skim(m.Ops[len(m.Ops)-1])
+	l.source.Waste++
+	isTaken, err := e.notices.Take(m.Notice)
 	if err != nil {
 		return fmt.Errorf("a notice: %w", err)
 	}
-	vouched := e.notices.SpeaksFor(l.peer.Key, revocation.Partition)
-	if e.notices.Has(revocation.ID) {
-		l.source.Waste++
-		if vouched {
-			e.notices.Affirm(revocation.ID)
-		}
-		return nil
-	}
-	l.source.Waste += len(m.Ops)
-	verified, err := e.verifyCredentials(m.Ops)
-	if err != nil {
-		return err
-	}
-	switch err := e.notices.Take(verified, vouched); {
-	case errors.Is(err, ledger.ErrNoticeVoid):
-		if l.permit.member {
-			l.out.add(&wire.Void{IDs: []op.ID{revocation.ID}})
-		}
-	case errors.Is(err, ledger.ErrNoticePutOff) && !l.missed:
+	if !isTaken && !l.missed {
 		l.missed, l.missedIn = true, e.history.Generation()
 	}
 	return nil
-}
-
-func (l *link) onVoid(m *wire.Void) {
-	notices := l.engine.notices
-	l.source.Waste += len(m.IDs)
-	for _, id := range m.IDs {
-		if notices != nil && notices.SpeaksFor(l.peer.Key, notices.GroupOf(id)) {
-			notices.Deny(id)
-		}
-	}
 }
 
 // EncodeNotices returns all the notices, for RestoreNotices in a later run.
 func (e *Engine) EncodeNotices() (encoded []byte) {
 	for _, chain := range e.notices.Chains() {
 		for _, n := range chain.Notices {
-			encoded = (&wire.Notice{Ops: n.Ops}).Append(encoded)
+			encoded = (&wire.Notice{Notice: n.Notice}).Append(encoded)
 		}
 	}
 	return encoded
@@ -187,12 +152,10 @@ func (e *Engine) RestoreNotices(encoded []byte) (damage error) {
 		if !isNotice {
 			return cmp.Or(err, errors.New("it holds something other than notices"))
 		}
-		verified, err := e.verifyCredentials(notice.Ops)
-		if err != nil {
+		// One that no longer counts is rightly left out.
+		if _, err := e.notices.Take(notice.Notice); err != nil {
 			damage = err
-			continue
 		}
-		_ = e.notices.Take(verified, true) // One that no longer counts is rightly left out.
 	}
 	return damage
 }

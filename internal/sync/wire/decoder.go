@@ -90,7 +90,6 @@ var makers = [tagLimit]func() Message{
 	tagSigned:        fresh[Signed],
 	tagHeard:         fresh[Heard],
 	tagNotice:        fresh[Notice],
-	tagVoid:          fresh[Void],
 	tagDropped:       fresh[Dropped],
 }
 

@@ -90,7 +90,6 @@ const (
 	tagSigned
 	tagHeard
 	tagNotice
-	tagVoid
 	tagDropped
 	tagLimit
 )

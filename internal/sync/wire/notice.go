@@ -11,7 +11,7 @@ import (
 // Heard asks for the notices that the reader lacks, and for all that come later.
 type Heard struct{ Chains []ChainSum }
 
-// A ChainSum stands for the notices that the reader has by one author in one group.
+// A ChainSum stands for the notices that the reader has by one issuer in one group.
 type ChainSum struct {
 	Tag uint64
 	Sum uint64 // zero if it has no room for more
@@ -32,18 +32,8 @@ func (m *Heard) read(r *codec.Reader) {
 	}
 }
 
-// Notice has the full forms of the operations in a group that made a revoker's grants, and then of its revocation there.
-type Notice struct{ Ops [][]byte }
+// Notice carries one entry of the revocation list.
+type Notice struct{ op.Notice }
 
-func (m *Notice) Append(b []byte) []byte { return appendOps(append(b, tagNotice), m.Ops) }
-
-func (m *Notice) read(r *codec.Reader) {
-	m.Ops = readOps(r, limit.NoticeOps)
-	atLeastOne(r, len(m.Ops))
-}
-
-// Void says that some revocations are cancelled, in groups that the sender follows.
-type Void struct{ IDs []op.ID }
-
-func (m *Void) Append(b []byte) []byte { return appendIDs(append(b, tagVoid), m.IDs) }
-func (m *Void) read(r *codec.Reader)   { m.IDs = readIDs(r, MaxWanted) }
+func (m *Notice) Append(b []byte) []byte { return m.Notice.Append(append(b, tagNotice)) }
+func (m *Notice) read(r *codec.Reader)   { m.Notice = op.ReadNotice(r) }

@@ -12,9 +12,9 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
-// A thief shows another group a revocation on a branch that its own group never sees. It is then revoked with
+// A thief gives another group notice of a revocation on a branch that its own group never sees. It is then revoked with
 // a cut which, for all that an outsider can tell, keeps that. The victim must be let in again once a hub is in reach.
-func TestAHubVoidsANoticeThatARevokedThiefForged(t *testing.T) {
+func TestANoticeThatAThiefForgedFallsWithIt(t *testing.T) {
 	w := newWorldOf(examples.FloodGroups, 1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	enrol := func(name, role, scope string) *ledgertest.Author {
