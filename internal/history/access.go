@@ -148,9 +148,6 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 // Credentials is the full forms of the operations that show this device to be a member, in causal order.
 func (h *History) Credentials() [][]byte { return h.encode(h.ledger.Credentials(h.own)) }
 
-// IsReinstated reports whether this device is a member that was once revoked, or fell with its granter.
-func (h *History) IsReinstated() bool { return h.ledger.IsReinstated(h.own) }
-
 // Granted is Credentials for a peer's grant in a group. It is nil if the grant comes before from.
 func (h *History) Granted(peer op.Key, group string, from Index) [][]byte {
 	chain := h.ledger.CredentialsIn(peer, group)

@@ -9,6 +9,7 @@ A † marks a fix that nobody but its author has tried to break yet.
 The [README](../../README.md#known-issues) says what each means for a user.
 
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
+- [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
@@ -248,7 +249,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself †
-- [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each took the other for revoked did not sync until a third brought the news †
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others †

@@ -1,18 +1,23 @@
-# both-seem-revoked: two reinstated devices that each took the other for revoked did not sync until a third brought the news
+# both-seem-revoked: two reinstated devices that each take the other for revoked do not sync until a third brings the news
 
-**Status:** fixed.
+**Status:** open.
 
-**How it showed.** Both were revoked, and each had heard only of the withdrawal of its own revocation. Linked to each other alone, neither got anything. So it was too if each had a new grant.
+**How it showed.** Both were revoked, and each has heard only of the withdrawal of its own revocation. Linked to each other alone, neither gets anything.
 
-**Cause.** A device showed its credentials to no key that it knew as revoked. That kept nothing from a thief, who is shown the same credentials when it calls under a fresh key, as [groups.md](../../docs/groups.md#who-can-read-what) says.
+**Cause.** This is what is left of [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md), with the three cases that it lists. A device shows its credentials to no key that it knows as revoked.
 
-**Fix.** A device shows its credentials to a former member that has proved that it has read the genesis, in two cases. One is that it was once revoked itself, so that somebody goes first. The other is that the peer has shown a live superior's
-withdrawal or revocation, or a proof, that is not held here. That covers the reinstatements that [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md) could not judge. The peer then lets it read, and it gets the news with the rest.
-What a former member may read from the log has not changed.
+**What was tried.** A device that was once revoked itself went first, and so did one that was shown a live superior's revocation or withdrawal that it lacked. The two then synced, and so did a device
+whose reinstatement could not be judged. But a key that was still revoked got the same credentials, with operations from after its revocation, which is promised never to happen. It could have had them under a fresh key.
+Even so the change was undone, since a leak is for good, and this wait ends with any third device.
 
-**Test.** `TestTwoDevicesThatTakeEachOtherForRevokedSync` in internal/testing/sim/opening_test.go is the reproduction, with 30 s in place of a minute. Without the fix it fails with "neither has anything of the other's", as does
-`TestADeviceWhoseReinstatementCannotBeJudgedSyncsWithANewcomer`, where the cut is not held. A revoker that fell by a proof has no test. `TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne` holds the other side.
+**Why no fix is possible.** Take two histories in which this device holds the same operations. In one its peer has been reinstated, and in the other it is still a thief. They differ only by an operation that the peer holds,
+and that is later than this device's own revocation. So the peer may not show it until it knows that this device is reinstated, and this device is in the same position. Whichever goes first gives the thief of the
+other history something from after its revocation. Only a secure computation between the two, in which neither shows anything unless both can, would get round that. The argument does not cover the three cases that
+cannot be judged, where one side does speak. There, what it shows could as well be shown by a key that is still revoked, unless it brought the whole cut or proof too. That was not built.
 
-**Cost.** In those two cases a revoked key sees, under its own name, the operations that made and reinstated one device's grant, which may be later than its revocation. It could already see them under any other.
+**Test.** `TestBugTwoDevicesThatTakeEachOtherForRevokedNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail, as is the test beside it, where a cut is not held.
+`TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne` in opening_test.go holds the promise.
 
-**Attempts to break it.** None yet.
+**Cost.** None.
+
+**Attempts to break it.** A reviewer who did not write the attempt found, by reading, that it broke the promise, and undid it.

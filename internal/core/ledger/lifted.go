@@ -47,33 +47,6 @@ func (l *Ledger) withLifters(grant authority.GrantID) []Pos {
 	return chain
 }
 
-// IsReinstated reports whether a key is a member that a peer may take for a former one: a revocation
-// names a grant of its own or one above it, or a grant that it has used has ended.
-func (l *Ledger) IsReinstated(k op.Key) bool {
-	g, isMember := l.someGrant(k)
-	if !isMember || g.ID == authority.Founders {
-		return false
-	}
-	for range l.authority.RevokedGrants(k) {
-		return true
-	}
-	if slices.ContainsFunc(l.lastUsed(k), func(used authority.GrantID) bool { return l.endOf(used).since != 0 }) {
-		return true
-	}
-	grants := []authority.GrantID{g.ID}
-	for _, maker := range l.credentialsOf(g.ID) {
-		grants = append(grants, l.source.Op(maker).Uses...)
-	}
-	for _, id := range grants {
-		for _, r := range l.revocationsOf(id) {
-			if !l.view.stands(r.pos) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func (l *Ledger) areFewAndSmall(ops []Pos) bool {
 	bytes := 0
 	for _, p := range ops {

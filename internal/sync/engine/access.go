@@ -113,7 +113,6 @@ func (l *link) onCredentials(m *wire.Credentials) error {
 	if err != nil {
 		return err
 	}
-	l.showedLifter = l.showedLifter || slices.ContainsFunc(verified, l.mayLift)
 	all := slices.Clone(l.credentials)
 	for _, v := range verified {
 		if !slices.ContainsFunc(all, func(kept op.Verified) bool { return kept.Op().ID == v.Op().ID }) {
@@ -162,7 +161,7 @@ func verifyCredentials(fullForms [][]byte, verify func([]*op.Op) []op.Verified) 
 // the genesis, and that has no link yet. It returns nil if there are none, or the peer may not see them.
 func (e *Engine) EncodeCredentials(peer op.Key) []byte {
 	c := e.credentialFor(schema.Root)
-	if c.ops == nil || !e.mayShowInsider(e.permitFor(e.history.Access(peer, limit.Rules, nil))) {
+	if c.ops == nil || !mayShowInsider(e.permitFor(e.history.Access(peer, limit.Rules, nil))) {
 		return nil
 	}
 	return wire.Frame(&wire.Credentials{Ops: c.ops})
@@ -182,26 +181,8 @@ func DecodeCredentials(encoded []byte) ([]op.Verified, error) {
 }
 
 // mayShowInsider reports whether a peer that has read the genesis, and has that permit, may see this device's credentials.
-//
-// A former member is shown nothing from after its revocation, as a rule. But two devices that were
-// both reinstated would then wait for each other for ever. So one that was once revoked itself goes
-// first. A thief gains nothing by that, since under a fresh key it is an unknown insider.
-func (e *Engine) mayShowInsider(p permit) bool {
-	return p.member || !p.allowed() || e.history.IsReinstated()
-}
-
-// mayLift reports whether a credential that is not held is a live superior's revocation or withdrawal, or a proof
-// against another key. The peer has then heard of something that may have reinstated it, even if that cannot be judged here.
-func (l *link) mayLift(v op.Verified) bool {
-	h, o := l.engine.history, v.Op()
-	switch o.Body.Kind() {
-	case op.KindRevocation, op.KindWithdrawal:
-		return h.Find(o.ID) == 0 && h.Wanted(o) && h.CanRevoke(o.Author, o.Uses)
-	case op.KindProof:
-		return h.Find(o.ID) == 0 && h.Wanted(o) && o.Evidence[0].Author != l.peer.Key
-	}
-	return false
-}
+// A former member may not, since they may be later than its revocation.
+func mayShowInsider(p permit) bool { return p.member || !p.allowed() }
 
 // canShow reports whether there are credentials, and they fit in one message.
 func canShow(credentials [][]byte) bool {
@@ -247,7 +228,7 @@ func (l *link) showCredentials() {
 	if !l.credentialsDue {
 		return
 	}
-	knownOrProved := l.permit.member || l.provedInsider && (l.showedLifter || e.mayShowInsider(l.permit))
+	knownOrProved := l.permit.member || l.provedInsider && mayShowInsider(l.permit)
 	if !knownOrProved && (e.history.Len() > 0 || !l.peer.Dialled) {
 		return
 	}

@@ -48,8 +48,6 @@ type History interface {
 	Access(peer op.Key, rules uint64, credentials []op.Verified) history.Access
 	// Credentials is the full forms of the operations that made this device's grants.
 	Credentials() [][]byte
-	// IsReinstated reports whether this device is a member that was once revoked, or fell with its granter.
-	IsReinstated() bool
 	// Granted is Credentials for a peer's grant in a group, or nil if the grant comes before from.
 	Granted(peer op.Key, group string, from dag.Index) [][]byte
 	// Expect makes a group wanted, if these operations made a grant in it for this device.

@@ -24,7 +24,6 @@ type sending struct {
 
 	credentials     []op.Verified // that show the peer to be a member, or a former one
 	credentialsSeen int           // the number of Credentials messages
-	showedLifter    bool          // one of them had an operation for which mayLift holds
 	grantsShown     []string      // the groups for which the peer has been sent a Granted
 
 	stating

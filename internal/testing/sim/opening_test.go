@@ -229,59 +229,7 @@ func TestADeviceWhoseRevocationWasLiftedSyncsWithANewcomer(t *testing.T) {
 	}
 }
 
-// Two devices were revoked, and each has heard only of its own reinstatement.
-func TestTwoDevicesThatTakeEachOtherForRevokedSync(t *testing.T) {
-	for _, way := range []string{"withdrawn", "granted again"} {
-		t.Run(way, func(t *testing.T) {
-			w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
-			defer w.close()
-			coordinators, volunteers := w.enrol("coordinator", 2), w.enrol("volunteer", 2)
-			var news []op.Verified
-			for i, coordinator := range coordinators {
-				revocation := coordinator.Revoke(volunteers[i])
-				w.base = append(w.base, revocation)
-				var body op.Body = op.Withdrawal{Revocation: revocation.Op().ID}
-				if way == "granted again" {
-					body = op.Grants{{Key: volunteers[i].Key(), Role: "volunteer", Scope: group}}
-				}
-				news = append(news, coordinator.Next(body))
-			}
-			a, b := w.newNode(volunteers[0]), w.newNode(volunteers[1])
-			a.start(slices.Concat(w.base, news[:1])...)
-			b.start(slices.Concat(w.base, news[1:])...)
-			w.join(a, b)
-			w.Run(30 * time.Second)
-			if w.err != nil || a.history.Find(news[1].Op().ID) == 0 || b.history.Find(news[0].Op().ID) == 0 {
-				t.Errorf("neither has anything of the other's: %v", w.err)
-			}
-		})
-	}
-}
-
-// The newcomer lacks the cut of the revocation that reinstated its peer, and so cannot judge it.
-func TestADeviceWhoseReinstatementCannotBeJudgedSyncsWithANewcomer(t *testing.T) {
-	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
-	defer w.close()
-	coordinators, lead, found := w.enrol("coordinator", 2), w.enrol("lead", 1)[0], w.enrol("volunteer", 1)[0]
-	south, thief := coordinators[0], coordinators[1]
-	owner := *thief
-	kept := owner.Next(ledgertest.Shelter(group, "kept"))
-	revocation := thief.Revoke(found)
-	lifter := lead.Revoke(thief, kept)
-	w.base = append(w.base, revocation)
-	newcomer, firstGrant := south.Enrol(ledgertest.Signer("newcomer"), "volunteer", group, revocation)
-
-	a, b := w.newNode(found), w.newNode(newcomer)
-	a.start(slices.Concat(w.base, []op.Verified{kept, lifter})...)
-	b.start(slices.Concat(w.base, []op.Verified{firstGrant})...)
-	w.join(a, b)
-	w.Run(30 * time.Second)
-	if w.err != nil || a.history.Find(firstGrant.Op().ID) == 0 || b.history.Find(lifter.Op().ID) == 0 {
-		t.Errorf("neither has anything of the other's: %v", w.err)
-	}
-}
-
-// One device was reinstated, and shows its credentials. The other is still revoked, and must get no operation for that.
+// One device was reinstated. The other is still revoked, and must not get even the withdrawal, which is among the first one's credentials.
 func TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne(t *testing.T) {
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
@@ -296,5 +244,8 @@ func TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne(t *testing.T) {
 	w.Run(30 * time.Second)
 	if w.err != nil || b.history.Find(later[0].Op().ID) != 0 || b.history.Find(later[1].Op().ID) != 0 {
 		t.Errorf("the revoked device holds something from after its revocation: %v", w.err)
+	}
+	if a.engine.EncodeCredentials(volunteers[1].Key()) != nil {
+		t.Error("the revoked device is shown credentials from after its revocation")
 	}
 }

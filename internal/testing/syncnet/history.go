@@ -332,6 +332,3 @@ func (h *History) Keeps(group string) bool {
 
 // Notices is nil, since this history has no revocations in groups.
 func (h *History) Notices() *ledger.Notices { return nil }
-
-// IsReinstated is false, since this history withdraws nothing.
-func (h *History) IsReinstated() bool { return false }
