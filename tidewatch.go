@@ -130,6 +130,8 @@ type Options struct {
 	Peers []string
 	// NoDiscovery dials only the addresses given, never one that was learnt.
 	NoDiscovery bool
+	// NoDialling dials none of the peers that were given or learnt before the replica joined the network. They are kept for a later run.
+	NoDialling bool
 	// Congestion is TCP's congestion control: "bbr", "cubic" or "auto".
 	Congestion string
 	// Follow, if not empty, narrows a database with groups to those, beside the root.
@@ -193,7 +195,7 @@ func Open(dir string, o Options) (*DB, error) {
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
-		Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk,
+		NoDialling: o.NoDialling, Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

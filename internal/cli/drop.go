@@ -27,7 +27,7 @@ The replica copies all that it keeps, and answers nothing meanwhile.`,
 			if err := g.needKey(); err != nil {
 				return err
 			}
-			options.Listen = []string{usualListen(g.dir)}
+			listenAsUsual(g.dir, &options)
 			c, err := g.attachWith(ctx, options)
 			if err != nil {
 				return err

@@ -199,12 +199,17 @@ func (g *globals) attachListening(ctx context.Context) (*client.Client, error) {
 		c.Patience = g.wait
 		return c, nil
 	}
-	c, err := g.attachWith(ctx, tidewatch.Options{Offline: true, NoDiscovery: true, Listen: []string{usualListen(g.dir)}})
+	options := tidewatch.Options{Offline: true, NoDialling: true}
+	listenAsUsual(g.dir, &options)
+	c, err := g.attachWith(ctx, options)
 	if err != nil || c.Local == nil {
 		return c, err
 	}
 	if err := c.Local.Resume(); err != nil {
 		return nil, errors.Join(err, c.Close())
+	}
+	if status, err := c.Local.Status(); err == nil {
+		rememberListen(g.dir, options.Listen[0], status.Addrs) // on a full disk, the port just changes
 	}
 	return c, nil
 }

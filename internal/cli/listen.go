@@ -42,6 +42,12 @@ func usualListen(dir string) string {
 	return fresh
 }
 
+// listenAsUsual sets the address that usualListen gives. Another process may take that before it is bound,
+// and then any port will do, unless TIDEWATCH_LISTEN has one.
+func listenAsUsual(dir string, o *tidewatch.Options) {
+	o.Listen, o.AnyPort = []string{usualListen(dir)}, strings.HasSuffix(freshListen(), ":0")
+}
+
 // freshListen is where a replica listens that has no address to go back to.
 func freshListen() string { return cmp.Or(os.Getenv("TIDEWATCH_LISTEN"), "0.0.0.0:0") }
 

@@ -83,7 +83,7 @@ func (f *serveFlags) parse(g *globals) (err error) {
 		return err
 	}
 	if len(f.options.Listen) == 0 {
-		f.options.Listen, f.options.AnyPort = []string{usualListen(g.dir)}, strings.HasSuffix(freshListen(), ":0")
+		listenAsUsual(g.dir, &f.options)
 	}
 	for i, origin := range f.origins {
 		if f.origins[i], err = api.ParseOrigin(origin); err != nil {

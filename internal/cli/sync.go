@@ -32,7 +32,7 @@ It fails if nothing moves for as long as --wait.`,
 			if err := g.needKey(); err != nil {
 				return err
 			}
-			options.Listen = []string{usualListen(g.dir)}
+			listenAsUsual(g.dir, &options)
 			c, err := g.attachWith(ctx, options)
 			if err != nil {
 				return err

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -157,4 +159,62 @@ func TestSyncGivesUpOnALinkThatKeepsBreaking(t *testing.T) {
 	case <-time.After(50 * time.Second):
 		t.Error("sync has not given up")
 	}
+}
+
+func TestATicketIsIssuedWithoutDiallingAnyone(t *testing.T) {
+	t.Parallel()
+	f, dir := &field{t: t}, t.TempDir()
+	id, err := tidewatch.Init(dir, `CREATE ROLE clerk GRANTED BY founder;`)
+	f.check(err)
+	options := tidewatch.Options{DB: id, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true}
+	office, err := tidewatch.Open(dir, options)
+	f.check(err)
+	defer office.Close()
+	phone, err := tidewatch.Open(t.TempDir(), options)
+	f.check(err)
+	defer phone.Close()
+	_, err = office.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "clerk", Scope: "*"})
+	f.check(err)
+	f.check(office.AddPeer(f.addr(phone)))
+	f.check(phone.Ready(t.Context()))
+	f.check(office.Close())
+	office, err = tidewatch.Open(dir, tidewatch.Options{Offline: true})
+	f.check(err)
+	written, err := office.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "clerk", Scope: "north"})
+	f.check(errors.Join(err, office.Close()))
+	hasSpread := func(wait time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), wait)
+		defer cancel()
+		_, err := phone.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*written.Op}})
+		return err == nil
+	}
+
+	g := &globals{dir: dir, wait: time.Minute, out: io.Discard, notes: io.Discard}
+	c, err := g.attachListening(t.Context())
+	f.check(err)
+	if hasSpread(2 * time.Second) {
+		t.Error("the command has dialled a peer")
+	}
+	f.check(c.Close())
+	office, err = tidewatch.Open(dir, options)
+	f.check(err)
+	defer office.Close()
+	if !hasSpread(time.Minute) {
+		t.Error("the peer that was added has been forgotten")
+	}
+}
+
+func TestACommandGoesOnWhenItsUsualPortIsTakenAtTheLastMoment(t *testing.T) {
+	t.Parallel()
+	f, dir := &field{t: t}, t.TempDir()
+	_, err := tidewatch.Init(dir, `CREATE ROLE clerk GRANTED BY founder;`)
+	f.check(err)
+	options := tidewatch.Options{NoDiscovery: true}
+	listenAsUsual(dir, &options)
+	if other, err := net.Listen("tcp", options.Listen[0]); err == nil { // Otherwise it has been taken already.
+		defer other.Close()
+	}
+	db, err := tidewatch.Open(dir, options)
+	f.check(err)
+	f.check(db.Close())
 }

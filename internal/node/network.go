@@ -41,6 +41,9 @@ func (n *Node) Resume() error {
 			Listen: c.Listen, Peers: c.Peers, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
 			AwaitTurn: n.inbox.awaitTurn, Credentials: n.credentialsFor, Vouch: n.vouch,
 		}
+		if c.NoDialling {
+			config.Peers, config.Discovery = nil, false
+		}
 		m, err := transport.Start(config, n.inbox)
 		if err != nil && c.AnyPort {
 			config.Listen = withFirstPort(c.Listen, "0")

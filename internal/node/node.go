@@ -76,6 +76,7 @@ type Config struct {
 
 	Offline    bool // start paused, and wait for no peer
 	Listen     []string
+	NoDialling bool // leave Peers and Discovery unused
 	AnyPort    bool // if the first port in Listen is taken, any will do
 	Peers      []string
 	Discovery  bool

@@ -287,6 +287,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice †
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
+- [invite-dials-peers](invite-dials-peers.md): `invite` and `replace` dialled the added peers though `serve` was not running †
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing †
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark †
@@ -315,6 +316,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first †
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
+- [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself †
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own †
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
@@ -346,6 +348,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder †
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link †
+- [slow-reader-breaks-link](slow-reader-breaks-link.md): a link to a peer that read slowly broke every 15 s, so that a large write never crossed †
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write †

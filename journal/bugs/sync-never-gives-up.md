@@ -4,7 +4,7 @@
 
 **How it showed.** Through a proxy that reads 12 KB a second, the link broke about every 15 s, before one write of 400 KB had crossed. `sync` was still running after nine minutes.
 
-**Cause.** Every change in a link's count of bytes was taken for movement, also when a new link sent the same bytes again. Why the link broke was not established. The likely cause is `TCP_USER_TIMEOUT`, since such a proxy keeps its window shut for over 10 s. Through one that buffers, the same write crossed in 35 s.
+**Cause.** Every change in a link's count of bytes was taken for movement, also when a new link sent the same bytes again. The link broke because of [slow-reader-breaks-link](slow-reader-breaks-link.md). Through one that buffers, the same write crossed in 35 s.
 
 **Fix.** Bytes count only beyond the most that a link to that peer has carried since anything was last saved or acknowledged.
 

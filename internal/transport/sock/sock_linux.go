@@ -26,3 +26,16 @@ func (t Tuning) tune(fd uintptr) {
 func deferPort(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
+
+// ReviewTimeout tells a slow reader from a dead path, and must be called more often than deadAfter. Linux applies
+// its timeout to a window that stays shut as well, and a reader opens that only after some 100 KB.
+func (c *Conn) ReviewTimeout() {
+	_ = c.raw.Control(func(fd uintptr) {
+		timeout := deadAfter
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Unacked == 0 && info.Notsent_bytes > 0 {
+			timeout = shutAfter
+		}
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}
