@@ -9,10 +9,16 @@ import (
 	"tidewatch.example/tidewatch"
 )
 
-func TestAFolderOfTheSecondVersionIsRefusedUntouched(t *testing.T) {
+func TestAFolderOfAnEarlierFormatIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
+	for _, header := range []string{"tidewatch log 4\n\x5a\x32\x69\x00", "tidewatch log 5\n\x2d\xaa\xcb\x13"} {
+		checkRefusedUntouched(t, []byte(header+", and then its operations"))
+	}
+}
+
+func checkRefusedUntouched(t *testing.T, log []byte) {
+	t.Helper()
 	dir := t.TempDir()
-	log := []byte("tidewatch log 4\n\x5a\x32\x69\x00, and then its operations")
 	must(0, os.WriteFile(filepath.Join(dir, "ops.log"), log, 0o600))
 
 	_, opening := tidewatch.Open(dir, tidewatch.Options{Offline: true})
@@ -30,10 +36,12 @@ func TestAFolderOfTheSecondVersionIsRefusedUntouched(t *testing.T) {
 	}
 }
 
-func TestAnExportOfTheSecondVersionIsRefusedAsSuch(t *testing.T) {
+func TestAnExportOfAnEarlierFormatIsRefusedAsSuch(t *testing.T) {
 	db, _ := foundPantry(t)
-	file := "tidewatch ops 2\n" + strings.Repeat("x", 64)
-	if _, err := db.Import(t.Context(), strings.NewReader(file), 0, nil); err == nil || !strings.Contains(err.Error(), "older build") {
-		t.Errorf("the import gave %v", err)
+	for _, magic := range []string{"tidewatch ops 2\n", "tidewatch ops 3\n"} {
+		file := magic + strings.Repeat("x", 64)
+		if _, err := db.Import(t.Context(), strings.NewReader(file), 0, nil); err == nil || !strings.Contains(err.Error(), "older build") {
+			t.Errorf("the import of a %q gave %v", magic, err)
+		}
 	}
 }

@@ -56,7 +56,7 @@ const (
 
 // The protocol's limits.
 const (
-	wireVersion        = 3
+	wireVersion        = 4
 	maxFrame           = 1<<20 + 64<<10
 	firstWindow        = 4096
 	largestWindow      = 65_536

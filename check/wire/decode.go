@@ -186,7 +186,7 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-const exportMagic = "tidewatch ops 3\n"
+const exportMagic = "tidewatch ops 4\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

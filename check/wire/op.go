@@ -50,7 +50,7 @@ const HasTrace = 128
 const KeyBranches = 4
 
 // Version is the first byte of every operation.
-const Version = 3
+const Version = 4
 
 // The verbs of a change.
 const (

@@ -191,7 +191,7 @@ func TestACopiedFolderAsksBeforeItWrites(t *testing.T) {
 }
 
 func TestInviteShowsACode(t *testing.T) {
-	onScreen(t, founded(t), "invite", "volunteer", "north").see(`(?s)█▀▀▀▀▀█.*tw2\w+`)
+	onScreen(t, founded(t), "invite", "volunteer", "north").see(`(?s)█▀▀▀▀▀█.*tw3\w+`)
 }
 
 func TestDemoEndsWithItsParent(t *testing.T) {

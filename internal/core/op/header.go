@@ -9,7 +9,7 @@ import (
 )
 
 // version is the first byte of every operation.
-const version = 3
+const version = 4
 
 // longestHeader bounds the encoding of a Header and the content hash after it.
 const longestHeader = 1 + 5*len(ID{}) + 2 + limit.NameBytes + 2*5

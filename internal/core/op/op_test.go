@@ -177,7 +177,7 @@ func (h byHand) spell() ([]byte, ID) {
 	}
 	seed := repeated(1)
 	key := ed25519.NewKeyFromSeed(seed[:])
-	header := or(h.version, "\x03") + or(h.db, raw(db)) + or(h.partition, "\x00") + string(key[32:]) + or(h.seq, "\xac\x02") +
+	header := or(h.version, "\x04") + or(h.db, raw(db)) + or(h.partition, "\x00") + string(key[32:]) + or(h.seq, "\xac\x02") +
 		or(h.prevID, raw(late)) + or(h.depth, "\xf4\x03") + or(h.catalog, raw(catalog))
 	parents := or(h.parents, "\x02"+raw(early)+raw(late))
 	signed := or(h.prev, "\x01") + or(h.time, "\xe8\x07") + or(h.uses, "\x01\x00\x05") + or(h.body, "\x00")
@@ -248,7 +248,8 @@ func malformedSamples() []sample {
 	}{
 		{"version 1", byHand{version: "\x01"}},
 		{"version 2", byHand{version: "\x02"}},
-		{"version 4", byHand{version: "\x04"}},
+		{"version 3", byHand{version: "\x03"}},
+		{"version 5", byHand{version: "\x05"}},
 		{"the partition *", byHand{partition: "\x01*"}},
 		{"a partition that is not UTF-8", byHand{partition: "\x01\xff"}},
 		{"a partition of 129 bytes", byHand{partition: "\x81\x01" + strings.Repeat("p", 129)}},

@@ -255,8 +255,10 @@ func TestVoidTicketLetsNobodyElseIn(t *testing.T) {
 }
 
 func TestTicketOfAnOlderBuildIsRefusedAsSuch(t *testing.T) {
-	_, err := Parse("tw1" + sample.String()[len(prefix):])
-	if !errors.Is(err, ErrWrong) || !strings.Contains(err.Error(), "older build") {
-		t.Errorf("parsing gave %v", err)
+	for _, old := range []string{"tw1", "tw2"} {
+		_, err := Parse(old + sample.String()[len(prefix):])
+		if !errors.Is(err, ErrWrong) || !strings.Contains(err.Error(), "older build") {
+			t.Errorf("parsing a ticket that begins with %s gave %v", old, err)
+		}
 	}
 }

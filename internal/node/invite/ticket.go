@@ -12,6 +12,7 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +42,7 @@ type Ticket struct {
 }
 
 const (
-	prefix   = "TW2"
+	prefix   = "TW3"
 	sumBytes = 4
 	lastTime = 1 << 40 // in Unix seconds; far off, and within what time.Time can spell
 )
@@ -63,14 +64,14 @@ func checksum(b []byte) []byte {
 	return sum[:sumBytes]
 }
 
-// oldPrefix began the tickets of builds whose operations had format version 2.
-const oldPrefix = "TW1"
+// oldPrefixes began the tickets of builds whose operations had an earlier format.
+var oldPrefixes = []string{"TW1", "TW2"}
 
 // Parse reads what String wrote, in either case, and with any white space that
 // copying put into it. Its errors wrap ErrWrong.
 func Parse(text string) (Ticket, error) {
 	text = strings.ToUpper(strings.Join(strings.Fields(text), ""))
-	if strings.HasPrefix(text, oldPrefix) {
+	if slices.ContainsFunc(oldPrefixes, func(old string) bool { return strings.HasPrefix(text, old) }) {
 		return Ticket{}, fmt.Errorf("%w: it was made by an older build, whose databases this one cannot read", ErrWrong)
 	}
 	body, ok := strings.CutPrefix(text, prefix)

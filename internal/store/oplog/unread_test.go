@@ -104,7 +104,7 @@ func TestALogOfOneUnreadableSectorOpens(t *testing.T) {
 
 func TestAnUnreadLogOfAnotherVersionIsKept(t *testing.T) {
 	folder := disktest.New()
-	check(t, disk.WriteFile(folder, logFile, append(headerOf(previousMagic), make([]byte, 2*sectorBytes)...)))
+	check(t, disk.WriteFile(folder, logFile, append(headerOf(earlierMagics[0]), make([]byte, 2*sectorBytes)...)))
 	check(t, mustOpen(t, &badPart{folder, logFile, 0}, tiny).Close())
 	mustOpen(t, folder, tiny)
 	files, _ := listUnread(folder)

@@ -3,14 +3,15 @@ package oplog
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// previousMagic began the logs of the version before this one. Their frames read as ours
-// do, but their operations mean something else.
-const previousMagic = "tidewatch log 4\n"
+// earlierMagics began the logs of the versions whose frames read as ours do, but whose
+// operations mean something else.
+var earlierMagics = []string{"tidewatch log 4\n", "tidewatch log 5\n"}
 
 func header() []byte { return headerOf(logMagic) }
 
@@ -36,21 +37,22 @@ func CheckVersion(folder disk.FS) error {
 }
 
 // magicOf says which version wrote a header. A damaged one is taken for ours, unless the half
-// of it that is left is the previous version's. The checksum is asked first, since one bad bit
+// of it that is left is an earlier version's. The checksum is asked first, since one bad bit
 // turns one version's magic into another's.
 func magicOf(got []byte) string {
 	if magic, sound := checked(got, 0); sound {
 		return string(magic)
 	}
 	sum := got[len(logMagic):]
-	switch {
-	case bytes.HasSuffix(header(), sum):
-		return logMagic
-	case bytes.HasSuffix(headerOf(previousMagic), sum), bytes.HasPrefix(got, []byte(previousMagic)):
-		return previousMagic
-	default:
-		return logMagic
+	for _, magic := range append([]string{logMagic}, earlierMagics...) {
+		if bytes.HasSuffix(headerOf(magic), sum) {
+			return magic
+		}
 	}
+	if magic := string(got[:len(logMagic)]); slices.Contains(earlierMagics, magic) {
+		return magic
+	}
+	return logMagic
 }
 
 // refuseOtherVersion returns an error if got is the header of another version's log.

@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the wire version that this package speaks.
-const Version = 3
+const Version = 4
 
 // These bounds are part of the protocol. A peer that exceeds one is at fault.
 const (
