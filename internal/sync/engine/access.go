@@ -63,6 +63,9 @@ func (e *Engine) reviewAccess() {
 		if gained {
 			l.readAgain()
 		}
+		if moved { // An inquiry that is under way gives way to the new scope, and must be made again.
+			l.inquired = nil
+		}
 		// What it has declined, it declined by its grants as they were.
 		if moved || !e.own.sameAs(before) && l.inquiry == notInquiring {
 			l.follow(follows)

@@ -202,3 +202,34 @@ func TestANarrowedDeviceHearsOfAGrantThatCrossesItsRequestForTheRoot(t *testing.
 	line(net, hub, phone)
 	net.Until(30*time.Second, "the phone has its group again", func() bool { return phone.Has(north...) })
 }
+
+// A phone has lost the north, and while it was away it gained and lost the south. On its return it hears of that
+// grant, and so opens its list again. Whenever that happens, it must go on to read the north up to its revocation.
+func TestAFormerMemberAsksForItsLostGroupThoughItsListIsOpenedAgain(t *testing.T) {
+	lead := syncnet.NewAuthor("lead")
+	root := chainOf(lead, 8)
+	north := chainOf(lead.In("north"), 20, root[:5]...)
+	for name, test := range map[string]struct {
+		revokedIn []string
+		held      int // how much of the root the phone has
+	}{
+		"last revoked in the root":  {held: 5},
+		"last revoked in the south": {revokedIn: []string{"south"}, held: len(root)},
+	} {
+		for heardAfter := time.Duration(0); heardAfter < time.Second; heardAfter += 10 * time.Millisecond {
+			net := syncnet.New(t, syncnet.Lossless)
+			hub, phone := net.Add(slices.Concat(root[:5], north, root[5:])...), net.Add(slices.Concat(root[:test.held], north[:10])...)
+			lost := map[string]dag.Index{"north": hub.Find(last(north).Op().ID)}
+			hub.Allow(phone.Author.Key(), history.Access{Groups: test.revokedIn, Until: hub.Len(), Reason: "revoked", Lost: lost})
+			phone.Allow(phone.Author.Key(), history.Access{Member: true, Groups: []string{"north"}})
+			net.Link(hub, phone)
+			net.Run(heardAfter)
+			phone.Allow(phone.Author.Key(), history.Access{Member: true, Groups: []string{"north", "south"}})
+			phone.Wake()
+			net.Run(30 * time.Second)
+			if !phone.Has(north...) {
+				t.Errorf("%s, and granted after %s: the phone never hears that it has lost the north", name, heardAfter)
+			}
+		}
+	}
+}

@@ -145,6 +145,9 @@ func (l *link) noteScope(start *wire.Start) {
 }
 
 // reviewScope begins or ends an inquiry, once the list that is open has been read to its end.
+//
+// The next list to start is taken for the answer. So no inquiry begins while a request for a list is
+// under way, since the peer would answer that one by the scope that was asked for before.
 func (l *link) reviewScope() {
 	if l.list.View() == nil || !l.list.CaughtUp() {
 		return
@@ -159,8 +162,10 @@ func (l *link) reviewScope() {
 	}
 	isNarrowedToOne := len(l.engine.follows.Groups) == 1 && l.asked.Equal(l.engine.follows)
 	if l.refusal != "" && isNarrowedToOne && l.list.View().Scope().Equal(l.asked) {
-		l.follow(wire.Scope{})
-		l.inquiry = rootSent
+		if !l.opener.Busy() {
+			l.follow(wire.Scope{})
+			l.inquiry = rootSent
+		}
 		return
 	}
 	listed := l.list.View().Scope()
@@ -169,12 +174,11 @@ func (l *link) reviewScope() {
 	}
 	for _, group := range l.engine.own.scope.Groups {
 		isWithheld := l.permit.scope.Has(group) && !listed.Has(group)
-		if !isWithheld || slices.Contains(l.inquired, group) {
+		if !isWithheld || slices.Contains(l.inquired, group) || l.opener.Busy() {
 			continue
 		}
-		l.inquired = append(l.inquired, group)
 		if l.follow(wire.Scope{Groups: []string{group}}) {
-			l.inquiry = inquirySent
+			l.inquiry, l.inquired = inquirySent, append(l.inquired, group)
 			return
 		}
 	}
