@@ -10,6 +10,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
+- [broken-trace-cancels-work](broken-trace-cancels-work.md): `keep_through` cancels earlier work in a group where the trace that leads to it is broken
+- [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
@@ -20,6 +22,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
+- [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
@@ -249,15 +252,17 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself †
+- [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called †
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
-- [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others †
+- [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory †
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there †
-- [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them †
+- [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported †
 - [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount †
+- [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers †
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one †
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
@@ -278,7 +283,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes †
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token †
-- [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation †
+- [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant †
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy †
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant †
@@ -288,9 +293,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [invite-dials-peers](invite-dials-peers.md): `invite` and `replace` dialled the added peers though `serve` was not running †
-- [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing †
+- [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
-- [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark †
+- [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link †
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one †
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation †
@@ -308,7 +313,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out †
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group †
-- [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again †
+- [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
@@ -323,7 +328,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
-- [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first †
+- [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again †
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time †
@@ -357,6 +362,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances †
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
+- [thief-redirects-trace](thief-redirects-trace.md): a thief with a copy of a key could have `keep_through` keep its work, and cancel the owner's †
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another †
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording

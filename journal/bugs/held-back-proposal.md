@@ -16,4 +16,4 @@ No other way of signing helps. A further round, such as a last signature by the 
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the argument looked for a design that it missed, on paper only, and found none. The two histories are indeed the same to every replica. A change in two steps, announced first and in force later, has a second step that can be held back just as well. Barring only the writes that a later revocation disowns, or letting the founders spare a write afterwards, would tell the two histories apart only by a person's word, and the first breaks the promise about concurrent writes.

@@ -7,10 +7,10 @@ has seen lifted. So it is refused and is not synced, but goes on taking writes t
 
 **Cause.** [revived-revocation-unheard](revived-revocation-unheard.md) looks only at the latest 256 withdrawals, and the latest 256 revocations that do not stand.
 
-**Fix.** The list is gone. Revocations are indexed by the operation that made the grants which they name, and withdrawals by their revocation (`ledger/barriers.go`). A question about a key reads only the barriers that concern its grant, its revokers' grants and so on upwards, each once, so it needs no cut.
+**Fix.** The list is gone. Revocations are indexed by the operation that made the grants which they name, and withdrawals by their revocation (`ledger/barriers.go`). A question about a key reads only the barriers that concern its grant, its revokers' grants and so on upwards. Those about other keys count for nothing.
 
 **Test.** `TestALiftingIsRememberedAfterManyWithdrawals` in internal/core/ledger/ended_test.go is the first reproduction. It fails without the fix with "the coordinator may read up to 5".
 
-**Cost.** The first question after a start reads every revocation and withdrawal, and the index has a few bytes for each, cancelled or not. A question about a former member takes time in proportion to the barriers that concern it.
+**Cost.** The first question after a start reads every revocation and withdrawal, and the index has a few bytes for each, cancelled or not. The work of one question is bounded: see [barriers-are-quadratic](barriers-are-quadratic.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix took it out, and saw the test fail as quoted. Thousands of cancelled barriers about one puppet made each question quadratic, which is fixed as [barriers-are-quadratic](barriers-are-quadratic.md).

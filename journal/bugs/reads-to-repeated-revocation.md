@@ -12,4 +12,4 @@
 
 **Cost.** Ordering two barriers reads the log between them, once, and at most 65,536 operations for each question. Until that is done the key gets the smaller answer. A device may know only its first revocation, and so show that one's cut.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix took it out, and saw both tests fail as quoted. Each of the three exceptions above was run, and lets the key read beyond its revocation. They are open as [reads-to-later-revocation](reads-to-later-revocation.md). The timeline was quadratic, which is fixed as [barriers-are-quadratic](barriers-are-quadratic.md).

@@ -10,6 +10,6 @@
 
 **Test.** `TestALargeSuspensionOrPolicyChangeIsAppliedSpeculatively` in internal/node/speculation_test.go, which fails without the fix with "0 speculations were adopted, want 1", and `TestAProofThatIsKeptBackHoldsUpTheChainThatItAccuses` in internal/history/proof_test.go. The first reproduction is now `go test ./internal/testing/hostile -run none -bench WritesWait -benchtime 1x`. On a busy machine it gave 0.05 s, 0.06 s and 1.0 s.
 
-**Cost.** A large suspension or policy change shows only when its work is done, and writes made meanwhile are concurrent with it. Writes still wait while the ledger reads the writes that a policy change bars, and for a policy change whose last mark in a group comes after it.
+**Cost.** A large suspension or policy change shows only when its work is done, and writes made meanwhile are concurrent with it. Writes still wait while the ledger reads the writes that a policy change bars.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a barrier on a founder's fifth branch, which was not foreseen and is fixed as [unforeseen-founders-barrier](unforeseen-founders-barrier.md), and a late mark, which is open as [late-mark-stalls](late-mark-stalls.md). A random scenario found that joint bars were not foreseen, which is fixed as [unforeseen-joint-bar](unforeseen-joint-bar.md). The benchmark was not run again.
+**Attempts to break it.** A reviewer who did not write the fix ran a barrier on a founder's fifth branch, which was not foreseen and is fixed as [unforeseen-founders-barrier](unforeseen-founders-barrier.md), and a late mark, which is fixed as [late-mark-stalls](late-mark-stalls.md). A random scenario found that joint bars were not foreseen, which is fixed as [unforeseen-joint-bar](unforeseen-joint-bar.md). The benchmark was not run again.

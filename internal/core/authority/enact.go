@@ -182,10 +182,16 @@ func (s *State) putMarks(e *ending, on bool) {
 		if on {
 			state.by = state.by.with(shared)
 		}
-		if state.at != 0 {
-			s.marked.set(state.at, state.by != nil)
-		}
+		s.putMarked(state, state.by != nil)
 		s.marks.set(m, when(state.by != nil, state))
+	}
+}
+
+// putMarked counts the operation that fits a mark among the marked ones, or stops doing so. The
+// prev that stands in for a foreseen one fits a mark of its own, or none.
+func (s *State) putMarked(state markState, marked bool) {
+	if state.at != 0 && !state.foreseen {
+		s.marked.set(state.at, marked)
 	}
 }
 
@@ -202,8 +208,10 @@ func (s *State) putArrival(a arrival) {
 			s.touch(id)
 		}
 	}
-	s.marked.set(max(p, state.at), p != 0)
-	s.marks.set(m, markState{state.by, p, a.foreseen})
+	arrived := markState{state.by, p, a.foreseen}
+	s.putMarked(state, false)
+	s.putMarked(arrived, true)
+	s.marks.set(m, arrived)
 	// Reaches are remembered by node, so those that rested on the mark need new nodes.
 	for e := range state.by.values {
 		s.putEnding(e, true)

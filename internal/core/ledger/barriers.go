@@ -108,14 +108,38 @@ func (l *Ledger) revocationsOf(g authority.GrantID) []grantRevocation {
 	return known.found
 }
 
+// An effort is the work that one question about a grant may still take. Each barrier that concerns the grant
+// may be threatened by each of many others, and a thief's stay in the log when they have been cancelled.
+type effort struct{ left int }
+
+// Looking at one revocation of a grant, or at one period, takes one unit of effort, and following a barrier takes barrierEffort.
+const mostEffort, barrierEffort = 1 << 16, 16
+
+func newEffort() *effort { return &effort{mostEffort} }
+
+// spend reports whether there was enough for some work. Once it has not, nothing more is found.
+func (e *effort) spend(work int) bool {
+	e.left -= work
+	return !e.isSpent()
+}
+
+func (e *effort) isSpent() bool { return e.left < 0 }
+
 // threatsTo lists the saved barriers that take away an operation's effect whenever they are in
 // force. They are its withdrawals, and the revocations that cancel it or a grant that it relies on.
 // Each outranks the operation, or is a withdrawal of it, so a recursion over threats ends.
-func (l *Ledger) threatsTo(p Pos) []Pos {
+// The list is incomplete if the effort has been spent.
+func (l *Ledger) threatsTo(p Pos, e *effort) []Pos {
+	if !e.spend(barrierEffort) {
+		return nil
+	}
 	threats := slices.Clone(l.savedBarriers().withdrawals[p])
 	for _, o := range l.reliedOn(p) {
 		for _, g := range o.Uses {
 			for _, r := range l.revocationsOf(g) {
+				if !e.spend(1) {
+					return threats
+				}
 				if l.wouldCancel(r.undoneBarrier, o) {
 					threats = append(threats, r.pos)
 				}
@@ -155,6 +179,7 @@ const forever = Pos(math.MaxUint32)
 // A timeline works out when barriers were in force at this replica, in the order of their arrival.
 type timeline struct {
 	l       *Ledger
+	effort  *effort          // The periods mean nothing once it is spent.
 	periods map[Pos][]period // of each barrier that has been met, ascending
 	// inexact is set if a fork bears on one of them. The timeline does not follow proofs or marks.
 	inexact bool
@@ -164,7 +189,11 @@ type timeline struct {
 func (t *timeline) whenAny(barriers []Pos) (merged []period) {
 	var all []period
 	for _, p := range barriers {
-		all = append(all, t.when(p)...)
+		periods := t.when(p)
+		if !t.effort.spend(len(periods)) {
+			return nil
+		}
+		all = append(all, periods...)
 	}
 	slices.SortFunc(all, func(a, b period) int { return cmp.Compare(a.from, b.from) })
 	for _, next := range all {
@@ -189,7 +218,7 @@ func (t *timeline) when(p Pos) []period {
 		t.inexact = t.inexact || slices.ContainsFunc(o.Uses, isSuspended)
 	}
 	from := p
-	for _, lifted := range t.whenAny(t.l.threatsTo(p)) {
+	for _, lifted := range t.whenAny(t.l.threatsTo(p, t.effort)) {
 		if lifted.from > from {
 			periods = append(periods, period{from, lifted.from})
 		}

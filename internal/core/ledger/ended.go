@@ -38,32 +38,36 @@ func (l *Ledger) endOf(id authority.GrantID) end {
 	if earliest.By == 0 {
 		return end{}
 	}
-	e := end{earliest, l.inForceAt(earliest.By)}
+	effort := newEffort()
+	e := end{earliest, l.inForceAt(earliest.By, effort)}
 	if e.since != earliest.By {
 		for _, cause := range l.authority.GrantCauses(id, mostEnds) {
 			if cause.By < e.since {
-				e = e.sooner(end{cause, l.inForceAt(cause.By)})
+				e = e.sooner(end{cause, l.inForceAt(cause.By, effort)})
 			}
 		}
 	}
-	e.since = l.endedThroughout(id, e.since)
+	e.since = l.endedThroughout(id, e.since, effort)
 	return e
 }
 
 // inForceAt is the position by which the log shows that a standing barrier is in force, whichever
-// of the later operations a reader holds too.
-func (l *Ledger) inForceAt(barrier Pos) Pos {
+// of the later operations a reader holds too. If the effort runs out, it goes by the barriers that it has met.
+func (l *Ledger) inForceAt(barrier Pos, e *effort) Pos {
 	known := l.savedBarriers().inForceAt
 	if barrier > l.view.Len || known[barrier] != 0 {
 		return max(barrier, known[barrier])
 	}
 	known[barrier] = barrier
 	last := barrier
-	for _, threat := range l.threatsTo(barrier) {
+	for _, threat := range l.threatsTo(barrier, e) {
+		if !e.spend(barrierEffort) {
+			break
+		}
 		undoneAt := forever
 		for _, by := range l.undoersOf(threat) {
 			if by < undoneAt {
-				undoneAt = min(undoneAt, l.inForceAt(by))
+				undoneAt = min(undoneAt, l.inForceAt(by, e))
 			}
 		}
 		if undoneAt != forever {
@@ -71,26 +75,29 @@ func (l *Ledger) inForceAt(barrier Pos) Pos {
 		}
 	}
 	known[barrier] = last
+	if e.isSpent() {
+		delete(known, barrier) // A question about another grant may get further.
+	}
 	return last
 }
 
 // endedThroughout moves the end of a grant back, if one revocation took over from another with no
 // break between them. A reader needs the later one only if it can have seen the earlier one lifted
 // without it. It cannot where each of the barriers concerned descends from the one before.
-func (l *Ledger) endedThroughout(id authority.GrantID, since Pos) Pos {
+func (l *Ledger) endedThroughout(id authority.GrantID, since Pos, e *effort) Pos {
 	if id.Pos() > l.view.Len {
 		return since
 	}
-	enders := l.threatsTo(id.Pos())
+	enders := l.threatsTo(id.Pos(), e)
 	for _, r := range l.revocationsOf(id) {
 		enders = append(enders, r.pos)
 	}
 	if len(enders) == 0 || slices.Min(enders) >= since {
 		return since
 	}
-	t := timeline{l: l, periods: map[Pos][]period{}}
+	t := timeline{l: l, effort: e, periods: map[Pos][]period{}}
 	ended := t.whenAny(enders)
-	if t.inexact || len(ended) == 0 || ended[len(ended)-1].to != forever {
+	if e.isSpent() || t.inexact || len(ended) == 0 || ended[len(ended)-1].to != forever {
 		return since
 	}
 	until := ended[len(ended)-1].from

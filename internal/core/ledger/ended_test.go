@@ -223,3 +223,30 @@ func TestWhatAFormerMemberMayReadTellsItSoWhateverElseItHolds(t *testing.T) {
 		}
 	}
 }
+
+// A thief has one puppet revoke another many times, and revokes the first as often. All of that
+// is cancelled with the thief. The second puppet then calls. The work is counted in allocated bytes.
+func TestCancelledBarriersDoNotMakeAQuestionAboutAKeyDearer(t *testing.T) {
+	allocated := func(count int) uint64 {
+		g := newGroup()
+		thief := g.enrol(g.founder, "thief", "steward", "*")
+		puppet := g.enrol(thief, "puppet", "lead", "a")
+		caller := g.enrol(thief, "caller", "observer", "a")
+		credentials := []op.Verified{g.ops[4], g.last()}
+		for range count {
+			g.add(puppet.Revoke(caller))
+		}
+		for range count {
+			g.add(thief.Revoke(puppet))
+		}
+		revocation := g.add(g.founder.Revoke(thief))
+		r := g.replica(t)
+		if access := r.AccessBy(caller.Key(), credentials); access.Member || access.Until != r.Pos(revocation) {
+			t.Errorf("the puppet's access is %+v", access)
+		}
+		return allocatedBy(func() { r.AccessBy(caller.Key(), credentials) })
+	}
+	if few, many := allocated(300), allocated(1200); many > 3*few {
+		t.Errorf("the question allocates %d bytes after 600 barriers, and %d after four times as many", few, many)
+	}
+}

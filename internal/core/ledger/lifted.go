@@ -110,18 +110,24 @@ func (l *Ledger) wouldRevive(by lifts, g authority.GrantID) bool {
 
 // mayBringBack reports whether an undone revocation of some grants might stand again, because
 // what undid it would be undone. Each barrier that comes back may bring back others in its turn.
+// If there are too many to follow, it takes it that one might.
 func (l *Ledger) mayBringBack(by lifts, grants []authority.GrantID) bool {
-	known := map[Pos]bool{}
+	known, effort := map[Pos]bool{}, newEffort()
 	var mayReturn func(Pos) bool
 	mayFall := func(undoer Pos) bool {
+		if !effort.spend(1) {
+			return true
+		}
 		falls, met := known[undoer]
 		if !met {
-			falls = l.wouldUndo(by, undoer) || slices.ContainsFunc(l.threatsTo(undoer), mayReturn)
+			falls = l.wouldUndo(by, undoer) || slices.ContainsFunc(l.threatsTo(undoer, effort), mayReturn) || effort.isSpent()
 			known[undoer] = falls
 		}
 		return falls
 	}
-	mayReturn = func(barrier Pos) bool { return slices.ContainsFunc(l.undoersOf(barrier), mayFall) }
+	mayReturn = func(barrier Pos) bool {
+		return !effort.spend(barrierEffort) || slices.ContainsFunc(l.undoersOf(barrier), mayFall)
+	}
 	return slices.ContainsFunc(grants, func(g authority.GrantID) bool {
 		return slices.ContainsFunc(l.revocationsOf(g), func(r grantRevocation) bool { return mayReturn(r.pos) })
 	})

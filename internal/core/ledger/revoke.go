@@ -107,12 +107,51 @@ func (p *planner) plan() error {
 		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, p.target.Short())
 	}
+	p.end(theirs)
+	if p.isAffordable() {
+		return nil
+	}
+	// A thief who has been revoked long since may have made the rest. They must not shield the live ones.
+	live := slices.DeleteFunc(slices.Clone(theirs), func(g authority.Grant) bool {
+		return l.now.Cancelled.Has(g.ID.Pos()) || l.now.verdicts.IsRevoked(g.ID)
+	})
+	if len(live) > 0 && len(live) < len(theirs) {
+		p.end(live)
+		p.warn("key %s has %d revoked or cancelled grants, which this device's allowance is too small to name, so only its live ones are ended; "+
+			"have someone of higher rank revoke it too, or it may become a member again", p.target.Short(), len(theirs)-len(live))
+	}
+	return nil
+}
+
+// end makes the plan one that ends some grants.
+func (p *planner) end(theirs []authority.Grant) {
+	p.revocations, p.remaining = nil, 0
 	for _, b := range p.batches(theirs) {
-		for _, grants := range l.groupByRevoker(p.mine, b.grants) {
+		for _, grants := range p.l.groupByRevoker(p.mine, b.grants) {
 			p.pack(grants, b)
 		}
 	}
-	return nil
+}
+
+// isAffordable reports whether the revoker's grants together have enough left for the plan, in each partition.
+func (p *planner) isAffordable() bool {
+	l, costs := p.l, map[string]uint64{}
+	for _, r := range p.revocations {
+		costs[l.source.partitionAt(l.find(r.Grants[0].Op))] += estimateCost(l.catalog(), r, nil, 1)
+	}
+	for partition, cost := range costs {
+		for _, g := range p.mine {
+			if g.WorksIn(partition) {
+				funds := purse{l: l, partition: partition, tip: l.ownTip(g.Key, partition), revoking: true}
+				left, _ := funds.left(g)
+				cost -= min(cost, left)
+			}
+		}
+		if cost > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *planner) isOutOfReach(g authority.Grant) bool { return p.l.firstAble(p.mine, g) < 0 }

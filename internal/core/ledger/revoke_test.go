@@ -265,3 +265,72 @@ func TestAThiefCannotMakeItsRevocationTooLarge(t *testing.T) {
 		})
 	}
 }
+
+// A thief has a copy of a steward's key, and writes in the north while the steward's device goes on elsewhere.
+func TestAThiefCannotRedirectTheTraceOfADeviceThatGoesOnWriting(t *testing.T) {
+	for name, c := range map[string]struct{ followsOwner, restarts bool }{
+		"it follows the owner's last write":           {followsOwner: true},
+		"it leaves that out":                          {},
+		"it leaves that out, and the device restarts": {restarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newPartitioned()
+			g.enrol(g.founder, "other", "lead", "south")
+			steward := g.enrol(g.founder, "steward", "steward", "*")
+			device, thief := g.replica(t), g.replica(t)
+			south := device.Do(steward.Signer, grant("newcomer", "volunteer", "south"))
+			if c.followsOwner {
+				thief.Add(south)
+			}
+			thief.Now = device.Now + 60_000
+			stolen := thief.Do(steward.Signer, grant("puppet", "volunteer", "north"))
+			device.Add(stolen)
+			if c.restarts {
+				device.Restart()
+			}
+			last := device.Do(steward.Signer, op.Merge{})
+
+			r := ledgertest.New(t, device.Ops()...)
+			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+			wantCancelled(t, r, stolen)
+		})
+	}
+}
+
+func TestADeviceThatIsRestoredFromAnOldCopyTracesItsLaterWork(t *testing.T) {
+	g := newPartitioned()
+	g.enrol(g.founder, "other", "lead", "south")
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	restored := g.replica(t)
+	restored.Do(steward.Signer, grant("newcomer", "volunteer", "south"))
+	lost := ledgertest.New(t, restored.Ops()...)
+	lost.Now = restored.Now + 60_000
+	north := lost.Do(steward.Signer, grant("newcomer", "volunteer", "north"))
+	restored.Restart()
+	restored.Add(north)
+	last := restored.Do(steward.Signer, op.Merge{})
+	revoke(t, restored, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(restored, last)})
+	wantCancelled(t, restored)
+}
+
+// newBuried has a volunteer to whom a thief, since revoked, has made more grants than its coordinator can pay to revoke.
+func newBuried() (g *group, thiefsRevocation op.Verified) {
+	g = newPartitioned()
+	g.coordinator = g.enrol(g.lead, "coordinator", "coordinator", "north")
+	g.volunteer = g.enrol(g.lead, "volunteer", "volunteer", "north")
+	thief := g.enrol(g.founder, "thief", "lead", "north")
+	for range 2 {
+		g.add(thief.Next(slices.Repeat(grant("volunteer", "observer", "north"), limit.Grants)))
+	}
+	return g, g.add(g.founder.Revoke(thief))
+}
+
+func TestCancelledGrantsDoNotKeepASuperiorFromEndingTheLiveOnes(t *testing.T) {
+	g, _ := newBuried()
+	r := g.replica(t)
+	warning := must(r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), ledger.Keep{})).Warning
+	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), ledger.Keep{})
+	if r.Access(g.volunteer.Key()).Member || !strings.Contains(warning, "cancelled grants") {
+		t.Errorf("the plan, which warns %q, leaves %+v", warning, r.Access(g.volunteer.Key()))
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -65,4 +66,32 @@ func TestASpeculationCanBeGivenUp(t *testing.T) {
 	_, err := r.Speculate(r.ForecastBeyond(limit.Grants, g.founder.Revoke(g.lead).Op().Body)).Run(ctx)
 	wantErr(t, err, context.Canceled)
 	wantCancelled(t, r)
+}
+
+// A copy takes the prev of an expected mark for the mark. That must leave no trace on which
+// cancelled operations the replica offers to its peers.
+func TestAMarkThatIsWorkedOutOnACopyLeavesTheSameHistory(t *testing.T) {
+	g := newPartitioned()
+	owner := in("north", g.lead)
+	g.add(owner.Next(op.Merge{}))
+	thief := *owner
+	g.add(thief.Next(grant("puppet", "volunteer", "north")))
+	marked := owner.Next(op.Merge{})
+	mistake := g.add(g.founder.Next(op.Revocation{Grants: g.lead.Uses, Marks: []op.Mark{marked.Op().Mark()}}))
+	r := g.replica(t)
+	parents, _ := r.Resolve(marked.Op())
+	_, forecast := r.ForeseeWithin(-1, must(r.Check(marked, parents)))
+	speculation := r.Speculate(forecast)
+	must(speculation.Run(t.Context()))
+	r.Offer(speculation)
+	r.Add(marked)
+	if r.Adoptions() != 1 {
+		t.Fatal("the copy was not used")
+	}
+
+	r.Add(g.founder.Next(withdraw(mistake)), g.founder.Revoke(g.lead))
+	plain := ledgertest.New(t, r.Ops()...)
+	if got, want := r.Heads(), plain.Heads(); !slices.Equal(got, want) {
+		t.Errorf("the heads are %v, and %v at a replica that made no copy", got, want)
+	}
 }

@@ -9,8 +9,8 @@ import (
 
 // A key has a chain in each partition, and no operation descends from one in another group. So a
 // writer that moves to another partition signs the trace of its last operation. Prev links and
-// traces together lead from an honest operation to all that its key had written, and a thief
-// can add nothing to that. They bear on no verdict, and serve only to choose a revocation's cut.
+// traces together lead from an honest operation to all that its key had written, whatever
+// a thief back-dates. They bear on no verdict, and serve only to choose a revocation's cut.
 
 // keyChains remembers the chains of the key that was last asked about, which is nearly always this device's.
 type keyChains struct {
@@ -51,24 +51,44 @@ func (l *Ledger) traceFor(k op.Key, partition string) op.Trace {
 	return l.log.ID(last).Trace()
 }
 
-// lastWritten is a key's latest operation in any partition, or zero. A device that has been restored
-// fetches its own operations in any order, and so goes by its own clock among those.
-func (l *Ledger) lastWritten(k op.Key) (last Pos) {
+// lastWritten is a key's latest operation in any partition, or zero. Those that came from peers were signed
+// by this device before it was restored, or else by a thief. They can be its own only if it has written
+// nothing since it started, and if they lead back to whatever it wrote last.
+func (l *Ledger) lastWritten(k op.Key) Pos {
 	var tips []Pos
 	for _, chain := range l.chainsOfKey(k) {
 		tips = append(tips, l.ownTip(k, l.log.PartitionOf(chain)))
 	}
-	if len(tips) == 0 {
-		return 0
+	own := l.lastLocal(tips)
+	if len(tips) == 0 || own > l.openedAt || own == slices.Max(tips) {
+		return own
 	}
-	last = slices.Max(tips)
-	if len(tips) == 1 || l.IsLocal(last) {
-		return last
+	latest := l.latestOf(tips)
+	if own == 0 {
+		return latest
 	}
+	if written, _ := l.writtenThrough(k, []Pos{latest}); !written.has(own) {
+		return own
+	}
+	return latest
+}
+
+// lastLocal is the latest operation on some branches that was written in this log, or zero.
+func (l *Ledger) lastLocal(tips []Pos) Pos {
+	for o := range l.walkBack(tips) {
+		if l.IsLocal(o.Pos) {
+			return o.Pos
+		}
+	}
+	return 0
+}
+
+// latestOf goes by the times that some operations claim, since a device fetches its own in any order.
+func (l *Ledger) latestOf(ops []Pos) (last Pos) {
 	latest := int64(-1)
-	for _, tip := range slices.Sorted(slices.Values(tips)) {
-		if time := l.timeAt(tip); time >= latest {
-			last, latest = tip, time
+	for _, p := range slices.Sorted(slices.Values(ops)) {
+		if time := l.timeAt(p); time >= latest {
+			last, latest = p, time
 		}
 	}
 	return last

@@ -1,0 +1,15 @@
+# buried-beyond-allowance: a revocation cannot end more cancelled grants than its author's allowance pays for
+
+**Status:** open.
+
+**How it showed.** In a database with groups, a lead made 8,192 grants in the root to a volunteer, and was revoked. The volunteer's coordinator could then never revoke it: "the allowance is spent: this costs 853015 bytes".
+
+**Cause.** Since the fix of [buried-grant](buried-grant.md) a plan names every cancelled grant, and each costs its revoker 200 bytes. A coordinator has 1 MB in the root. Where the allowance does suffice, the thief's grants use it up.
+
+**Fix.** The refusal is mended. A plan that its author cannot pay for ends only the live grants, and warns that someone of higher rank must revoke the key too. If nobody does, and the thief's revocation is withdrawn, the key is a member again. Making such names free was not tried: the price is what bounds the memory that a thief's own revocations take, and validity cannot depend on which grants are cancelled.
+
+**Test.** `TestBugARevocationEndsMoreCancelledGrantsThanItsAuthorCanPayFor` in internal/core/ledger/bug_buried_beyond_allowance_test.go is expected to fail. `TestCancelledGrantsDoNotKeepASuperiorFromEndingTheLiveOnes` in revoke_test.go holds the mended part, and fails without it with the message above.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
