@@ -361,3 +361,16 @@ A reviewer who made none of them read the diffs of the last three. The failing s
 | SQLite's copy of `shifts` is `WITHOUT ROWID` | Yes. It demanded an order of visiting rows that schema.md leaves open | Yes. Only the oracle's table changed, and every row is still compared |
 | "Torn writes" passes over folders | Yes. Reading a folder as a file stopped the run before anything was judged | Yes. The same files are torn. Those inside the scratch folder are not, and never were |
 | "An operation of another group" goes by a peer, where it went in a file | Yes. Since [restore-refuses-second-group](bugs/restore-refuses-second-group.md) an import must keep it | Yes for peers. **Narrower for files:** the new story demands the same groups, rows and hash, and a clean `verify`, but once and without load or faults. It does not assert that the operation was kept |
+
+## Barriers, traces and very many grants
+
+A reviewer who made none of these changes read each against the test before it, and ran the new tests with their fixes taken out.
+
+| change | verdict |
+| --- | --- |
+| A story of `TestAFormerMemberReadsOnlyToWhereItLastCeasedToBeOne`, and `TestPreviewAndExplain`, expect an earlier position | Stricter, and right: the old ones expected a former member to read beyond its revocation. The new story with a concurrent lifting still expects that, which is [reads-to-later-revocation](bugs/reads-to-later-revocation.md) |
+| `TestAPolicySparesMoreLeftoversThanItCanList` | Stricter. It gained the check of the reproduction, and a restart |
+| The reproduction of keep-through-by-arrival is written by an honest device | As strict. Operations without a trace are now a thief's. Its case "a link has not arrived" expects honest work to be cancelled, which is [broken-trace-cancels-work](bugs/broken-trace-cancels-work.md) |
+| `TestSavingARevocationTakesNoMoreForMoreGrants` works the revocation out on a copy | The same sizes and bar, and it adds the plan and the forecast. **Less strict in one way:** it does not count the copying, which is under the lock and grows with the grants. The entry says so |
+| The first reproduction of proposal-heads signs with a key alone, which is now refused | The reproduction is at fault. With `ForceCosign` in that call, the control keeps the reports, and 1,100 puppets get the clear refusal that it accepts |
+| The first reproduction of other-group-renames leaves out the column `asked` | The reproduction is at fault. It passes with that column set to 0, and to 1 |

@@ -10,7 +10,7 @@
 
 With the command above, on an idle machine of 32 cores, the longest wait of a write during the revocation was 9.7 to 10.1 s in three runs before, and 0.44 to 0.62 s in three after. That is about the bar of 500 ms, and not safely below it. A start took 7.5 to 9.6 s in both. While the grants arrive, a write still waits up to about a second.
 
-A start still reads every live grant, until the thief is revoked. Nothing was built for that. It needs an index of grants by key on disk, which every verdict would then consult. Keeping grants by the operation was worked through on paper, and only moves the cost to a thief who makes one grant in each.
+A start still reads every live grant, until the thief is revoked. One cure was built, measured and dropped. The checkpoint listed the operations none of whose grants had been used, with a short hash of each key in them, and a start left those unread until something asked about one of their keys or grants. That passed the test below and eight random histories, and opening a ledger with 450,000 grants fell from 0.7 s of processor time to 2 ms. But it failed in three ways. The thief's first call then took 0.8 s, which would be under the step's lock, and is worse than a slow start. A thief who used one grant of each operation, for 110 more operations, brought the start back to 0.6 s. And the node's list of members still read every grant. A cure needs the grants on disk, indexed by key and by id, with changes that can be undone. That was not built, and nothing shows it to be impossible.
 
 **Test.** `TestBugAStartReadsNoMoreForMoreGrants` in internal/core/ledger/bug_many_grants_test.go is expected to fail. It counts the bytes that are read, which grow tenfold with ten times the grants. The mended part is held by `TestSavingARevocationTakesNoMoreForMoreGrants` in speculate_test.go there, by `TestVerdictsThatAreWorkedOutOnACopyAgreeWithTheModel` in random_test.go, and by `TestABarrierThatChangesManyGrantsIsWorkedOutOnACopy` in internal/node/speculation_test.go.
 
