@@ -115,3 +115,22 @@ func TestARaiseReachesMoreGrantsThanItCanList(t *testing.T) {
 		t.Error("the raise has missed a grant")
 	}
 }
+
+// A term takes a byte in an operation, and an id in every replica's tables.
+func TestAnAllowancePaysForEachTermAndEachDotThatEnds(t *testing.T) {
+	g, scope := newGroupIn(schema.Root)
+	r := g.replica(t)
+	spentOn := func(name string, ends op.Seen, cause op.Cause) uint64 {
+		volunteer, made := g.lead.Enrol(signer(name), "volunteer", scope)
+		key := []op.Value{op.Text(scope), op.Text(scope), op.Text("gym"), op.Text("water")}
+		sets := []op.Set{{Column: 4, Add: true, Value: op.Int(1)}, {Column: 5, Value: op.Text("")}}
+		v := volunteer.Next(op.Rows{{Table: 1, Verb: op.Insert, Key: key, Sets: sets, Entry: op.Again, Ends: ends, Cause: cause}})
+		r.Add(made, v)
+		return r.SpendingOf(volunteer.Key())[0].Spent - uint64(v.Op().BodySize())
+	}
+	plain := spentOn("plain", "", nil)
+	ending := spentOn("ending", op.MakeSeen(op.Dot{Tag: 1, Depth: 1}, op.Dot{Tag: 2, Depth: 1}), op.Cause{make([]op.Term, 3), make([]op.Term, 5)})
+	if ending-plain != 10*limit.EndingCost {
+		t.Errorf("two dots and eight terms cost %d more than their bytes", ending-plain)
+	}
+}

@@ -23,6 +23,9 @@ func cost(c *schema.Catalog, body op.Body, a *act, bodyBytes, parents int) uint6
 	case op.Rows:
 		total += uint64(len(body)) * limit.ChangeCost
 		for i := range body {
+			total += uint64(body[i].Ends.Len()+body[i].Cause.Terms()) * limit.EndingCost
+		}
+		for i := range body {
 			if c.CanHideRows(&body[i]) {
 				return total + limit.HidingCost
 			}

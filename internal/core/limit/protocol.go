@@ -38,16 +38,18 @@ const (
 	KeyColumns  = 16        // columns in a primary key
 	Anchors     = 128       // anchors of one change
 
-	CauseAlternatives = 16   // alternatives in an insert's cause
-	CauseTerms        = 256  // terms in one of those
-	ReferenceDots     = 128  // dots in what a change names for one foreign key
-	EndsDots          = 4096 // dots in what an insert ends
+	CauseAlternatives = 16      // alternatives in an insert's cause
+	CauseTerms        = 256     // terms in one of those
+	BodyTerms         = 1 << 17 // terms in all the causes of one operation
+	ReferenceDots     = 128     // dots in what a change names for one foreign key
+	EndsDots          = 4096    // dots in what an insert ends
 )
 
 // Costs, in bytes of an allowance. An operation also pays for its body, and 1 for each parent.
 const (
 	OpCost         = 200    // every operation
 	ChangeCost     = 32     // each row change
+	EndingCost     = 32     // each dot in what an insert ends, and each term of its cause
 	GrantCost      = 200    // each grant that is made or revoked
 	RevocationCost = 16_000 // a revocation or a withdrawal
 	HidingCost     = 2000   // an operation with changes that can hide other rows

@@ -71,7 +71,7 @@ func (r *Row) resolveCounters(a Archive, log Log) (err error) {
 		}
 	}
 	endsDiffer := r.endedMoved && (r.endedReach != 0 || ended != "")
-	if isStale {
+	if r.endedMoved { // Only then are all the counters looked at.
 		r.endedReach = ended.Reach()
 	}
 	former := r.birth

@@ -133,6 +133,7 @@ type decoder struct {
 	// These have the operations that causes have spelt so far.
 	inCauses  []ID
 	isInCause map[ID]bool
+	terms     int // how many the causes have had so far
 
 	bodySize, changes int // set by tail
 }

@@ -455,3 +455,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestABodyHasBoundedTerms(t *testing.T) {
+	c := Change{Verb: Insert, Key: []Value{Int(1)}, Entry: Again, Ends: MakeSeen(Dot{Tag: 1, Depth: 1}), Cause: Cause{make([]Term, limit.CauseTerms)}}
+	rows := slices.Repeat(Rows{c}, limit.BodyTerms/limit.CauseTerms)
+	if _, err := Parse(byHand{body: "\x01" + string(rows.appendTo(nil, nil))}.bytes()); err != nil {
+		t.Errorf("the most terms gave %v", err)
+	}
+	c.Cause = Cause{make([]Term, 1)}
+	if _, err := Parse(byHand{body: "\x01" + string(append(rows, c).appendTo(nil, nil))}.bytes()); err == nil {
+		t.Error("one term more was taken")
+	}
+}

@@ -30,6 +30,14 @@ const (
 // empty Cause never holds, and one with an empty alternative always does.
 type Cause [][]Term
 
+// Terms is how many terms the alternatives have in all.
+func (c Cause) Terms() (count int) {
+	for _, terms := range c {
+		count += len(terms)
+	}
+	return count
+}
+
 // A Term says that an operation is live, or that it is not. The operation need not be a parent, or exist.
 type Term struct {
 	Op        ID
@@ -103,7 +111,8 @@ func (c Cause) appendTo(b []byte, numbers causeNumbers) []byte {
 
 func (d *decoder) cause() (cause Cause) {
 	for range d.some(limit.CauseAlternatives, 1, "the number of a cause's alternatives") {
-		terms := make([]Term, d.Count(limit.CauseTerms, 1, "the number of an alternative's terms"))
+		terms := make([]Term, d.Count(min(limit.CauseTerms, limit.BodyTerms-d.terms), 1, "the number of an alternative's terms"))
+		d.terms += len(terms)
 		for i := range terms {
 			terms[i] = d.term()
 		}

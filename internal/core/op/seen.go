@@ -1,11 +1,11 @@
 package op
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
-	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 )
@@ -39,21 +39,18 @@ func OriginOf(author Key, id ID, depth uint32) Origin {
 	return Origin{binary.BigEndian.Uint64(author[:]), id.Word(), depth}
 }
 
-func (d Dot) encode() string {
-	var b [dotBytes]byte
-	binary.BigEndian.PutUint64(b[:], d.Tag)
-	binary.BigEndian.PutUint32(b[8:], d.Depth)
-	return string(b[:])
+func (d Dot) compare(e Dot) int {
+	return cmp.Or(cmp.Compare(d.Tag, e.Tag), cmp.Compare(d.Depth, e.Depth))
 }
 
 // MakeSeen puts dots in order, and leaves out repeats.
 func MakeSeen(dots ...Dot) Seen {
-	encoded := make([]string, len(dots))
-	for i, d := range dots {
-		encoded[i] = d.encode()
+	dots = slices.Compact(slices.SortedFunc(slices.Values(dots), Dot.compare))
+	b := make([]byte, 0, len(dots)*dotBytes)
+	for _, d := range dots {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, d.Tag), d.Depth)
 	}
-	slices.Sort(encoded)
-	return Seen(strings.Join(slices.Compact(encoded), ""))
+	return Seen(b)
 }
 
 // Len is the number of dots.

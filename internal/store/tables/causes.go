@@ -12,14 +12,18 @@ import (
 
 // An insert ends what it has seen only while its cause holds. _tw_causes lists, for each
 // operation, the rows that have an insert whose cause mentions it. _tw_awaited does the
-// same for the ids that had not come by then, which need never come.
+// same for the ids that had not come by then, which need never come. Both give a row by its
+// number in _tw_retyped, since a key may be a thousand times as long as a term.
 const (
+	addRetyped literal = `INSERT INTO _tw_retyped (key, partition) VALUES (?, ?)
+		ON CONFLICT DO UPDATE SET partition = excluded.partition RETURNING number`
+
 	addCause  literal = `INSERT OR IGNORE INTO _tw_causes VALUES (?, ?)`
-	getCaused literal = `SELECT key FROM _tw_causes WHERE cause = ?`
+	getCaused literal = `SELECT key FROM _tw_causes CROSS JOIN _tw_retyped USING (number) WHERE cause = ?`
 	nextCause literal = `SELECT cause FROM _tw_causes WHERE cause > ? LIMIT 1`
 
-	addAwaited  literal = `INSERT OR IGNORE INTO _tw_awaited VALUES (?, ?, ?)`
-	getAwaiting literal = `SELECT key, partition FROM _tw_awaited WHERE id = ?`
+	addAwaited  literal = `INSERT OR IGNORE INTO _tw_awaited VALUES (?, ?)`
+	getAwaiting literal = `SELECT key, partition, number FROM _tw_awaited CROSS JOIN _tw_retyped USING (number) WHERE id = ?`
 	dropAwaited literal = `DELETE FROM _tw_awaited WHERE id = ?`
 	anyAwaited  literal = `SELECT 1 FROM _tw_awaited LIMIT 1`
 )
@@ -38,6 +42,8 @@ func (f *fold) watchCause(o *rowsOp, cause op.Cause, row []byte) merge.Cause {
 	if o.found == nil {
 		o.found = map[op.ID]Pos{}
 	}
+	var number op.Value
+	f.db.each(addRetyped, func(s *sqlite3.Stmt) { number = op.Int(s.ColumnInt64(0)) }, op.Blob(row), op.Text(partition))
 	alternatives, isWatched := make([][]merge.Term, len(cause)), map[op.ID]bool{}
 	for i, terms := range cause {
 		for _, term := range terms {
@@ -52,9 +58,9 @@ func (f *fold) watchCause(o *rowsOp, cause op.Cause, row []byte) merge.Cause {
 			switch {
 			case isWatched[term.Op]:
 			case p != 0:
-				f.db.exec(addCause, op.Int(int64(p)), op.Blob(row))
+				f.db.exec(addCause, op.Int(int64(p)), number)
 			default:
-				f.db.exec(addAwaited, op.Blob(term.Op[:]), op.Blob(row), op.Text(partition))
+				f.db.exec(addAwaited, op.Blob(term.Op[:]), number)
 				f.awaits = true
 			}
 			isWatched[term.Op] = true
@@ -73,22 +79,26 @@ func (f *fold) partitionOfOp(p Pos) string {
 // arrive tells the rows whose causes await the operation at p that it has come.
 func (f *fold) arrive(p Pos) {
 	id := f.log.ID(p)
-	var rows []string
+	type retyped struct {
+		key    string
+		number int64
+	}
+	var rows []retyped
 	wasAwaited := false
 	f.db.each(getAwaiting, func(s *sqlite3.Stmt) {
 		wasAwaited = true
 		if f.mayBeCause(p, s.ColumnText(1)) {
-			rows = append(rows, string(s.ColumnRawBlob(0)))
+			rows = append(rows, retyped{string(s.ColumnRawBlob(0)), s.ColumnInt64(2)})
 		}
 	}, op.Blob(id[:]))
-	for _, key := range rows {
-		cached, state := f.rows.get(key)
+	for _, r := range rows {
+		cached, state := f.rows.get(r.key)
 		row := f.own.decode(state)
 		row.NoteArrival(p)
 		f.rows.put(cached, row.Append(nil))
 		f.rows.trim(2 * f.options.CacheBytes)
-		f.db.exec(addCause, op.Int(int64(p)), blobOf(key))
-		f.reconsider(key)
+		f.db.exec(addCause, op.Int(int64(p)), op.Int(r.number))
+		f.reconsider(r.key)
 	}
 	if wasAwaited {
 		f.db.exec(dropAwaited, op.Blob(id[:]))

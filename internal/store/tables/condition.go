@@ -40,6 +40,14 @@ var (
 
 func (c condition) isCertain() bool { return len(c) == 1 && len(c[0]) == 0 }
 
+// terms is how many terms the alternatives have in all.
+func (c condition) terms() (count int) {
+	for _, a := range c {
+		count += len(a)
+	}
+	return count
+}
+
 // essence is the first alternative that holds now, if any does.
 func (c condition) essence() condition {
 	if i := slices.IndexFunc(c, alternative.holdsNow); i >= 0 {

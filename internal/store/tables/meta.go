@@ -28,8 +28,9 @@ const createInternals = `
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
 	) WITHOUT ROWID;
-	CREATE TABLE _tw_causes (cause INTEGER, key BLOB, PRIMARY KEY (cause, key)) WITHOUT ROWID;
-	CREATE TABLE _tw_awaited (id BLOB, key BLOB, partition TEXT, PRIMARY KEY (id, key)) WITHOUT ROWID;`
+	CREATE TABLE _tw_retyped (number INTEGER PRIMARY KEY, key BLOB UNIQUE, partition TEXT);
+	CREATE TABLE _tw_causes (cause INTEGER, number INTEGER, PRIMARY KEY (cause, number)) WITHOUT ROWID;
+	CREATE TABLE _tw_awaited (id BLOB, number INTEGER, PRIMARY KEY (id, number)) WITHOUT ROWID;`
 
 // A header says what the stored rows are a fold of. It is true only of a flushed
 // database, and no other is ever checkpointed or forked for a past view.

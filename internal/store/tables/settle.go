@@ -79,6 +79,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		var cause merge.Cause
 		if len(c.Cause) > 0 && a&record != 0 {
 			cause = f.watchCause(o, c.Cause, f.buf)
+			f.stepBytes += len(cause) // The history spells an id in each term, and the operation only in the first.
 		}
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),

@@ -116,11 +116,8 @@ func (s *stamper) stampAll() op.Rows {
 	for i := range rows { // last, as a parent may come after its child
 		s.name(&rows[i])
 	}
-	isTooLong := s.causeBytes() > mostCauseBytes
+	s.shortenCauses()
 	for i, cause := range s.causes {
-		if isTooLong {
-			cause = cause.essence()
-		}
 		if rows[i].Cause = s.removals.spell(cause); len(cause) == 0 {
 			rows[i].Ends = ""
 		}
@@ -128,8 +125,40 @@ func (s *stamper) stampAll() op.Rows {
 	return rows
 }
 
-// mostCauseBytes is how long one transaction's causes may be, before they are cut down to what is essential.
-const mostCauseBytes = limit.OpBytes / 4
+// These bound one transaction's causes. A cause takes over the terms of its parent's, which may be a
+// thief's, and the writer's allowance pays for each.
+const (
+	mostCauseBytes = limit.OpBytes / 4
+	baseTerms      = limit.CauseAlternatives * limit.CauseTerms // whatever the number of causes
+	termsPerCause  = 32
+)
+
+// shortenCauses cuts the causes down to what is essential if they are too long, and then leaves
+// out those that still are. They only hold less often for that, so nothing is lost.
+func (s *stamper) shortenCauses() {
+	mostTerms := min(limit.BodyTerms, baseTerms+termsPerCause*len(s.causes))
+	if s.causeTerms() <= mostTerms && s.causeBytes() <= mostCauseBytes {
+		return
+	}
+	for i, cause := range s.causes {
+		s.causes[i] = cause.essence()
+	}
+	if s.causeTerms() <= mostTerms {
+		return
+	}
+	for i, cause := range s.causes {
+		if cause.terms() > mostTerms/len(s.causes) {
+			s.causes[i] = never
+		}
+	}
+}
+
+func (s *stamper) causeTerms() (count int) {
+	for _, cause := range s.causes {
+		count += cause.terms()
+	}
+	return count
+}
 
 // causeBytes is about the length of the causes' encoding.
 func (s *stamper) causeBytes() (bytes int) {

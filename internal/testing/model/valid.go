@@ -296,6 +296,9 @@ func cost(n *node) uint64 {
 	switch body := n.Body.(type) {
 	case op.Rows:
 		total += 32 * uint64(len(body))
+		for _, ch := range body {
+			total += 32 * uint64(ch.Ends.Len()+len(slices.Concat(ch.Cause...)))
+		}
 		if slices.ContainsFunc(body, func(ch op.Change) bool { return n.catalog.CanHideRows(&ch) }) {
 			total += 2000
 		}

@@ -1,0 +1,98 @@
+package tables
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// forged is a replica with a genesis, and a founder who signs whatever it likes.
+func forged(t *testing.T, text string) (*replica, *ledgertest.Author) {
+	r, g := newReplica(t, Options{}), genesis(text)
+	r.admit(g)
+	return r, ledgertest.Founder(founder, g)
+}
+
+// retyping is an insert that ends nothing, with a cause whose terms are of so many operations that do not exist.
+func retyping(item string, ids int) op.Change {
+	c := stock(op.Insert, item, add(1), note(""))[0]
+	c.Entry, c.Ends, c.Cause = op.Again, op.MakeSeen(op.Dot{Tag: 1, Depth: 1}), make(op.Cause, limit.CauseAlternatives)
+	for i := range limit.CauseAlternatives * limit.CauseTerms {
+		terms := &c.Cause[i/limit.CauseTerms]
+		*terms = append(*terms, op.Term{Op: sha256.Sum256(fmt.Append(nil, i%ids))})
+	}
+	return c
+}
+
+// A term of one byte takes 33 in a row's history, and all that a step adds to that is one value in SQLite.
+func TestLongCausesDoNotStopTheFold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under an emulator")
+	}
+	r, liar := forged(t, stockSchema)
+	r.commit()
+	before, c := r.flushed(), retyping("water", 1)
+	const ops = 20
+	changes := limit.BodyTerms / c.Cause.Terms()
+	for range ops {
+		r.admit(liar.Next(slices.Repeat(op.Rows{c}, changes)))
+	}
+	must(r.ledger.Commit(0))
+	// A fork has the least memory.
+	later, err := Past(context.Background(), before, r.log(), r.ledger.View())
+	check(t, err)
+	defer later.Release()
+	expect(t, later, `SELECT n FROM stock`, fmt.Sprint(ops*changes))
+}
+
+func TestACauseStoresItsRowsKeyOnce(t *testing.T) {
+	r, liar := forged(t, stockSchema)
+	const terms = limit.CauseAlternatives * limit.CauseTerms
+	r.admit(liar.Next(op.Rows{retyping(strings.Repeat("k", limit.KeyBytes), terms)}))
+	r.commit()
+	const storedBytes = `SELECT page_count * page_size FROM pragma_page_count, pragma_page_size`
+	var bytes int
+	must(fmt.Sscan(selectRows(t, r.flushed(), storedBytes)[0][1], &bytes))
+	if bytes > terms*limit.KeyBytes/4 {
+		t.Errorf("%d terms take %d bytes", terms, bytes)
+	}
+}
+
+// While a table is dropped, its rows are not told that their causes have changed.
+func TestAPastViewOfADroppedTableCountsWhatACauseNoLongerEnds(t *testing.T) {
+	r, liar := forged(t, `CREATE TABLE t (k INTEGER PRIMARY KEY, a COUNTER NOT NULL DEFAULT 0, b COUNTER NOT NULL DEFAULT 0);
+		CREATE TABLE other (k INTEGER PRIMARY KEY)`)
+	change := func(verb op.Verb, columns ...int) op.Rows {
+		c := op.Change{Verb: verb, Key: []op.Value{op.Int(1)}}
+		for _, column := range columns {
+			c.Sets = append(c.Sets, op.Set{Column: column, Add: true, Value: op.Int(1)})
+		}
+		return op.Rows{c}
+	}
+	r.admit(liar.Next(change(op.Insert, 1, 2)))
+	ended, cause := liar.Next(change(op.Update, 2)), liar.Next(change(op.Update, 1))
+	r.admit(ended)
+	causeAt := r.admit(cause)
+	again := change(op.Insert, 1, 2)
+	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, op.MakeSeen(op.Dot{Tag: ended.Op().ID.Word()}), op.Cause{{{Op: cause.Op().ID}}}
+	r.admit(liar.Next(again))
+	r.commit()
+	r.expect(`SELECT a, b FROM t`, `3 2`)
+
+	v := r.ledger.View()
+	r.admit(liar.Next(op.Schema{Text: `DROP TABLE t`}))
+	r.commit()
+	v.Cancelled = bitmap.Set{}.With([]Pos{causeAt}, nil)
+	past, err := Past(context.Background(), r.flushed(), r.log(), v)
+	check(t, err)
+	defer past.Release()
+	expect(t, past, `SELECT a, b FROM t`, `2 3`)
+}
