@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // These tests hold that a key which is used again inherits nothing, and that concurrent inserts of it
@@ -313,4 +315,86 @@ func TestTwoThievesDeletesCrowdNoHonestCascadeOutOfACause(t *testing.T) {
 		w.revoke(thief.Key())
 	}
 	w.want(`[]`, selectAssignments)
+}
+
+// A thief pads its cause with honest operations, in the hope that an honest cause which takes it over leaves the thief's own out.
+func TestAThiefsPaddedCauseEndsNoCountsForGood(t *testing.T) {
+	const addHours = `INSERT INTO shifts VALUES ('north', 't', ?1) ON CONFLICT DO UPDATE SET hours = hours + ?1`
+	w := newFloodTown(t, examples.Flood+`
+		CREATE TABLE shifts (org TEXT NOT NULL, task TEXT NOT NULL, hours COUNTER NOT NULL DEFAULT 0,
+			PRIMARY KEY (org, task), FOREIGN KEY (org, task) REFERENCES tasks (org, id) ON DELETE CASCADE);`)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.exec(w.hq, addHours, 400)
+	var padding []op.Term
+	for range 20 {
+		padding = append(padding, op.Term{Op: *must(w.hq.Exec(t.Context(), countIn, 1)).Op})
+	}
+	thief := w.forger("coordinator", "north")
+	thief.Time += 500
+	again := ledgertest.Shelter("north", "gym")
+	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{padding}
+	w.send(thief.Next(again))
+	w.exec(w.hq, enterTask)
+	w.exec(w.hq, addHours, 5)
+	w.want(`[[5]]`, `SELECT hours FROM shifts`)
+	w.revoke(thief.Key())
+	w.want(`[[405]]`, `SELECT hours FROM shifts`)
+}
+
+// Two honest writes are concurrent, and the earlier one removes a row only because it follows a thief's clock.
+func TestARowThatOnlyAThiefsClockRemovedComesBackWhenRetyped(t *testing.T) {
+	t.Run("a delete", func(t *testing.T) {
+		w := newFloodTown(t, examples.Flood)
+		w.exec(w.hq, enterGym)
+		carla, thief := w.enrol("coordinator"), w.forger("volunteer", "north")
+		thief.Time += time.Hour.Milliseconds()
+		w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
+		w.exec(w.hq, closeShelters)
+		w.exec(carla, closeShelters)
+		w.exec(carla, enterGym)
+		w.exec(carla, addWater, 400)
+		w.carry(carla, w.hq)
+		w.exec(w.hq, enterGym)
+		w.exec(w.hq, addWater, 5)
+		w.want(`[["water" 5]]`, selectSupplies)
+		w.revoke(thief.Key())
+		w.want(`[["water" 405]]`, selectSupplies)
+	})
+	t.Run("a move", func(t *testing.T) {
+		w := newFloodTown(t, examples.Flood)
+		for _, shelter := range []string{"gym", "hall", "school"} {
+			w.exec(w.hq, strings.Replace(enterGym, "gym", shelter, 1))
+		}
+		w.exec(w.hq, enterTask)
+		w.exec(w.hq, assignVera)
+		carla, thief := w.enrol("coordinator"), w.forger("coordinator", "north")
+		thief.Time += time.Hour.Milliseconds()
+		retitle := forgedMove("")
+		retitle[0].Sets = []op.Set{{Column: 2, Value: op.Text("Sand")}}
+		w.send(thief.Next(retitle))
+		w.exec(w.hq, `UPDATE tasks SET shelter = 'hall'`)
+		w.exec(carla, `UPDATE tasks SET shelter = 'school'`)
+		w.carry(carla, w.hq)
+		w.exec(w.hq, `DELETE FROM shelters WHERE id = 'hall'`)
+		w.exec(w.hq, enterTask)
+		w.want(`[]`, selectAssignments)
+		w.revoke(thief.Key())
+		w.want(`[["t" "vera"]]`, selectAssignments)
+	})
+}
+
+// The delete follows a thief's clock, and would have ended the shelter without that.
+func TestARetypedRowInheritsNothingThoughItsCascadeFollowedAThiefsClock(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	thief := w.forger("coordinator", "north")
+	thief.Time += time.Hour.Milliseconds()
+	w.send(thief.Next(ledgertest.Shelter("north", "gym")))
+	w.exec(w.hq, addWater, 400)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 5)
+	w.revoke(thief.Key())
+	w.want(`[["water" 5]]`, selectSupplies)
 }

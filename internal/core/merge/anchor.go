@@ -1,6 +1,9 @@
 package merge
 
 import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -59,6 +62,51 @@ func (r *Row) place(e *entry, a Archive, log Log) (Stamp, error) {
 		}
 	}
 	return write, nil
+}
+
+// A Move says how anchors have made a write later than its signed time.
+type Move struct {
+	Signed Stamp
+	Holds  []Hold
+}
+
+// A Hold is an anchor that holds. The write is no earlier than To while the operation at Pos is live.
+type Hold struct {
+	Pos bitmap.Pos
+	To  int64
+}
+
+// Moves lists the writes that anchors move, by the stamps that they have under the present verdicts.
+func (r *Row) Moves(a Archive, log Log) (map[Stamp]Move, error) {
+	moves := map[Stamp]Move{}
+	if r.anchored == 0 {
+		return moves, nil
+	}
+	var anchored []entry
+	err := r.walkFrom(a, 0, func(e *entry) {
+		if len(e.anchors) > 0 {
+			anchored = append(anchored, entry{e.Stamp, slices.Clone(e.anchors)})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range anchored {
+		placed, move := e.Stamp, Move{Signed: e.Stamp}
+		for _, anchor := range e.anchors {
+			named, err := r.findNamed(anchor, a, log)
+			if err != nil {
+				return nil, err
+			}
+			if anchor.To > e.Time && named.Pos != 0 && log.Live(named.Pos) {
+				placed.Time, move.Holds = max(placed.Time, anchor.To), append(move.Holds, Hold{named.Pos, anchor.To})
+			}
+		}
+		if len(move.Holds) > 0 {
+			moves[placed] = move
+		}
+	}
+	return moves, nil
 }
 
 // An anchorIndex finds the writes that anchors name. It is built as it is needed, and is

@@ -19,6 +19,7 @@ type term struct {
 	merge.Term
 	isTrue bool   // under the present verdicts
 	author uint32 // of its operation, or 0 if that has not come
+	branch int    // see removals.branchOf
 }
 
 func compareTerms(a, b term) int {
@@ -144,34 +145,54 @@ func (c condition) and(other condition) (both condition) {
 	return both
 }
 
-// mostLiveTerms is how many operations an alternative says are live, of those that are. Any more are
-// taken as final, so that the depth of a tree does not lengthen the causes of its rows. A thief who fills
-// that number gains nothing, since the alternative then falls with the thief.
+// mostLiveTerms is how many operations an alternative says are live, of those that are, before it leaves
+// out those that others imply. So the depth of a tree does not lengthen the causes of its rows.
 const mostLiveTerms = 16
 
 func (t term) saysLiveTruly() bool { return t.isTrue && !t.Cancelled }
 
 func (a alternative) and(b alternative) (both alternative, possible bool) {
 	both = slices.Clone(a)
-	room := mostLiveTerms
-	for _, t := range a {
-		if t.saysLiveTruly() {
-			room--
-		}
-	}
 	for _, t := range b {
 		place, found := slices.BinarySearchFunc(both, t, compareTerms)
 		switch {
-		case found && both[place] != t:
+		case !found:
+			both = slices.Insert(both, place, t)
+		case both[place] != t:
 			return nil, false
-		case found, t.saysLiveTruly() && room <= 0:
-			continue
-		case t.saysLiveTruly():
-			room--
 		}
-		both = slices.Insert(both, place, t)
 	}
+	both = both.shortened()
 	return both, len(both) <= limit.CauseTerms
+}
+
+// shortened works in place. Of too many live operations, it leaves out the first that have a later one on
+// their branch. A revocation that keeps that one keeps them too, so no thief's is taken as final.
+func (a alternative) shortened() alternative {
+	excess := -mostLiveTerms
+	for _, t := range a {
+		if t.saysLiveTruly() {
+			excess++
+		}
+	}
+	if excess <= 0 {
+		return a
+	}
+	latest := map[int]Pos{}
+	for _, t := range a {
+		if t.saysLiveTruly() {
+			latest[t.branch] = t.Pos
+		}
+	}
+	kept := a[:0]
+	for _, t := range a {
+		if excess > 0 && t.saysLiveTruly() && t.Pos != latest[t.branch] {
+			excess--
+			continue
+		}
+		kept = append(kept, t)
+	}
+	return kept
 }
 
 // choose is ifTrue while a term is true, and otherwise ifFalse.

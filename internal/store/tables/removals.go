@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // An insert of a key that was used before must inherit neither the old row's children nor its
@@ -43,6 +44,10 @@ type removals struct {
 	heights   map[string]int // of those, in stack
 	lowest    int            // the least height that the present row is known to reach
 
+	// These belong to branchOf.
+	branches map[Pos]int
+	tips     map[oplog.Author][]Pos // the last operation of each of those
+
 	ops     map[Pos]rowsOp
 	opBytes int
 }
@@ -52,6 +57,7 @@ type loadedRow struct {
 	merge.Row
 	table *table
 	key   string
+	moves map[merge.Stamp]merge.Move // nil until staysAfter needs it
 }
 
 // A reference is what a row points at under one foreign key. Its parent is empty if that is nothing.
@@ -93,7 +99,30 @@ func (r *removals) termOf(t merge.Term) term {
 		return term{Term: t, isTrue: t.Cancelled}
 	}
 	t.Awaited = op.ID{}
-	return term{t, t.IsTrue(r.fold.own), r.fold.own.Author(t.Pos)}
+	return term{t, t.IsTrue(r.fold.own), r.fold.own.Author(t.Pos), r.branchOf(t.Pos)}
+}
+
+// branchOf gives live operations the same number only if one leads to the other by prev links. It gives others 0.
+func (r *removals) branchOf(p Pos) int {
+	if number, found := r.branches[p]; found || !r.fold.own.Live(p) {
+		return number
+	}
+	if r.branches == nil {
+		r.branches, r.tips = map[Pos]int{}, map[oplog.Author][]Pos{}
+	}
+	log := r.fold.log
+	author := log.Entry(p).Author
+	tips := r.tips[author]
+	i := slices.IndexFunc(tips, func(tip Pos) bool {
+		first := min(p, tip)
+		return log.Ancestor(max(p, tip), log.Entry(first).Seq) == first
+	})
+	if i < 0 {
+		r.branches[p], r.tips[author] = len(r.branches)+1, append(tips, p)
+	} else {
+		r.branches[p], tips[i] = r.branches[tips[i]], max(p, tips[i])
+	}
+	return r.branches[p]
 }
 
 // live holds while the operation at p is live.
@@ -196,15 +225,60 @@ func (fk *foreignKey) isInKey() bool {
 // prevailing holds while the condition does that goes with the last live write to set a slot.
 // The first write needs no mention, since without that there would be no row.
 func (r *removals) prevailing(row *loadedRow, slot int, of func(merge.Stamp) condition) (c condition) {
+	var earlier []merge.Stamp
 	for i, s := range r.stretches(stampsOf(r.entries(row, slot, merge.Set))) {
+		own := of(s.last)
+		if stays := r.staysAfter(row, s.last, earlier...); !stays.isCertain() {
+			own = own.and(stays.or(c))
+		}
 		switch {
 		case i == 0:
-			c = of(s.last)
+			c = own
 		case s.first != s.last:
-			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), of(s.last), c.and(r.cancelled(s.first.Pos)))
+			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), own, c.and(r.cancelled(s.first.Pos)))
 		default:
-			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), of(s.last), c)
+			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), own, c)
 		}
+		earlier = append(earlier, s.last)
+	}
+	return c
+}
+
+// staysAfter holds while a write follows those of some earlier ones that are live. It may owe
+// that place to an anchor on a thief's write, and then loses it with the thief's revocation.
+func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, earlier ...merge.Stamp) condition {
+	log := r.fold.own
+	if row.moves == nil {
+		var err error
+		row.moves, err = row.Moves(&log.archive, log)
+		r.fold.db.ok(asDamage(err))
+	}
+	move, isMoved := row.moves[write]
+	if !isMoved {
+		return always
+	}
+	follows := func(rival merge.Stamp, time int64) bool {
+		write.Time = time
+		return write.After(rival, log)
+	}
+	reach := map[uint32]int64{} // by author: the time that its writes give this one
+	for _, hold := range move.Holds {
+		author := log.Author(hold.Pos)
+		reach[author] = max(reach[author], hold.To)
+	}
+	holds, rivalsAreCancelled := slices.Clone(move.Holds), always
+	for _, rival := range earlier {
+		rival = cmp.Or(row.moves[rival].Signed, rival)
+		// An anchor on the rival's own author is there to follow the rival, and lasts as long as that.
+		if !log.Live(rival.Pos) || follows(rival, max(move.Signed.Time, reach[log.Author(rival.Pos)])) {
+			continue
+		}
+		holds = slices.DeleteFunc(holds, func(hold merge.Hold) bool { return !follows(rival, hold.To) })
+		rivalsAreCancelled = rivalsAreCancelled.and(r.cancelled(rival.Pos))
+	}
+	c := rivalsAreCancelled
+	for i := 0; i < len(holds) && !c.isCertain(); i++ {
+		c = c.or(r.live(holds[i].Pos))
 	}
 	return c
 }
@@ -377,7 +451,9 @@ func (r *removals) isEnded(parent *parentRow, insert merge.Stamp, plain bool) (c
 	origin := log.Origin(insert.Pos)
 	for _, e := range parent.endings {
 		switch {
-		case e.isDelete && e.After(insert, log), e.Entry == op.Replace && !plain && e.Ends.Covers(origin):
+		case e.isDelete && e.After(insert, log):
+			c = c.or(r.live(e.Pos).and(r.staysAfter(parent.loadedRow, e.Stamp, insert)))
+		case e.Entry == op.Replace && !plain && e.Ends.Covers(origin):
 			c = c.or(r.live(e.Pos))
 		case e.Entry == op.Again && e.Ends.Covers(origin):
 			c = c.or(r.live(e.Pos).and(r.conditionOf(parent.Alternatives(e.Cause, log))))
