@@ -58,4 +58,12 @@ Honest work on a row that only a thief had inserted goes with that row, as docs/
 
 ## The searches
 
-The judge passed 3,000 fresh seeds (100000 to 102999), and the search against the slow model 400 (from 100000), on the first form of the rule.
+| search | commit | seeds | failures |
+| --- | --- | --- | --- |
+| the judge | 62cbae58 | 2,000 from 120000 | none |
+| the judge, with `-size 400` | 62cbae58 | 600 from 130000 | 130138, where two thieves' deletes filled a cause. That is mended |
+| the judge | fc8614ea | 2,000 from 150000 | none |
+| the slow model, with crafted stamps, random orders, batches and restarts | 62cbae58 | 1,250 from 120000 | none |
+| SQLite | just before 62cbae58 | 300 schemas from 110000, of 100 transactions each | none |
+
+The commands are those above, `-run RandomHistories` in the same package, and `go test ./internal/testing/differential -run OneDevice -seed 110000 -transactions 30000`.
