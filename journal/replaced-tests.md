@@ -374,3 +374,34 @@ A reviewer who made none of these changes read each against the test before it, 
 | `TestSavingARevocationTakesNoMoreForMoreGrants` works the revocation out on a copy | The same sizes and bar, and it adds the plan and the forecast. **Less strict in one way:** it does not count the copying, which is under the lock and grows with the grants. The entry says so |
 | The first reproduction of proposal-heads signs with a key alone, which is now refused | The reproduction is at fault. With `ForceCosign` in that call, the control keeps the reports, and 1,100 puppets get the clear refusal that it accepts |
 | The first reproduction of other-group-renames leaves out the column `asked` | The reproduction is at fault. It passes with that column set to 0, and to 1 |
+## The outside check, file by file, since b834b71
+
+The author of this section has not read the engine, and held every change in `check/` to the documents. The first table has the changes of those who fixed the engine, and of the check's earlier keeper.
+
+| file | change | verdict |
+| --- | --- | --- |
+| judge/start.go, agent/agent.go, record/record.go | `catches-up` excused an early unsynced read after any other replica's stop | **Was less strict.** It is replaced: see below |
+| judge/epoch.go | `own-writes` has lost its excuse for cancelled ancestors | The text is that of b834b71 again |
+| model/model.go | The order of writes follows anchors, and `Beaten` asks what a revival would do | It agrees with the protocol. But it **was less strict:** the order used to be fixed, so one comparison held for ever, and now only the verdicts of the moment were tried. It is replaced: see below |
+| model/model.go | A proof in a group against a grant for `*` is in no hash | It agrees with the protocol. Such a proof must still cancel what it did |
+| model/rows.go | Dots, ends and causes replace generations | It agrees with "Keys that are used again" and "Foreign keys", clause by clause. The model is now the work of the rule's author, and would share a mistake in the rule itself. So the stories of thefts expect rows from the promises. The model does not know of filters, which the checker's schema never has |
+| wire/op.go, wire/decode.go | The new fields, and the versions | They agree with the protocol. The decoder still refuses what does not encode back to itself |
+| liar/attacks.go | Five attacks on generations became attacks on dots and entries; more wrong versions | As strict, but none tried the limits of anchors, ends or causes. Six now do |
+| liar/histories.go, liar/liar.go | "A delete with the greatest generation" became a `REPLACE` | **Wrong.** The insert left out any column that the founders had added, and was then rightly refused, which the judge took for a broken promise. It now sets them |
+| liar/groups.go | "An operation of another group" no longer went in a file | **Was narrower.** It is restored: see below |
+| liar/message.go, link.go, sender.go, protocol.go, eavesdropper.go | The new messages | As strict. No eavesdropper sent `Heard`, so none was ever sent a notice. They now do. None sends `Confirm` |
+| judge/across.go, app/write.go, contract/schema.go | A recount to the value held must be saved | Stricter |
+| contract/sqlite.go, local/tear.go | `WITHOUT ROWID`; folders are not torn | As strict, as the section before this one found |
+| story/story.go | Two stories are no longer expected to fail | Stricter. Their assertions are unchanged |
+| testdata/planted | One patch follows the new rule | Not run. Two others, last-arrival-wins and no-signature-check, no longer applied |
+
+These changes are the author's own, and so want another's check.
+
+| change | why | why it is as strict |
+| --- | --- | --- |
+| `catches-up` excuses an early unsynced read only if the replica has lost every peer that follows its groups | A replica that has caught up, and has no link left, must answer and must say that it is not synced. The rule of b834b71 forbade that | Some peer must have been stopped between the start and the answer. So must each other, unless it was running and had not caught up itself. A peer that was down all along excuses nothing. The read must have all that the peers had shown, even if they have since lost it. `TestOnlyTheLossOfEveryPeerExcusesAnEarlyUnsyncedRead` has the cases |
+| `own-writes` tries the worst verdicts | See above | A write must beat each ancestor's with nothing else live, and with each of that one's anchors holding in turn |
+| "An operation of another group" goes in a file again, under load and faults | An import must keep it, which the rule of b834b71 forbade | The importer must keep it, and every later read and hash there must be as if it had no changes. From a peer, it must still be on no disk. This found [heads-of-unfollowed-groups](bugs/heads-of-unfollowed-groups.md) |
+| A disk that refuses an export is read after its loss has been accepted, in the copy | A cut of the log had destroyed the only copy of a replica's last write. It then refuses an export, as [api.md](../docs/api.md#repair) says, and the check took that for a failure to recover | What is read is held to every promise as before. The judge also demands that the disk really lacks a write of its own, which it had just before the damage |
+| The model knows `spares`; `policies` has half as many rounds again, with spares | No run had any | The earlier rounds are as they were |
+| Sixteen more attacks | Liars that withhold or repeat, and the new fields | They come after the old ones, which keep their deliveries. The attacks that are drawn at random during the faults are drawn from the longer list |

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -11,14 +13,20 @@ import (
 
 // Holdings is what the stopped replica's folder holds by itself.
 func (a *Agent) Holdings() ([]*wire.Op, error) {
-	file, err := a.Folder.ExportCopy()
+	ops, _, err := a.readDisk()
+	return ops, err
+}
+
+func (a *Agent) readDisk() (ops []*wire.Op, missesOwnWrite bool, err error) {
+	file, missesOwnWrite, err := a.Folder.ExportCopy()
 	if err != nil && strings.Contains(err.Error(), "does not hold the database yet") {
-		return nil, nil // An emptied folder holds nothing until the genesis has come. The judge decides whether it should have held more.
+		return nil, false, nil // An emptied folder holds nothing until the genesis has come. The judge decides whether it should have held more.
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return wire.Import(file)
+	ops, err = wire.Import(file)
+	return ops, missesOwnWrite, err
 }
 
 // inspect records what the stopped replica's folder holds, before any peer can
@@ -27,8 +35,11 @@ func (a *Agent) Holdings() ([]*wire.Op, error) {
 // there are many.
 func (a *Agent) inspect(thorough bool) {
 	event := record.Event{Kind: record.Disk, Epoch: a.epoch, Begin: a.Record.Now()}
-	ops, err := a.Holdings()
+	ops, missesOwnWrite, err := a.readDisk()
+	event.Refused = missesOwnWrite
 	if err != nil {
+		// The copy is for whoever looks into the failure.
+		err = errors.Join(err, a.Folder.CopyTo(filepath.Join(a.Out, fmt.Sprintf("folder-%.0f", a.Clock().Seconds()))))
 		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: "the folder cannot be exported: " + err.Error()})
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"slices"
 	"strings"
+	"sync"
 
 	"tidewatch.example/tidewatch/check/history"
 	"tidewatch.example/tidewatch/check/wire"
@@ -111,11 +112,13 @@ type World struct {
 	Seed uint64
 	// Partitioned is whether the database has groups.
 	Partitioned bool
-	Schema      string
-	DB          wire.ID
-	Founders    []wire.Key // any two may act
-	Replicas    []wire.Key // the first key of each
-	Founding    []*wire.Op // the genesis, and the replicas' grants
+	// Foreign has the ids, in hex, of the operations that were imported at a replica which does not follow their group.
+	Foreign  sync.Map
+	Schema   string
+	DB       wire.ID
+	Founders []wire.Key // any two may act
+	Replicas []wire.Key // the first key of each
+	Founding []*wire.Op // the genesis, and the replicas' grants
 	// History has every operation that this process has signed, or has fetched in order to build on it.
 	History history.Index
 

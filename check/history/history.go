@@ -38,6 +38,7 @@ type catalog struct {
 type version struct {
 	depth uint64
 	id    wire.ID
+	text  string
 }
 
 // Header is the depth and the catalog of an operation with these parents. Unknown parents are ignored.
@@ -49,6 +50,20 @@ func (x *Index) Header(parents []wire.ID) (depth uint64, catalog wire.ID) {
 		return n.depth, wire.ID{}
 	}
 	return n.depth, n.catalog.hash
+}
+
+// Versions counts the schema changes with some text, in the past of an operation with these parents.
+func (x *Index) Versions(parents []wire.ID, text string) (count int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if catalog := x.child(parents).catalog; catalog != nil {
+		for _, v := range catalog.versions {
+			if v.text == text {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // Add records an operation under an id. Its parents must have been added before it.
@@ -64,7 +79,7 @@ func (x *Index) Add(id wire.ID, op *wire.Op) {
 	n := x.child(op.Parents)
 	n.name = op.Name()
 	if op.Kind == wire.Genesis || op.Kind == wire.Schema {
-		n.catalog = x.union(n.catalog, x.intern([]version{{n.depth, id}}))
+		n.catalog = x.union(n.catalog, x.intern([]version{{n.depth, id, op.Text}}))
 	}
 	x.nodes[id] = n
 }

@@ -35,7 +35,12 @@ func (j *judge) judgeEnd() {
 		j.hold(record.Recovers, end.quiet.Detail == "", replica, end.quiet.End, "%s", end.quiet.Detail)
 		j.hold(record.Recovers, end.final.Name == "", replica, end.final.End, "%s", end.final.Name)
 		ends = append(ends, end)
-		heads = append(heads, end.disk.Heads...)
+		for _, head := range end.disk.Heads {
+			// A replica need not pass on what it does not follow.
+			if !j.isForeign(head, replica) {
+				heads = append(heads, head)
+			}
+		}
 	}
 	j.finalSet = j.past(heads...)
 	j.count("operations lost with their only disk", len(j.ops)-len(j.finalSet))

@@ -210,6 +210,10 @@ func (e *epoch) replay() {
 			break
 		}
 		cancelled := m.Cancelled()
+		isForeign := e.j.isForeign(id, e.replica)
+		if isForeign {
+			op = withoutChanges(op)
+		}
 		m.Add(op)
 		if net := m.Cancelled() - cancelled; max(net, -net) >= massInvalidation {
 			e.j.count("changes of 4,096 verdicts or more, at any replica", 1)
@@ -219,7 +223,7 @@ func (e *epoch) replay() {
 		}
 		if e.j.world.Partitioned {
 			follows := e.j.world.Follows(e.replica, op.Partition)
-			e.j.hold(record.Groups, follows, e.replica, 0, "it shows %s, which is in the group %q", id, op.Partition)
+			e.j.hold(record.Groups, follows || isForeign, e.replica, 0, "it shows %s, which is in the group %q", id, op.Partition)
 		}
 		if own[op.Partition] == nil {
 			own[op.Partition] = &ownPast{epoch: e, marked: set{}}
@@ -251,8 +255,11 @@ func (e *epoch) judgeState(m *model.Model, ev *record.Event) {
 		for _, head := range m.Heads() {
 			want = append(want, short(head))
 		}
-		slices.Sort(want)
-		e.hold(record.SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
+		// Whether the heads should have those of other groups is for a story to say.
+		followed := func(heads []string) []string {
+			return slices.DeleteFunc(slices.Sorted(slices.Values(heads)), func(id string) bool { return e.j.isForeign(id, e.replica) })
+		}
+		e.hold(record.SameHash, ev.Name == hash && slices.Equal(followed(ev.Heads), followed(want)), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
 		e.hold(record.Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
 	case record.Final:
@@ -332,11 +339,38 @@ func (o *ownPast) judge(m *model.Model, op *model.Op) {
 	o.hold(record.OwnWrites, i < 0, first, "the write %s loses to one that it had seen", id)
 }
 
+// missesDestroyedWrite reports whether a disk lacks an operation of the replica's own, which it had just before its log was damaged.
+func (e *epoch) missesDestroyedWrite(held set) bool {
+	epochs := e.j.epochs[e.replica]
+	for i, damaged := range epochs[:e.number] {
+		if !damaged.suspect {
+			continue
+		}
+		var before []string // the heads of the last disk before the damage
+		for _, ev := range epochs[i-1].events {
+			if ev.Kind == record.Disk {
+				before = ev.Heads
+			}
+		}
+		for id := range e.j.past(before...) {
+			op := e.j.ops[id]
+			if !held[id] && op != nil && e.j.world.Replica(op.Author) == e.replica {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // judgeDisk holds what the folder had after a crash to all that had been said of it.
 func (e *epoch) judgeDisk(disk *record.Event) {
 	held := e.j.past(disk.Heads...)
 	e.j.count("disks read after a crash", 1)
 	e.hold(record.NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
+	if disk.Refused {
+		e.j.count("disks that miss a write of their own, which damage had destroyed", 1)
+		e.hold(record.Recovers, e.missesDestroyedWrite(held), disk, "the folder refuses an export, though damage has destroyed no write of its own")
+	}
 	shown := e.shown.before(disk.End)
 	lost := slices.IndexFunc(e.log[:min(shown, len(e.log))], func(id string) bool { return !held[id] })
 	e.hold(record.NeverBack, lost < 0 && disk.Count >= shown, disk, "position %d had been shown; the disk holds %d, and lacks the one at %d", shown, disk.Count, lost+1)

@@ -90,6 +90,7 @@ type judge struct {
 	sent     map[string]int64 // for an operation that came of a request, a time before it existed
 
 	revokedKeys map[int][]*record.Event // the spans in which each replica's key may have been revoked
+	importers   map[string]int          // of each operation that came in a file to a replica which does not follow its group
 	finalSet    set                     // what the disks hold at the end
 }
 
@@ -170,6 +171,10 @@ func (j *judge) load(records [][]record.Event) error {
 		}
 		j.ops[short(op.ID())] = &model.Op{Op: op, ID: op.ID()}
 	}
+	j.importers = map[string]int{}
+	for replica, e := range j.all(record.Foreign) {
+		j.importers[e.Op] = replica
+	}
 	j.count("operations", len(j.ops))
 	for _, op := range j.ops {
 		j.count("row changes", len(op.Changes))
@@ -193,6 +198,13 @@ func (j *judge) judgeHeaders() {
 		index.Add(op.ID, op.Op)
 		known[op.ID] = true
 	}
+}
+
+// isForeign reports whether a replica was given an operation of another group in a file. It may then hold that, but the
+// operation must change none of its rows or hashes.
+func (j *judge) isForeign(id string, replica int) bool {
+	importer, ok := j.importers[id]
+	return ok && importer == replica
 }
 
 func byDepth(a, b *model.Op) int { return cmp.Compare(a.Depth, b.Depth) }

@@ -35,7 +35,7 @@ func (e *epoch) judgeStarts() {
 			}
 		case ev.Kind != record.Read || ev.Stale || synced:
 		case !ev.Synced:
-			ok := waited || e.caughtUpAndLostPeer(start, ev)
+			ok := waited || e.caughtUpAndLostPeers(start, ev)
 			e.hold(record.CatchesUp, ok, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
 		default:
 			synced = true
@@ -54,17 +54,51 @@ func (e *epoch) judgeCatchUp(start, read *record.Event) {
 	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered as synced at position %d, without %d operations that all its peers had", read.Position, len(lacks))
 }
 
-// caughtUpAndLostPeer reports whether an early read may be unsynced because the replica had caught up, and its peer was then
-// stopped before any client had read. Such a read must have all that a synced one must.
-func (e *epoch) caughtUpAndLostPeer(start, read *record.Event) bool {
-	for replica, stop := range e.j.all(record.Stop) {
-		if replica != e.replica && start.End < stop.End && stop.End < read.End {
-			e.j.count("early unsynced reads, after a peer was stopped", 1)
-			known, ok := e.knownToPeers(start, read)
-			return ok && len(e.lackedHistory(known, read.Position)) == 0
+// caughtUpAndLostPeers reports whether an early read has to be unsynced, because the replica had caught up and then lost its
+// peers before any client had read. Such a read must have all that a synced one must.
+func (e *epoch) caughtUpAndLostPeers(start, read *record.Event) bool {
+	if !e.j.lostEveryPeer(e.replica, start.End, read.End) {
+		return false
+	}
+	e.j.count("early unsynced reads, after every peer was lost", 1)
+	known, _ := e.knownToPeers(start, read) // Nothing is excused, even if a peer has lied or lost its log.
+	return len(e.lackedHistory(known, read.Position)) == 0
+}
+
+// lostEveryPeer reports whether a replica can have been synced after one moment, and can have had nobody to be synced with at a
+// later one. Some peer that follows its groups must have been stopped in between. So must each other, unless that one was running
+// and had yet to catch up itself. A peer that was down all along excuses nothing, since the replica has to wait for it.
+func (j *judge) lostEveryPeer(replica int, from, to int64) bool {
+	lost := false
+	for peer, events := range j.records {
+		inOtherGroup := j.world.Partitioned && app.Org(peer) != app.Org(replica)
+		if peer == replica || inOtherGroup {
+			continue
+		}
+		stopped := slices.ContainsFunc(events, func(ev record.Event) bool { return ev.Kind == record.Stop && from < ev.End && ev.End < to })
+		if !stopped && !isCatchingUp(events, to) {
+			return false
+		}
+		lost = lost || stopped
+	}
+	return lost
+}
+
+// isCatchingUp reports whether a replica was running at a time, and had answered no read since its start, other than stale ones.
+func isCatchingUp(events []record.Event, at int64) bool {
+	var started, stopped, served int64
+	for _, ev := range events {
+		switch {
+		case ev.End >= at:
+		case ev.Kind == record.Start:
+			started = max(started, ev.End)
+		case ev.Kind == record.Stop:
+			stopped = max(stopped, ev.End)
+		case ev.Kind == record.Read && answered(&ev) && !ev.Stale:
+			served = max(served, ev.Begin)
 		}
 	}
-	return false
+	return started > stopped && started > served
 }
 
 // judgeFirstWrite demands that a replica which has not given up on its peers holds its own earlier writes
@@ -96,20 +130,19 @@ func (e *epoch) lackedHistory(ops []string, position int) []string {
 // knownToPeers is the operations that the replica follows, and that every other replica which follows them had shown before
 // a start. It reports false if the replica cannot be held to those, because a peer has lied or lost its log by the time of the answer.
 func (e *epoch) knownToPeers(start, answer *record.Event) (known []string, ok bool) {
-	if slices.ContainsFunc(e.j.records[e.replica], func(f record.Event) bool {
+	ok = !slices.ContainsFunc(e.j.records[e.replica], func(f record.Event) bool {
 		lies := f.Name == record.FalseLevel || f.Name == record.FalseTips && answer.Kind == record.Write
 		return f.Kind == record.Fault && lies && f.Begin <= start.End && start.End < f.End
-	}) {
-		return nil, false
-	}
+	})
 	holders, followers := map[string]int{}, map[string]int{} // by operation, and by partition
 	for replica, epochs := range e.j.epochs {
 		if replica == e.replica {
 			continue
 		}
 		other := epochs[slices.IndexFunc(epochs, func(o *epoch) bool { return o.end > start.End-skew })]
-		if other.suspect || other.end < answer.End {
-			return nil, false
+		ok = ok && !other.suspect && other.end >= answer.End
+		if other.suspect {
+			continue
 		}
 		followers[""]++
 		followers[app.Org(replica)]++
@@ -122,5 +155,5 @@ func (e *epoch) knownToPeers(start, answer *record.Event) (known []string, ok bo
 			known = append(known, id)
 		}
 	}
-	return known, true
+	return known, ok
 }

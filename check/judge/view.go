@@ -49,9 +49,7 @@ func (j *judge) viewFrom(at, from set) *model.Model {
 			return nil
 		}
 		if !at[id] {
-			bare := *op.Op
-			bare.Changes = nil
-			op = &model.Op{Op: &bare, ID: op.ID}
+			op = withoutChanges(op)
 		}
 		ops = append(ops, op)
 	}
@@ -61,6 +59,12 @@ func (j *judge) viewFrom(at, from set) *model.Model {
 		m.Add(op)
 	}
 	return m
+}
+
+func withoutChanges(op *model.Op) *model.Op {
+	bare := *op.Op
+	bare.Changes = nil
+	return &model.Op{Op: &bare, ID: op.ID}
 }
 
 // fitsModel keeps from the model what it has no place for, which only a broken replica stores.

@@ -11,7 +11,7 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// attacks lists those that fit any database.
+// attacks lists most of those that fit any database.
 var attacks = slices.Concat(
 	forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, suspensions, allowances, wrongMessages, readers)
 

@@ -12,9 +12,9 @@ import (
 // AttacksOn lists the attacks that fit a database.
 func AttacksOn(world *app.World) []Attack {
 	if world.Partitioned {
-		return slices.Concat(attacks, groups)
+		return slices.Concat(attacks, groups, withholding, reuses, []Attack{sparing})
 	}
-	return attacks
+	return slices.Concat(attacks, withholding, reuses, []Attack{sparing})
 }
 
 // groups are the attacks on a partitioned database.
@@ -53,13 +53,20 @@ var groups = concerning(record.Groups, []Attack{
 		return s.revokeWithMarks(s.volunteer, s.entry(s.inGroup(s.accomplice)))
 	}),
 	{"valid, and not for this replica: an operation of another group", func(s *attempt) {
-		// No operation can have parents in two groups, and an import takes every group, so that a backup gives back all that it holds.
-		if s.by == Ancestors || s.by == File {
-			s.by = Named
+		if s.by == Ancestors {
+			s.by = Named // No operation can have parents in two groups.
 		}
 		op := &wire.Op{Kind: wire.Rows, Changes: []wire.Change{app.Entry(app.Org(s.Index+1), "liar", "not yours")}}
 		op.Partition = app.Org(s.Index + 1)
-		s.send(s.declare(s.byFounders(op))...)
+		s.byFounders(op)
+		if s.by == File {
+			// An import keeps every group, so that a backup gives back all that it holds.
+			s.Record.Add(record.Event{Kind: record.Foreign, Op: record.Short(op.ID().String())})
+			s.World.Foreign.Store(op.ID().String(), true)
+			s.sendValid(op)
+		} else {
+			s.send(s.declare(op)...)
+		}
 		s.pauseForClients()
 		s.hangUp()
 		s.sendValid(s.report(s.accomplice))

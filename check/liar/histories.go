@@ -2,6 +2,7 @@ package liar
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -10,6 +11,8 @@ import (
 
 // Theft is the attack that leads to revocations, and so is worth making often.
 var Theft = Attack{"a theft", (*attempt).theft}
+
+var sparing = Attack{"a policy spares writes that it has not seen", (*attempt).spareUnseenWrites}
 
 // The histories use valid operations only. The replicas must agree on what comes of them.
 var histories = []Attack{
@@ -114,6 +117,24 @@ func (s *attempt) citeOldPolicy() {
 	s.pauseForClients()
 	s.sendValid(s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Tightening}, seen.ID()))
 	s.sendValid(late, s.merge(s.accomplice, late))
+}
+
+// spareUnseenWrites has a tighter policy spare one write itself, and one by a schema change in its past. It bars a third.
+func (s *attempt) spareUnseenWrites() {
+	key := s.newKey()
+	enrolment := s.byFounders(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
+	m := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
+	var writes []*wire.Op
+	for range 3 {
+		writes = append(writes, s.rows(m, s.arrivals(app.TightLimit+1)))
+	}
+	ahead := s.byFounders(&wire.Op{Kind: wire.Schema, Text: "-- spares", Spares: []wire.ID{writes[0].ID()}})
+	tightening := s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Tightening, Spares: []wire.ID{writes[1].ID()}}, ahead.ID())
+	batches := [][]*wire.Op{slices.Concat([]*wire.Op{enrolment}, writes, []*wire.Op{s.merge(s.accomplice, writes[2])}), {ahead, tightening}}
+	first := s.Rand.IntN(2)
+	s.sendValid(batches[first]...)
+	s.pauseForClients()
+	s.sendValid(batches[1-first]...)
 }
 
 // pauseForClients gives clients time to read, and to write over what they see.

@@ -8,7 +8,7 @@ package liar
 import (
 	"bytes"
 	"context"
-	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -261,7 +261,7 @@ func (s *attempt) awaitShown(ops ...*wire.Op) {
 			return err == nil && answer.Status != "waiting"
 		}
 		if s.err == nil && !s.wait(s.patience, shown) {
-			s.err = errors.New("the valid operation " + op.ID().String() + " was not shown")
+			s.err = fmt.Errorf("the valid operation %s was not shown: %s", op.ID(), s.link)
 		}
 	}
 }
@@ -331,6 +331,7 @@ func (s *attempt) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
 // sign finishes an operation, and makes it the last of m's chain.
 func (s *attempt) sign(m *member, op *wire.Op) *wire.Op {
 	s.World.Link(op)
+	s.widen(op)
 	s.World.History.Add(op.ID(), op)
 	op.Signature = m.key.Sign(op.ID())
 	if m.id != m.key.ID() {
@@ -339,6 +340,19 @@ func (s *attempt) sign(m *member, op *wire.Op) *wire.Op {
 	}
 	m.last = op
 	return op
+}
+
+// widen adds to each whole insert of a shelter the columns that app.Widening has made in its past, since an insert must set them all.
+func (s *attempt) widen(op *wire.Op) {
+	for i, c := range op.Changes {
+		isWhole := len(c.Sets) > 0 && c.Sets[len(c.Sets)-1].Column == app.Note
+		if c.Table != app.Shelters || c.Verb != wire.Insert || !isWhole {
+			continue
+		}
+		for spare := range s.World.History.Versions(op.Parents, app.Widening) {
+			op.Changes[i].Sets = append(op.Changes[i].Sets, set(uint64(app.Note+1+spare), nil))
+		}
+	}
 }
 
 func (s *attempt) rows(m *member, changes ...wire.Change) *wire.Op {

@@ -31,6 +31,7 @@ const linkTimeout = 30 * time.Second
 type link struct {
 	host      host.Host
 	stream    network.Stream
+	opened    time.Time
 	requested chan struct{} // closed once the replica has asked for the liar's list
 	ended     chan struct{} // closed once the replica has hung up
 
@@ -49,6 +50,7 @@ type behaviour interface {
 // received is what a replica has let the liar read.
 type received struct {
 	counts map[byte]int // of messages, by tag
+	last   time.Time    // when the last one came
 	// named is whether any message has carried or named an operation.
 	named bool
 	// ancestors has the operations that came in Ancestors.
@@ -57,6 +59,7 @@ type received struct {
 
 func (r *received) add(tag byte, fields wire.Reader) {
 	r.counts[tag]++
+	r.last = time.Now()
 	switch tag {
 	case tagTips:
 		fields.Byte()
@@ -121,6 +124,7 @@ func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b 
 	return &link{
 		host:      h,
 		stream:    stream,
+		opened:    time.Now(),
 		requested: make(chan struct{}),
 		ended:     make(chan struct{}),
 		sender:    sender{history: &world.History, numbers: map[wire.ID]int{}},
@@ -223,6 +227,16 @@ func (l *link) count(tags ...byte) (n int) {
 		}
 	})
 	return n
+}
+
+// String says how far a link got, for whoever looks into a failure.
+func (l *link) String() string {
+	if l == nil {
+		return "there is no link"
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return fmt.Sprintf("the link listed %d entries, and got messages with the tags %v, the last %v after it opened", len(l.entries), l.received.counts, l.received.last.Sub(l.opened))
 }
 
 func (l *link) hungUp() bool {

@@ -117,6 +117,9 @@ func wantAncestors(ids []wire.ID) wire.Buffer {
 	return wire.Buffer{tagWantAncestors}.IDs(ids).Uint(0).Count(0)
 }
 
+// noNotices says that the reader has heard of no revocation in any group, and so asks for them all.
+var noNotices = wire.Buffer{tagHeard, 0}
+
 // wantLost asks for operations as a reader does that has lost them to damage.
 func wantLost(ids []wire.ID) wire.Buffer { return wire.Buffer{tagWantLost}.IDs(ids) }
 

@@ -2,6 +2,7 @@ package liar
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -129,6 +130,35 @@ var wrongMessages = []Attack{
 	}},
 	{"a long chain of ancestors with no beginning", (*attempt).sendBottomlessChain},
 }
+
+// lieAndReturn sends a well signed, invalid operation under a member's key, which proves a lie. The replica must hang up, and turn that key away.
+func (s *attempt) lieAndReturn() {
+	s.by = Pushed
+	s.connectAs(s.observer.key)
+	forbidden := pack(s.report(s.observer))
+	s.condemn(forbidden)
+	sent := time.Now()
+	s.send(forbidden)
+	if s.err != nil {
+		return
+	}
+	if !s.wait(s.patience, s.link.hungUp) {
+		s.err = errors.New("the replica kept a link that had lied")
+		return
+	}
+	again, err := dial(s.ctx, s.observer.key, s.World, s.target, &promptSender{})
+	if err == nil {
+		again.close()
+		if time.Since(sent) < banTime {
+			s.err = errors.New("the replica let a key that had lied link again at once")
+		}
+	}
+	// Other keys at that address are not to blame.
+	s.sendValid(s.report(s.accomplice))
+}
+
+// banTime is how long a replica refuses a key that has lied.
+const banTime = 30 * time.Second
 
 // honestNames is unsigned operations with the authors and seqs that honest ones have, or soon will.
 func (s *attempt) honestNames() (payloads []payload) {

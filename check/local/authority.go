@@ -71,8 +71,8 @@ func (t *scenario) cuts() error {
 // policies has founders who are apart change the policies of one scope in different ways,
 // while its volunteers write. Two replicas get all that in different orders.
 func (t *scenario) policies() error {
-	return t.repeat(2*t.Size.Rounds, func(round int) error {
-		enrolment, ops := t.policyHistory(fmt.Sprint(app.PolicyScope, round))
+	return t.repeat(3*t.Size.Rounds, func(round int) error {
+		enrolment, ops := t.policyHistory(fmt.Sprint(app.PolicyScope, round), round >= 2*t.Size.Rounds)
 		first := t.anyone()
 		// A last merge makes all of it part of the history.
 		merge := &wire.Op{Kind: wire.Merge}
@@ -107,7 +107,8 @@ func (t *scenario) trickle(a *agent.Agent, ops ...*wire.Op) error {
 }
 
 // policyHistory makes up a history of rules and writes, each of which has seen a few of the others.
-func (t *scenario) policyHistory(scope string) (enrolment *wire.Op, ops []*wire.Op) {
+// If it is asked to, each rule also spares some of the writes.
+func (t *scenario) policyHistory(scope string, spares bool) (enrolment *wire.Op, ops []*wire.Op) {
 	const steps, most = 24, 4
 	var keys []wire.Key
 	enrolment = &wire.Op{Kind: wire.Grants}
@@ -136,6 +137,9 @@ func (t *scenario) policyHistory(scope string) (enrolment *wire.Op, ops []*wire.
 		} else {
 			rule := t.amend(scope, past, i, most)
 			op.Text = rule.String()
+			if spares {
+				op.Spares = t.someWrites(ops)
+			}
 			past = append(past, rule)
 			t.world.ByFounders(op, t.newKey())
 		}
@@ -143,6 +147,17 @@ func (t *scenario) policyHistory(scope string) (enrolment *wire.Op, ops []*wire.
 		known = append(known, past)
 	}
 	return enrolment, ops
+}
+
+// someWrites is the ids of about half of the writes among ops, in ascending order.
+func (t *scenario) someWrites(ops []*wire.Op) (ids []wire.ID) {
+	for _, op := range ops {
+		if op.Kind == wire.Rows && t.rng.IntN(2) == 0 {
+			ids = append(ids, op.ID())
+		}
+	}
+	slices.SortFunc(ids, wire.Compare)
+	return ids
 }
 
 // amend drops or replaces a policy that a past has, or creates the one numbered n.

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type Config struct {
 	Hold       time.Duration // how long a fault usually lasts
 	Faults     []string      // the kinds to use; nil for all that this machine allows
 	Deliveries int           // by how many deliveries each attack is made before the faults begin; 0 for no liars
+	Attacks    string        // before the faults, only those whose names contain this
 	Scenarios  []string      // to play instead of those attacks and the series of faults
 	Size       Size          // of the scenarios
 	Mutation   *Mutation
@@ -211,6 +213,9 @@ func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 		return
 	}
 	for i, attack := range liar.AttacksOn(a.World) {
+		if !strings.Contains(attack.Name, r.Attacks) {
+			continue
+		}
 		for turn := range r.Deliveries {
 			if (i*r.Deliveries+turn)%r.Replicas == a.Index && ctx.Err() == nil {
 				a.Liar.Attack(ctx, target, attack, liar.Deliveries[(i+turn+int(r.Seed%uint64(len(liar.Deliveries))))%len(liar.Deliveries)], true)
@@ -240,7 +245,10 @@ func (r *run) awaitAgreement(ctx context.Context, while time.Duration) (since ti
 				since = time.Now()
 				continue
 			}
-			own := slices.Sorted(slices.Values(status.Heads))
+			own := slices.DeleteFunc(slices.Sorted(slices.Values(status.Heads)), func(head string) bool {
+				_, isForeign := a.World.Foreign.Load(head)
+				return isForeign
+			})
 			if !slices.Equal(own, heads[r.group(a.Index)]) || status.RootHash() != root {
 				heads[r.group(a.Index)], root = own, status.RootHash()
 				since = time.Now()

@@ -36,6 +36,7 @@ type Model struct {
 	standing    map[wire.Ref][]*entry  // the revocations of each grant that stand
 	withdrawals map[wire.ID][]*entry   // of each revocation
 	markedBy    map[wire.Mark][]*entry // the barriers that have each mark
+	sparedBy    map[wire.ID][]*entry   // the schema changes that spare each operation, held or not
 	suspended   map[suspension]bool
 
 	versions []*entry               // the genesis and the schema changes
@@ -83,6 +84,7 @@ func New(world *app.World) *Model {
 		standing:    map[wire.Ref][]*entry{},
 		withdrawals: map[wire.ID][]*entry{},
 		markedBy:    map[wire.Mark][]*entry{},
+		sparedBy:    map[wire.ID][]*entry{},
 		suspended:   map[suspension]bool{},
 		scopes:      map[string]policyScope{},
 		rows:        map[string]*row{},
@@ -107,6 +109,9 @@ func (m *Model) Add(op *Op) {
 	}
 	for _, mark := range op.Marks {
 		m.markedBy[mark] = append(m.markedBy[mark], e)
+	}
+	for _, id := range op.Spares {
+		m.sparedBy[id] = append(m.sparedBy[id], e)
 	}
 	switch op.Kind {
 	case wire.Rows:
@@ -200,7 +205,12 @@ func (m *Model) bar(version *entry) {
 // tighteningBars reports whether a version is app.Tightening, and is concurrent with a loose operation.
 // That operation is in the root and, being valid, has no such version in its past.
 func (m *Model) tighteningBars(version, e *entry) bool {
-	return version.Text == app.Tightening && !m.descends(version, e, map[*entry]bool{})
+	return version.Text == app.Tightening && !m.descends(version, e, map[*entry]bool{}) && !m.spares(version, e)
+}
+
+// spares reports whether a schema change, or one in its past, lists an operation as spared.
+func (m *Model) spares(version, e *entry) bool {
+	return slices.ContainsFunc(m.sparedBy[e.ID], func(sparer *entry) bool { return m.descends(version, sparer, map[*entry]bool{}) })
 }
 
 func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
@@ -211,21 +221,34 @@ func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
 	return slices.ContainsFunc(e.Parents, func(p wire.ID) bool { return m.descends(m.ops[p], from, tried) })
 }
 
-// Beaten lists the other operations whose writes come after one of id's, in the same row, or
-// would if they were revived. A revival brings back its author's earlier writes too.
+// Beaten lists the other operations whose writes come after one of id's, in the same row, or would under other verdicts.
+// An anchor moves a write only while it holds. So the worst cases have nothing live but the other write and one of its
+// anchors, each with its author's earlier writes, which a revival brings back too.
 func (m *Model) Beaten(id wire.ID) (by []wire.ID) {
 	e := m.ops[id]
 	for place, r := range e.rows {
 		own := write{e, place}
 		for _, w := range slices.Concat(r.writes[r.find(own):], r.anchored) {
-			isLive := func(other *entry) bool { return other.live || other.Author == w.Author && other.Seq <= w.Seq }
-			if w.entry != e && r.comparer(isLive)(w, own) > 0 {
+			if w.entry != e && m.canBeat(r, w, own) {
 				by = append(by, w.ID)
 			}
 		}
 	}
 	return by
 }
+
+func (m *Model) canBeat(r *row, w, own write) bool {
+	beatsWith := func(anchored *entry) bool {
+		isLive := func(other *entry) bool { return other.leadsTo(w.entry) || other.leadsTo(anchored) }
+		return r.comparer(isLive)(w, own) > 0
+	}
+	return beatsWith(w.entry) || slices.ContainsFunc(w.Changes[w.place].Anchors, func(a wire.Anchor) bool {
+		return m.Has(a.Op) && beatsWith(m.ops[a.Op])
+	})
+}
+
+// leadsTo reports whether e is by the author of another operation, and no later in its chain.
+func (e *entry) leadsTo(other *entry) bool { return e.Author == other.Author && e.Seq <= other.Seq }
 
 // A write is one change of an operation.
 type write struct {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/wire"
 )
 
 // A policyScope is the rules and the writes of one scope. See app.PolicyScope.
@@ -16,7 +17,25 @@ type policyScope struct {
 type barrier struct {
 	*app.Rule
 	past map[*entry]bool
+	// spared has the operations that it spares, or that a schema change in its past does.
+	spared map[wire.ID]bool
 }
+
+func (m *Model) newBarrier(rule *app.Rule, e *entry) barrier {
+	b := barrier{rule, m.past(e, map[*entry]bool{}), map[wire.ID]bool{}}
+	for _, version := range m.versions {
+		if version != e && !b.past[version] {
+			continue
+		}
+		for _, id := range version.Spares {
+			b.spared[id] = true
+		}
+	}
+	return b
+}
+
+// leaves reports whether a barrier has seen a write, or spares it.
+func (b barrier) leaves(write *entry) bool { return b.past[write] || b.spared[write.ID] }
 
 // addToPolicyScope bars, or ceases to bar, the writes of the policy scope that e belongs to, if any.
 func (m *Model) addToPolicyScope(e *entry) {
@@ -43,7 +62,7 @@ func (m *Model) addToPolicyScope(e *entry) {
 	rule.Past = e.rules
 	e.rules = app.Union(e.rules, []*app.Rule{rule})
 	if rule.Verb != app.Create {
-		d.barriers = append(d.barriers, barrier{rule, m.past(e, map[*entry]bool{})})
+		d.barriers = append(d.barriers, m.newBarrier(rule, e))
 		for i, write := range d.writes {
 			if i > 0 && d.alike(write, d.writes[i-1]) {
 				write.barred = d.writes[i-1].barred
@@ -69,7 +88,7 @@ func (m *Model) past(e *entry, into map[*entry]bool) map[*entry]bool {
 // alike reports whether two writes are the same in all that bars looks at. It saves time on a batch.
 func (d policyScope) alike(a, b *entry) bool {
 	return amount(a) == amount(b) && slices.Equal(a.rules, b.rules) &&
-		!slices.ContainsFunc(d.barriers, func(bar barrier) bool { return bar.past[a] != bar.past[b] })
+		!slices.ContainsFunc(d.barriers, func(bar barrier) bool { return bar.leaves(a) != bar.leaves(b) })
 }
 
 func amount(write *entry) int64 {
@@ -81,7 +100,7 @@ func amount(write *entry) int64 {
 func (d policyScope) bars(write *entry) bool {
 	together := slices.Clone(write.rules)
 	for _, b := range d.barriers {
-		if b.past[write] || slices.Contains(write.rules, b.Rule) {
+		if b.leaves(write) || slices.Contains(write.rules, b.Rule) {
 			continue
 		}
 		if !app.Allows(append(slices.Clone(write.rules), b.Rule), amount(write)) {

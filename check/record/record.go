@@ -35,11 +35,12 @@ const (
 	Live      Kind = "live"      // a live query's result; Count is 0 for the first
 	Line      Kind = "line"      // of the change stream: Position, Op, Name (the status); Count is 1 for a verdict change
 	Status    Kind = "status"    // Position, Name (the hash), Heads, Count (cancelled)
-	Disk      Kind = "disk"      // the folder alone holds Heads and their past, Count in all; Detail if that is unsound
+	Disk      Kind = "disk"      // the folder alone holds Heads and their past, Count in all; Detail if that is unsound; Refused if it says that it misses a write of its own
 	Op        Kind = "op"        // Bytes is an operation that the replica stored
 	Valid     Kind = "valid"     // a liar is about to send Kept, which are valid
 	Forged    Kind = "forged"    // a liar is about to send Op, which must never be stored: Name
 	Leftovers Kind = "leftovers" // a liar is about to import Cancelled, which nothing live descends from: Name, Required
+	Foreign   Kind = "foreign"   // a liar is about to import Op, which is in a group that the replica does not follow
 	Lie       Kind = "lie"       // the attack Name was made by Delivery: Heard (or else Detail), Refused, Required
 	Stranger  Kind = "stranger"  // a key with no grant asked to read: Heard if it was let
 	Scenario  Kind = "scenario"  // the scenario Name was played: Detail if it could not be
@@ -104,7 +105,7 @@ type Event struct {
 	Promise   Promise  `json:"promise,omitempty"` // that an attack tests, if not the usual one
 	Delivery  string   `json:"delivery,omitempty"`
 	Heard     bool     `json:"heard,omitempty"`    // the attack's valid operations were shown
-	Refused   bool     `json:"refused,omitempty"`  // the replica counted a refusal, or hung up
+	Refused   bool     `json:"refused,omitempty"`  // the replica counted a refusal, hung up, or refused an export
 	Required  bool     `json:"required,omitempty"` // no fault was in force
 
 	Seed     uint64 `json:"seed,omitempty"`

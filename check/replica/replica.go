@@ -68,21 +68,28 @@ func (f Folder) CopyTo(dir string) error {
 
 // ExportCopy returns an export file of all that the folder of a stopped replica holds.
 // It exports from a copy, so that the replica itself still has to recover from its crash.
-func (f Folder) ExportCopy() ([]byte, error) {
+// A replica that misses a write of its own refuses that. The loss is then accepted, in the copy alone, and reported.
+func (f Folder) ExportCopy() (file []byte, missesOwnWrite bool, err error) {
 	scratch, err := os.MkdirTemp("", "tidewatch-export")
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer os.RemoveAll(scratch)
 	twin := Folder{Binary: f.Binary, Dir: filepath.Join(scratch, "copy")}
 	if err := f.CopyTo(twin.Dir); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	export := filepath.Join(scratch, "export")
-	if err := twin.Run("export", export); err != nil {
-		return nil, err
+	err = twin.Run("export", export)
+	if err != nil && strings.Contains(err.Error(), "to accept the loss") {
+		missesOwnWrite = true
+		err = errors.Join(os.Remove(filepath.Join(twin.Dir, "salvage")), twin.Run("export", export))
 	}
-	return os.ReadFile(export)
+	if err != nil {
+		return nil, false, err
+	}
+	file, err = os.ReadFile(export)
+	return file, missesOwnWrite, err
 }
 
 // Options say how to run serve.

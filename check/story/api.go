@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -25,6 +26,7 @@ var apiStories = []Story{
 	{"a CSV file is saved whole or not at all", []int{22, 105}, csvFiles},
 	{"the export to SQLite has the tables as they are", []int{61, 62, 106}, sqliteExport},
 	{"a login code works once", []int{132, 133, 135}, logins},
+	{"a slow live query rests", []int{51}, restingLiveQuery},
 }
 
 func values(s *stage) {
@@ -293,4 +295,31 @@ func logins(s *stage) {
 	require(strings.Contains(console.Header.Get("Content-Security-Policy"), "frame-ancestors 'none'"), "other sites may frame the console")
 	log, err := os.ReadFile(founder.folder.Dir + ".log")
 	require(err == nil && !bytes.Contains(log, []byte(founder.API.Token)), "the token is in the log: %v", err)
+}
+
+// restingLiveQuery keeps changing the result of a slow query, and reads how much of a core the replica takes.
+// A busy machine can only make that less.
+func restingLiveQuery(s *stage) {
+	const (
+		slow    = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT count(*), (SELECT count(*) FROM notes) FROM n"
+		watched = 4 * time.Second
+		// This is the promised fifth, with room for the writes, and for a run that the watch cuts in two.
+		most = 0.35
+	)
+	founder := s.found(notes)
+	events, err := founder.API.Open(s.ctx, "POST /v1/subscribe", object{"sql": slow})
+	must(err)
+	defer events.Close()
+	go io.Copy(io.Discard, events)
+	writeFor := func(d time.Duration) {
+		for began := time.Now(); time.Since(began) < d; time.Sleep(40 * time.Millisecond) {
+			founder.write("INSERT INTO notes (body) VALUES ('a')")
+		}
+	}
+	used := func() float64 { return founder.API.Metric(s.ctx, "process_cpu_seconds_total") }
+	writeFor(time.Second)
+	began, before := time.Now(), used()
+	writeFor(watched)
+	share := (used() - before) / time.Since(began).Seconds()
+	require(share > 0 && share < most, "with one live query, the replica takes %.2f of a core", share)
 }

@@ -19,6 +19,8 @@ var authorityStories = []Story{
 	{"a device that nears its allowance is named", []int{40, 89, 90}, lowAllowance},
 	{"a ticket falls with its inviter", []int{97}, ticketOfARevokedInviter},
 	{"a founder co-signs with only a key", []int{93}, cosignWithOnlyAKey},
+	{"a name that a device chose is never trusted unasked", []int{95}, chosenName},
+	{"a ticket is shown to nobody but its inviter", []int{138}, impostorAtTheInvitersAddress},
 }
 
 // propose drafts a proposal, and returns its file with the signature of one more founder.
@@ -246,4 +248,30 @@ func cosignWithOnlyAKey(s *stage) {
 	first := s.found(relief, "--founder", second.key, "--threshold", "2")
 	first.call(submit, object{"file": first.propose(grantOf(lead, "lead"), second)})
 	first.expectLiveGrants(lead, "[[lead *]]")
+}
+
+func chosenName(s *stage) {
+	founder := s.found(relief)
+	vera := s.device("vera")
+	vera.run("join", founder.invite("volunteer", object{"uses": 30}).text("ticket"), "--name", "Vera Lind")
+	for range 2 {
+		require(founder.folder.Run("grant", "Vera", "lead", "north") != nil, "a command acted on a name that a device had chosen for itself")
+		must(os.RemoveAll(filepath.Join(founder.folder.Dir, "invites.json")))
+	}
+	founder.expectLiveGrants(vera, "[[volunteer north]]")
+}
+
+// impostorAtTheInvitersAddress has a ticket lead to another member, which has a copy of the inviter's list and so could honour it.
+func impostorAtTheInvitersAddress(s *stage) {
+	founder := s.found(relief)
+	impostor := founder.enrol("impostor", "lead", "*")
+	wiretap := impostor.gate()
+	wiretap.open()
+	ticket := founder.call("POST /v1/invites", object{"role": "volunteer", "scope": "north", "addrs": []string{wiretap.addr}}).text("ticket")
+	list, err := os.ReadFile(filepath.Join(founder.folder.Dir, "invites.json"))
+	must(err)
+	must(os.WriteFile(filepath.Join(impostor.folder.Dir, "invites.json"), list, 0o600))
+	vera := s.device("vera")
+	require(vera.folder.Run("join", ticket, "--wait", "2s") != nil, "a device joined at another key than its inviter's")
+	impostor.expectLiveGrants(vera, "[]")
 }

@@ -23,6 +23,11 @@ var groupStories = []Story{
 	{"a group that has not come is called unsynced", []int{124}, unsyncedGroup},
 	{"a kill in the middle of a drop leaves the group whole or gone", []int{29, 126}, killedDrop},
 	{"another group that comes in a file does not show", []int{104, 124}, anotherGroupInAFile},
+	{"replicas with the same heads have the same hash", []int{37}, sameHeads},
+	{"a peer that holds a group and does not follow it vouches for nothing there", []int{36, 124}, staleCopyOfAGroup},
+	{"a narrowed device keeps its role in the group that it leaves out", []int{63}, roleWhileNarrowed},
+	{"a retry has its results after its group was dropped", []int{23, 126}, resultsAfterADrop},
+	{"a peer that drops a group takes back its acknowledgements", []int{2, 19}, acknowledgedThenDropped},
 }
 
 const groups = `
@@ -294,10 +299,91 @@ func anotherGroupInAFile(s *stage) {
 	founder.write(task("north", "ours"))
 	member := founder.enrol("member", "member", "north")
 	before := member.status().text("state_hash")
-	founder.write(task("south", "theirs"))
+	theirs := founder.write(task("south", "theirs"))
 	member.take(founder)
 	member.expectGroups("[north]")
 	member.expect(allTasks, "[[north ours]]")
 	require(member.status().text("state_hash") == before, "a group that is not followed has changed the state hash")
 	member.verify()
+
+	// It is kept all the same, and shows once its group is followed.
+	member.restart()
+	founder.grant(member, "member", "south")
+	member.call("POST /v1/import", founder.fetch("POST /v1/export", object{"heads": []string{theirs}}))
+	member.await(allTasks, "[[north ours] [south theirs]]")
+}
+
+func sameHeads(s *stage) {
+	founder := s.foundGroups()
+	founder.write(task("north", "a"))
+	founder.write(task("south", "a"))
+	hub := founder.enrol("hub", "member", "*")
+	hub.restart("--follow", "north")
+	whole, narrowed := founder.status(), hub.status()
+	differs := func(field string) bool { return whole.text(field) != narrowed.text(field) }
+	require(differs("heads") || !differs("state_hash"), "a narrowed hub has the founder's heads, and another hash")
+}
+
+// staleCopyOfAGroup gives a member of the south two peers with old copies of that group. One is narrowed, and one had it from a file.
+func staleCopyOfAGroup(s *stage) {
+	founder := s.foundGroups()
+	south := founder.enrol("southerner", "member", "south")
+	founder.write(task("south", "old"))
+	hub, north := founder.enrol("hub", "member", "*"), founder.enrol("northerner", "member", "north")
+	north.take(founder)
+	hub.take(founder)
+	hub.restart("--follow", "north")
+	founder.write(task("south", "missing"))
+	for _, peer := range []*device{hub, north} {
+		site := "of the " + peer.name
+		founder.write(fmt.Sprintf("INSERT INTO sites VALUES ('%s')", site))
+		peer.call("POST /v1/import", founder.fetch("POST /v1/export", object{"key": north.key}))
+		south.link(peer)
+		south.await(fmt.Sprintf("SELECT count(*) FROM sites WHERE id = '%s'", site), "[[1]]")
+		time.Sleep(time.Second)
+		answer := south.call(query, object{"sql": allTasks})
+		require(answer.text("unsynced_groups") == "[south]" && answer.text("synced") == "false", "with the %s for a peer, the answer is %v", peer.name, answer)
+	}
+}
+
+func roleWhileNarrowed(s *stage) {
+	founder := s.foundGroups()
+	lead := founder.enrol("lead", "lead", "south")
+	member := founder.enrol("member", "member", "north")
+	lead.grant(member, "member", "south")
+	member.take(lead)
+	member.await("SELECT has_role('member', 'south')", "[[1]]")
+	member.restart("--follow", "north")
+	member.expect("SELECT has_role('member', 'south')", "[[1]]")
+}
+
+func resultsAfterADrop(s *stage) {
+	founder := s.foundGroups()
+	hub := founder.enrol("hub", "member", "*")
+	request := transaction(task("south", "a") + " RETURNING id")
+	request["request_id"] = "in the south"
+	first := hub.call(execute, request)
+	founder.take(hub)
+	hub.restart("--follow", "north", "--peer", founder.Listen)
+	s.eventually(func() { hub.call("DELETE /v1/groups/south", nil) })
+	var again object
+	s.eventually(func() { again = hub.call(execute, request) })
+	require(again.text("op") == first.text("op") && again.text("results") == first.text("results"), "a request gives %v, and then %v", first, again)
+}
+
+func acknowledgedThenDropped(s *stage) {
+	founder := s.foundGroups()
+	writer, laptop := founder.enrol("writer", "member", "*"), founder.enrol("laptop", "member", "*")
+	laptop.link(writer)
+	op := writer.write(task("south", "a"))
+	awaitAcknowledgers := func(want string) {
+		s.eventually(func() {
+			got := writer.call("GET /v1/ops/"+op, nil).text("acked_by")
+			require(got == want, "acked_by is %s, and not %s", got, want)
+		})
+	}
+	awaitAcknowledgers("[" + laptop.key + "]")
+	laptop.restart("--follow", "north", "--peer", writer.Listen)
+	s.eventually(func() { laptop.call("DELETE /v1/groups/south", nil) })
+	awaitAcknowledgers("[]")
 }

@@ -28,6 +28,8 @@ var recoveryStories = []Story{
 	{"a write that a policy cancels does not hold up sync", []int{20, 21, 78}, cancelledLastWrite},
 	{"acknowledgements outlast a restart, and a dropped peer stays dropped", []int{19, 36, 113}, acknowledgedAndDropped},
 	{"no row, key or token is given away", []int{131, 132, 136}, secrets},
+	{"a peer that has given up on its own does not end a copy's wait", []int{16, 36}, relayThatGaveUp},
+	{"an export replaces no file of a replica", []int{17}, exportOverTheKey},
 }
 
 // A gate is a proxy to a replica, which holds connections until it is opened.
@@ -369,4 +371,41 @@ func secrets(s *stage) {
 	founder.start()
 	founder.API.Token = old
 	founder.refuses("401 unauthorized", "GET /v1/status", nil)
+}
+
+// relayThatGaveUp restores a phone, whose only peer lacks its last write and cannot reach the founder, which has it.
+func relayThatGaveUp(s *stage) {
+	founder := s.found(notes)
+	relay, phone := founder.enrol("relay", "member", "*"), founder.enrol("phone", "member", "*")
+	relay.link(founder)
+	relay.write("INSERT INTO notes VALUES (1, 'by the relay')")
+	relay.awaitStatus("unacknowledged", "0")
+	relay.await("SELECT count(*) FROM tidewatch_grants", "[[2]]")
+	relay.stop()
+	phone.stop()
+	restore := phone.backUp()
+	phone.start()
+	phone.write("INSERT INTO notes VALUES (2, 'before the restore')")
+	founder.take(phone)
+	restore()
+	founder.stop()
+	relay.start()
+	phone.launch("--peer", relay.Listen)
+	time.Sleep(2 * time.Second)
+	phone.refuses("503 catching_up", query, object{"sql": "SELECT id FROM notes"})
+	founder.start("--peer", relay.Listen)
+	var first object
+	s.eventually(func() { first = phone.call(query, object{"sql": "SELECT id FROM notes ORDER BY id"}) })
+	require(first.text("rows") == "[[1] [2]]", "the restored phone's first answer is %v", first)
+}
+
+func exportOverTheKey(s *stage) {
+	founder := s.found(notes)
+	founder.write("INSERT INTO notes VALUES (1, 'a')")
+	founder.stop()
+	for _, name := range []string{"key", "ops.log"} {
+		require(founder.folder.Run("export", filepath.Join(founder.folder.Dir, name)) != nil, "an export has replaced the file %s", name)
+	}
+	founder.start()
+	founder.expect("SELECT id, author() FROM notes", "[[1 "+founder.key+"]]")
 }

@@ -24,6 +24,9 @@ var schemaStories = []Story{
 	{"a table has the name of a pragma's function", []int{56}, tableCalledPragma},
 	{"a dump of a schema loads, and a refusal says where", []int{79}, loadedSchemas},
 	{"a new UNIQUE hides what an older schema wrote", []int{70, 75}, uniqueUnderAnOlderWrite},
+	{"a late write that fails the present CHECK does not show", []int{41, 71, 75}, lateWriteUnderACheck},
+	{"a column has the name of a pragma's function", []int{56, 106}, columnCalledPragma},
+	{"two founders each add a column called end, with a trigger", []int{61, 77}, twinKeywordColumns},
 }
 
 const memberRole = "CREATE ROLE member GRANTED BY founder;"
@@ -293,4 +296,36 @@ func uniqueUnderAnOlderWrite(s *stage) {
 	founder.write("CREATE UNIQUE INDEX one_of_each ON notes (body)")
 	s.agree(founder, phone)
 	phone.expect("SELECT (SELECT count(*) FROM notes), key FROM tidewatch_hidden", "[[0 [1]]]")
+}
+
+func lateWriteUnderACheck(s *stage) {
+	founder := s.found(memberRole + "CREATE TABLE halls (id INTEGER PRIMARY KEY, cots INTEGER CHECK (cots >= 0));" + openTo("halls"))
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("ALTER TABLE halls ALTER CHECK (cots >= 0) TO (cots BETWEEN 0 AND 100)")
+	phone.write("INSERT INTO halls VALUES (1, 500), (2, 50)")
+	s.agree(founder, phone)
+	phone.expect("SELECT id FROM halls", "[[2]]")
+	phone.expect("SELECT table_name FROM tidewatch_hidden", "[[halls]]")
+	founder.write("ALTER TABLE halls ALTER CHECK (cots BETWEEN 0 AND 100) TO (cots BETWEEN 0 AND 1000)")
+	s.agree(founder, phone)
+	phone.expect("SELECT * FROM halls ORDER BY id", "[[1 500] [2 50]]")
+}
+
+func columnCalledPragma(s *stage) {
+	founder := s.found("CREATE TABLE files (id INTEGER PRIMARY KEY, pragma_encoding TEXT);")
+	founder.write("INSERT INTO files (id, pragma_encoding) VALUES (1, 'a')")
+	founder.expect("SELECT pragma_encoding FROM files", "[[a]]")
+	founder.fetch("POST /v1/export/sqlite", nil)
+}
+
+func twinKeywordColumns(s *stage) {
+	first, second := s.foundWithTwo("CREATE TABLE shifts (id INTEGER PRIMARY KEY); CREATE TABLE audit (who TEXT PRIMARY KEY, open INTEGER);", 1)
+	for n, founder := range []*device{first, second} {
+		founder.write("ALTER TABLE shifts ADD COLUMN end TEXT", fmt.Sprintf(`CREATE TRIGGER audited_%d AFTER INSERT ON shifts BEGIN
+			INSERT INTO audit VALUES ('%[1]d', CASE WHEN new.end IS NULL THEN 1 ELSE 0 END); END`, n))
+	}
+	meet(first, second)
+	first.write("INSERT INTO shifts (id) VALUES (1)")
+	s.agree(first, second)
+	second.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
 }

@@ -24,10 +24,13 @@ type Story struct {
 }
 
 // All lists the stories.
-var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStories, recoveryStories, apiStories)
+var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStories, recoveryStories, apiStories, loadStories)
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
-var Open = map[string]string{}
+var Open = map[string]string{
+	"replicas with the same heads have the same hash":       "heads-of-unfollowed-groups",
+	"two devices that were reinstated sync with each other": "both-seem-revoked",
+}
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.
 func (story Story) Run(ctx context.Context, binary string, seed uint64) (err error) {

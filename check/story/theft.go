@@ -16,6 +16,10 @@ var theftStories = []Story{
 	{"a top-up does not make a thief's grant last", []int{83, 90}, topUpAfterATheft},
 	{"a thief's revocations and puppets fall with it", []int{81, 82, 83, 86, 88, 99, 102}, thiefsRevocations},
 	{"a key that only a thief had used is used again", []int{56, 69}, keyOfAThief},
+	{"what was stocked at a thief's shelter does not show at the next", []int{56, 69}, stockOfAThiefsShelter},
+	{"a thousand shelters that were deleted one by one are loaded again", []int{59, 69}, reloadedShelters},
+	{"a key reads nothing while one revocation takes over from another", []int{130}, repeatedRevocation},
+	{"two devices that were reinstated sync with each other", []int{8, 87}, bothReinstated},
 }
 
 const relief = `
@@ -180,4 +184,69 @@ func keyOfAThief(s *stage) {
 	founder.write("INSERT INTO sites VALUES (6)")
 	s.agree(founder)
 	founder.expect("SELECT site FROM beds", "[[<nil>]]")
+}
+
+func stockOfAThiefsShelter(s *stage) {
+	founder := s.found(relief)
+	thief := founder.enrol("thief", "coordinator", "north")
+	thief.write("INSERT INTO shelters VALUES ('hall', 'Lie', 0)")
+	founder.take(thief)
+	founder.write("UPDATE shelters SET people = people + 40", "INSERT INTO supplies VALUES ('hall', 'water', 5)")
+	founder.revoke(thief, "")
+	founder.await(allShelters, "[]")
+	founder.write("INSERT INTO shelters VALUES ('hall', 'Hall', 2)")
+	s.agree(founder)
+	founder.expect(allShelters, "[[hall Hall 2]]")
+	founder.expect(allSupplies, "[]")
+}
+
+func reloadedShelters(s *stage) {
+	const shelters = 1000
+	founder := s.found(relief)
+	load := func(quantity int) {
+		founder.write(fmt.Sprintf("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) INSERT INTO shelters SELECT i, 'a', 0 FROM n", shelters))
+		founder.write(fmt.Sprintf("INSERT INTO supplies SELECT id, 'water', %d FROM shelters", quantity))
+	}
+	load(7)
+	for n := range shelters {
+		founder.call(execute, transaction(fmt.Sprintf("DELETE FROM shelters WHERE id = '%d'", n+1)))
+	}
+	load(2)
+	s.agree(founder)
+	founder.expect("SELECT quantity, count(*) FROM supplies GROUP BY quantity", fmt.Sprintf("[[2 %d]]", shelters))
+}
+
+// repeatedRevocation has a founder repeat a lead's revocation, and then revoke the lead, as the documents advise.
+func repeatedRevocation(s *stage) {
+	founder := s.found(relief)
+	lead := founder.enrol("lead", "lead", "north")
+	thief := founder.enrol("thief", "coordinator", "north")
+	lead.take(founder)
+	lead.revoke(thief, "")
+	founder.take(lead)
+	founder.write("INSERT INTO shelters VALUES ('secret', 'after the first revocation', 0)")
+	founder.revoke(thief, "")
+	founder.revoke(lead, "")
+	thief.link(founder)
+	thief.await("SELECT count(*) FROM tidewatch_grants WHERE key = author() AND status = 'live'", "[[0]]")
+	time.Sleep(time.Second)
+	thief.expect(allShelters, "[]")
+}
+
+// bothReinstated links two devices, of which each has heard of both revocations and of its own withdrawal alone.
+func bothReinstated(s *stage) {
+	founder := s.found(relief)
+	leads := []*device{founder.enrol("first lead", "lead", "*"), founder.enrol("second lead", "lead", "*")}
+	devices := []*device{founder.enrol("first", "coordinator", "north"), founder.enrol("second", "coordinator", "north")}
+	revocations := []string{founder.revoke(devices[0], ""), founder.revoke(devices[1], "")}
+	for i, d := range devices {
+		leads[i].take(founder)
+		leads[i].call("DELETE /v1/revocations/"+revocations[i], nil)
+		d.take(leads[i])
+		d.write(fmt.Sprintf("INSERT INTO shelters VALUES ('%s', 'a', 0)", d.name))
+	}
+	devices[0].link(devices[1])
+	for _, d := range devices {
+		d.await("SELECT id FROM shelters ORDER BY id", "[[first] [second]]")
+	}
 }

@@ -106,6 +106,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&c.Duration, "duration", 90*time.Second, "how long faults go on")
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
 	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
+	flags.StringVar(&c.Attacks, "attacks", "", "before the faults, make just the attacks whose names contain this")
 	flags.BoolVar(&c.Discovery, "discovery", false, "give each replica a network namespace, lose 2% of packets, and let the replicas find each other; needs root")
 	flags.BoolVar(&c.Groups, "groups", false, "partition the database, with half of the replicas in each of two groups")
 	flags.Func("faults", "only these, with commas between: none, "+strings.Join(local.FaultNames(), ", "), func(s string) error {
