@@ -177,6 +177,23 @@ func TestFollowingCanBeNarrowed(t *testing.T) {
 	wantCode(t, tidewatch.ErrBadRequest, second(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: c.id, Follow: []string{"*"}})))
 }
 
+func TestTheStatusListsTheHeadsOfWhatItHashes(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	whole := must(laptop.Status())
+	must(0, laptop.Close())
+	narrowed := must(c.open(dir, tidewatch.Options{Offline: true, Follow: []string{"north"}}).Status())
+	if narrowed.StateHash == whole.StateHash {
+		t.Fatal("the south is still hashed")
+	}
+	if slices.Equal(narrowed.Heads, whole.Heads) {
+		t.Fatalf("the heads %v have two hashes", whole.Heads)
+	}
+	if len(narrowed.Heads) != 2 {
+		t.Errorf("the heads are %v, and not those of the root and the north", narrowed.Heads)
+	}
+}
+
 func follows(t *testing.T, db *tidewatch.DB, groups ...string) func() bool {
 	return func() bool {
 		rows := tasksOf(t, db)

@@ -28,7 +28,6 @@ var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStor
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{
-	"replicas with the same heads have the same hash":       "heads-of-unfollowed-groups",
 	"two devices that were reinstated sync with each other": "both-seem-revoked",
 }
 

@@ -13,7 +13,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [broken-trace-cancels-work](broken-trace-cancels-work.md): `keep_through` cancels earlier work in a group where the trace that leads to it is broken
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
-- [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
@@ -289,6 +288,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant †
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy †
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant †
+- [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice †

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -37,8 +38,14 @@ func (s *Snapshot) View() *ledger.View { return &s.view }
 // Log is the operations themselves.
 func (s *Snapshot) Log() *oplog.Reader { return s.log }
 
-// Heads is the heads of the history, which leaves out leftovers. A past view has none.
-func (s *Snapshot) Heads() []op.ID { return mapped(s.heads, s.log.ID) }
+// Heads is the heads of the history, which leaves out leftovers. Like the hash, it covers only the
+// partitions that are followed. A past view has none.
+func (s *Snapshot) Heads() []op.ID {
+	heads := slices.DeleteFunc(slices.Clone(s.heads), func(p Pos) bool {
+		return !s.view.Following.Has(s.log.PartitionOf(s.log.Entry(p).Author))
+	})
+	return mapped(heads, s.log.ID)
+}
 
 // Hash is the state hash.
 func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
