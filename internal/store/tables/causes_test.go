@@ -96,3 +96,33 @@ func TestAPastViewOfADroppedTableCountsWhatACauseNoLongerEnds(t *testing.T) {
 	defer past.Release()
 	expect(t, past, `SELECT a, b FROM t`, `2 3`)
 }
+
+func TestAnEstimateCountsTheChildrenOfARowThatIsEnteredAgain(t *testing.T) {
+	const children = 100
+	r, liar := forged(t, `CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE)`)
+	parent := op.Change{Verb: op.Insert, Key: []op.Value{op.Int(1)}}
+	first := op.MakeSeen(op.Dot{Tag: op.Anyone, Depth: 2})
+	rows := op.Rows{parent}
+	for i := range int64(children) {
+		sets := []op.Set{{Column: 1, Value: op.Int(1)}}
+		rows = append(rows, op.Change{Table: 1, Verb: op.Insert, Key: []op.Value{op.Int(i)}, Sets: sets, References: []op.Seen{first}})
+	}
+	r.admit(liar.Next(rows))
+	r.commit()
+	var e Estimator
+	defer e.Close()
+	parent.Entry = op.Again
+	if got := e.Cascade(r.state, r.state.Catalog, op.Rows{parent}, 3, 2*children); got < children {
+		t.Errorf("an insert that ends nothing is said to visit %d rows", got)
+	}
+
+	cause := liar.Next(op.Merge{})
+	causeAt := r.admit(cause)
+	parent.Ends, parent.Cause = first, op.Cause{{{Op: cause.Op().ID}}}
+	r.admit(liar.Next(op.Rows{parent}))
+	r.commit()
+	r.expect(`SELECT count(*) FROM c`, `0`)
+	if got := e.VerdictChanges(r.state, r.log(), []Pos{causeAt}, 2*children); got < children {
+		t.Errorf("cancelling the operation in its cause is said to visit %d rows", got)
+	}
+}

@@ -77,7 +77,11 @@ func (e *Estimator) Cascade(s *State, c *schema.Catalog, changes op.Rows, depth 
 func (e *Estimator) VerdictChanges(s *State, log *oplog.Reader, positions []Pos, most int) int {
 	return e.estimate(s, most, func() {
 		for _, p := range positions {
-			if e.left <= 0 || p > s.Position || log.Entry(p).Kind != op.KindRows {
+			if e.left <= 0 || p > s.Position {
+				continue
+			}
+			e.addCaused(p)
+			if log.Entry(p).Kind != op.KindRows {
 				continue
 			}
 			record, err := log.Read(p)
@@ -122,9 +126,8 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, depth uint32
 			e.count(subtree{table: t, key: key}, subtree{table: t, key: key, hidden: true})
 			continue
 		}
-		if change.Verb == op.Delete || change.Ends != "" || moves {
-			e.count(subtree{table: t, key: key})
-		}
+		// An insert that ends nothing counts too, since it may leave an earlier one ended, or the key reused.
+		e.count(subtree{table: t, key: key})
 		switch {
 		case change.Entry != op.First:
 			e.count(subtree{table: t, key: key, hidden: true, named: depth})
@@ -132,6 +135,24 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, depth uint32
 			e.count(subtree{table: t, key: key, hidden: true})
 		}
 	}
+}
+
+// addCaused counts the rows whose causes mention the operation at p, and their descendants.
+func (e *Estimator) addCaused(p Pos) {
+	if !e.attach() {
+		return
+	}
+	var roots []subtree
+	e.db.guard(func() {
+		e.db.each(getCaused+` LIMIT ?`, func(s *sqlite3.Stmt) {
+			e.left--
+			key := slices.Clone(s.ColumnRawBlob(0))
+			if t := e.state.numbered[tableNumber(key)]; t != nil && len(t.children) > 0 {
+				roots = append(roots, subtree{table: t, key: key}, subtree{table: t, key: key, hidden: true})
+			}
+		}, op.Int(int64(p)), op.Int(int64(e.left)))
+	})
+	e.count(roots...)
 }
 
 // count goes through subtrees breadth first. The limit ends a cycle.
