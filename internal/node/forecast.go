@@ -16,7 +16,7 @@ import (
 type change struct {
 	author    op.Key
 	cancelled bitmap.Set    // the verdicts that are expected
-	cascade   *ledger.Valid // a row change that is not in the log, or nil
+	cascade   *ledger.Valid // an operation that is not in the log, or nil
 
 	// forecast is set if even the verdicts take long to work out. The speculation then does that
 	// first, and sets cancelled and verdicts.
@@ -61,7 +61,7 @@ func (f *forecaster) forecast(v ledger.Valid, isOverdue bool) (rows int, costly 
 	if v.Revises() {
 		rows, costly = f.forecastBarrier(v, isOverdue)
 	}
-	if costly != nil || v.Op().Body.Kind() != op.KindRows {
+	if costly != nil {
 		return rows, costly
 	}
 	cascading, costly := f.forecastCascade(v)
@@ -80,12 +80,13 @@ func (f *forecaster) forecastBarrier(v ledger.Valid, isOverdue bool) (rows int, 
 	return f.changeOfVerdicts(v)
 }
 
-// forecastCascade counts a row change together with the others that have yet to be shown.
+// forecastCascade counts an operation together with the others that have yet to be shown.
 func (f *forecaster) forecastCascade(v ledger.Valid) (rows int, costly *change) {
 	changes, _ := v.Op().Body.(op.Rows)
 	latest := f.node.shown.current()
 	defer latest.Release()
-	if !latest.MayCascade(v.Catalog(), changes) {
+	mayCascade := latest.MayCascade(v.Catalog(), changes)
+	if !mayCascade && !latest.Awaits() {
 		return 0, nil
 	}
 	if f.cascadingAt != latest.Position() {
@@ -93,9 +94,9 @@ func (f *forecaster) forecastCascade(v ledger.Valid) (rows int, costly *change) 
 	}
 	// Until an author's costly operation is shown, the tables say nothing of what its next would cost.
 	adopting := f.adopting.Load()
-	if adopting == nil || *adopting != v.Op().Author {
+	if !mayCascade || adopting == nil || *adopting != v.Op().Author {
 		room := limit.CostlyRows - f.cascading
-		if rows := f.estimator.Cascade(latest, v.Catalog(), changes, v.Op().Depth, room); rows < room {
+		if rows := f.estimator.Cascade(latest, v.Catalog(), v.Op(), room); rows < room {
 			f.cascading += rows
 			return rows, nil
 		}
@@ -136,14 +137,13 @@ func (f *forecaster) ofStaged() *change {
 func (f *forecaster) reconsider(v ledger.Valid) *change {
 	if v.Revises() {
 		_, costly := f.changeOfVerdicts(v)
-		if costly != nil || v.Op().Body.Kind() != op.KindRows {
+		if costly != nil {
 			return costly
 		}
 	}
-	changes, _ := v.Op().Body.(op.Rows)
 	latest := f.node.shown.current()
 	defer latest.Release()
-	if f.estimator.Cascade(latest, v.Catalog(), changes, v.Op().Depth, limit.CostlyRows) < limit.CostlyRows {
+	if f.estimator.Cascade(latest, v.Catalog(), v.Op(), limit.CostlyRows) < limit.CostlyRows {
 		return nil
 	}
 	return f.changeOfRows(v)

@@ -13,4 +13,5 @@ After the revocations, deliveries of 500 and 20 show as 20, or the earlier task'
 
 **Cost.** The format of a change, as that page says.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read each bound on a cause for one that makes it hold too often, and ran the one that it found: [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md).
+By reading, a cause is also taken as certain under more than 10,000 hidden ancestors. That was not run.

@@ -67,6 +67,9 @@ func (r *Row) arrivalOf(id op.ID, log Log) bitmap.Pos {
 			r.arrivedByID[log.ID(p)] = p
 		}
 	}
+	if id == (op.ID{}) {
+		return 0 // A log gives that for a position which no operation has any more.
+	}
 	return r.arrivedByID[id]
 }
 

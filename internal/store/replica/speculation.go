@@ -77,9 +77,12 @@ func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
 	return s.state.MayCascade(c, rows)
 }
 
-// Cascade counts those rows, as s has them, for an operation of that depth.
-func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, rows op.Rows, depth uint32, most int) int {
-	return e.tables.Cascade(s.state, c, rows, depth, most)
+// Awaits reports whether any operation could, because a cause may mention it.
+func (s *Snapshot) Awaits() bool { return s.state.Awaits() }
+
+// Cascade counts those rows, as s has them.
+func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, o *op.Op, most int) int {
+	return e.tables.Cascade(s.state, c, o, most)
 }
 
 // VerdictChanges counts the rows that changing the verdicts at some positions would visit.

@@ -31,7 +31,7 @@ const (
 // mayBeCause reports whether the operation at p can be live for a cause in a partition. One
 // in another group cannot, since what a partition shows depends on it and the root alone.
 func (f *fold) mayBeCause(p Pos, partition string) bool {
-	own := f.log.PartitionOf(f.log.Entry(p).Author)
+	own := f.partitionOfOp(p)
 	return own == schema.Root || own == partition
 }
 
@@ -76,9 +76,10 @@ func (f *fold) partitionOfOp(p Pos) string {
 	return f.log.PartitionOf(f.log.Entry(p).Author)
 }
 
-// arrive tells the rows whose causes await the operation at p that it has come.
+// arrive tells the rows whose causes await the operation at p that it has come. If that position
+// is provisional, they go on awaiting its true one.
 func (f *fold) arrive(p Pos) {
-	id := f.log.ID(p)
+	id := f.own.ID(p)
 	type retyped struct {
 		key    string
 		number int64
@@ -100,7 +101,7 @@ func (f *fold) arrive(p Pos) {
 		f.db.exec(addCause, op.Int(int64(p)), op.Int(r.number))
 		f.reconsider(r.key)
 	}
-	if wasAwaited {
+	if wasAwaited && p < firstProvisional {
 		f.db.exec(dropAwaited, op.Blob(id[:]))
 		f.loadAwaits()
 	}

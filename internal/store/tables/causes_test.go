@@ -112,10 +112,12 @@ func TestAnEstimateCountsTheChildrenOfARowThatIsEnteredAgain(t *testing.T) {
 	var e Estimator
 	defer e.Close()
 	parent.Entry = op.Again
-	if got := e.Cascade(r.state, r.state.Catalog, op.Rows{parent}, 3, 2*children); got < children {
+	again := liar.Next(op.Rows{parent})
+	if got := e.Cascade(r.state, r.state.Catalog, again.Op(), 2*children); got < children {
 		t.Errorf("an insert that ends nothing is said to visit %d rows", got)
 	}
 
+	r.admit(again)
 	cause := liar.Next(op.Merge{})
 	causeAt := r.admit(cause)
 	parent.Ends, parent.Cause = first, op.Cause{{{Op: cause.Op().ID}}}

@@ -58,6 +58,9 @@ func (s *State) MayCascade(c *schema.Catalog, changes op.Rows) bool {
 	return false
 }
 
+// Awaits reports whether a cause mentions an operation that has not come. Any operation may then show or hide rows.
+func (s *State) Awaits() bool { return s.awaits }
+
 // parentTable finds a table of some operation's catalog, if any foreign key points at it.
 func (s *State) parentTable(own *schema.Table) *table { return s.parents[own.ID] }
 
@@ -67,9 +70,15 @@ func setsForeignKey(t *schema.Table, sets []op.Set) bool {
 	})
 }
 
-// Cascade counts, up to most, the other rows that new changes, at that depth, would show or hide in s.
-func (e *Estimator) Cascade(s *State, c *schema.Catalog, changes op.Rows, depth uint32, most int) int {
-	return e.estimate(s, most, func() { e.addCascades(c, changes, depth, false) })
+// Cascade counts, up to most, the other rows that a new operation would show or hide in s.
+func (e *Estimator) Cascade(s *State, c *schema.Catalog, o *op.Op, most int) int {
+	return e.estimate(s, most, func() {
+		changes, _ := o.Body.(op.Rows)
+		e.addCascades(c, changes, o.Depth, false)
+		if s.awaits {
+			e.addCaused(getAwaiting, op.Blob(o.ID[:]))
+		}
+	})
 }
 
 // VerdictChanges counts, up to most, the rows that the operations at some positions write, and
@@ -80,7 +89,7 @@ func (e *Estimator) VerdictChanges(s *State, log *oplog.Reader, positions []Pos,
 			if e.left <= 0 || p > s.Position {
 				continue
 			}
-			e.addCaused(p)
+			e.addCaused(getCaused, op.Int(int64(p)))
 			if log.Entry(p).Kind != op.KindRows {
 				continue
 			}
@@ -137,20 +146,20 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, depth uint32
 	}
 }
 
-// addCaused counts the rows whose causes mention the operation at p, and their descendants.
-func (e *Estimator) addCaused(p Pos) {
+// addCaused counts the rows whose causes mention an operation, as a query lists them, and their descendants.
+func (e *Estimator) addCaused(list literal, operation op.Value) {
 	if !e.attach() {
 		return
 	}
 	var roots []subtree
 	e.db.guard(func() {
-		e.db.each(getCaused+` LIMIT ?`, func(s *sqlite3.Stmt) {
+		e.db.each(list+` LIMIT ?`, func(s *sqlite3.Stmt) {
 			e.left--
 			key := slices.Clone(s.ColumnRawBlob(0))
 			if t := e.state.numbered[tableNumber(key)]; t != nil && len(t.children) > 0 {
 				roots = append(roots, subtree{table: t, key: key}, subtree{table: t, key: key, hidden: true})
 			}
-		}, op.Int(int64(p)), op.Int(int64(e.left)))
+		}, operation, op.Int(int64(max(e.left, 0))))
 	})
 	e.count(roots...)
 }

@@ -36,6 +36,7 @@ func (f *fold) foldProvisional(o *op.Op, c *schema.Catalog) {
 	s.rowsOp = rowsOp{pos: firstProvisional + f.position, depth: o.Depth, time: time, rows: rows, catalog: c}
 	f.provisional = s
 	f.enqueue(&s.rowsOp, record|apply)
+	f.arrive(s.pos)
 	f.settle()
 }
 

@@ -98,6 +98,7 @@ type State struct {
 	referenced *parentFilter
 	numbered   map[uint16]*table
 	parents    map[schema.TableID]*table
+	awaits     bool
 
 	partitions []string // those that have had rows, in the order of sums
 	sums       func() sums
@@ -328,7 +329,7 @@ func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
 	return &State{
 		Position: f.position, Catalog: f.catalog, Snapshot: snap,
-		view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents,
+		view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents, awaits: f.awaits,
 		partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
 	}
 }
