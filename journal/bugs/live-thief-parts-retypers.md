@@ -16,4 +16,4 @@ The same follows if the two hold different honest writes to the old row: when a 
 
 **Attempts to break it.** A reviewer who did not write the fix looked for a split. It read the fold, and ran 900 dense random histories against the naive replay: three authors, two keys a table, crafted dots, causes and anchors,
 late arrivals, changing verdicts, dropped tables and columns, speculations and past views. None differed. Reading found [dropped-table-keeps-ending](dropped-table-keeps-ending.md).
-Groups, dropping and regaining one, and colliding tags were only read, and nothing was found. No way was found to make two concurrent inserts end one another.
+After the fixes that the review led to, 1,200 shorter ones with more speculations passed too. Groups, dropping and regaining one, and colliding tags were only read, and nothing was found. No way was found to make two concurrent inserts end one another.
