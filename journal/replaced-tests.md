@@ -405,3 +405,15 @@ These changes are the author's own, and so want another's check.
 | A disk that refuses an export is read after its loss has been accepted, in the copy | A cut of the log had destroyed the only copy of a replica's last write. It then refuses an export, as [api.md](../docs/api.md#repair) says, and the check took that for a failure to recover | What is read is held to every promise as before. The judge also demands that the disk really lacks a write of its own, which it had just before the damage |
 | The model knows `spares`; `policies` has half as many rounds again, with spares | No run had any | The earlier rounds are as they were |
 | Sixteen more attacks | Liars that withhold or repeat, and the new fields | They come after the old ones, which keep their deliveries. The attacks that are drawn at random during the faults are drawn from the longer list |
+
+## Endings and anchors
+
+A reviewer who made none of these changes read the first four against the tests before them. The changes to the generators, the outside check and the tests of anchors were not read line by line.
+
+| change | verdict |
+| --- | --- |
+| The judge of thefts loses `noteRivals` and `mayInherit`, and gains `isReused` | Stricter in the first two. **Wider in the third,** and rightly: it covers only work on a row that no honest person had inserted. Its honest deletes are never concurrent and its rows never move, so it could not find [thiefs-clock-fakes-cause](bugs/thiefs-clock-fakes-cause.md) |
+| `withoutInherited` and `TestHonestWorkOnAThiefsRowComesBackWhenTheRowIsEntered` are gone, and a group of transactions reads 2 for 42 | Right. Each expected what [reused-key-inherits-children](bugs/reused-key-inherits-children.md) reports, and the new ones are exact |
+| `TestEveryReloadedRowGetsItsOwnBack` wants 1,100 causes accepted | Stricter, with the same totals. It no longer goes through `ImportCSV`, which needs no splitting now |
+| Forged changes in theft_test.go have ends for generations | As strict. The same rows are hidden before the revocation, and the same totals are wanted after it |
+| The first reproduction of thief-chooses-cause does not compile | It sets a generation. `TestAForgedCauseHidesNothingAfterTheRevocation` is the same attack in the present format |
