@@ -202,6 +202,35 @@ func TestRequestIDsAreBounded(t *testing.T) {
 	}
 }
 
+// Two writes fail together, and only the second is tried again. The file must not keep its first answer as the later one.
+func TestTheAnswerOfAFailedWriteDoesNotHideThatOfItsRetry(t *testing.T) {
+	d, txns := foundDevice(t), workload(0)
+	d.fs.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Write && c.Name == "ops.log" {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	if d.group(txns...) == nil {
+		t.Fatal("the save did not fail")
+	}
+	d.fs.SetHook(nil)
+	retry := txns[1]
+	must(0, d.group(retry))
+	first := *must(retry.result, retry.err).Op
+	for range small.RequestLag + 1 {
+		d.exec(retry.sql)
+	}
+	must(0, d.Close())
+
+	d = openDevice(t, d.fs, founder)
+	defer d.Close()
+	must(0, d.group(retry))
+	if *must(retry.result, retry.err).Op != first {
+		t.Fatal("the retry wrote again")
+	}
+}
+
 func FuzzRequests(f *testing.F) {
 	f.Add(answer{serial: 3, wrote: true}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -89,6 +89,7 @@ type requests struct {
 	capacity uint64
 	lag      Pos
 	serial   uint64
+	tried    uint64   // the last serial that may be in the file; it is beyond serial after a save that failed
 	unsynced []answer // in the log, and perhaps not in the ring; oldest first
 	byKey    map[requestKey]answer
 	bySlot   map[uint64]requestKey
@@ -300,19 +301,26 @@ func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())
 		all[i].serial = r.serial + uint64(i) + 1
 	}
 	others, inLog = all[:len(others)], all[len(others):]
+	// What a failed save has left in later slots is blanked, or it would outrank the answer to its retry.
+	last := r.serial + uint64(len(all))
+	var blanks []answer
+	for serial := last + 1; serial <= r.tried; serial++ {
+		blanks = append(blanks, answer{serial: serial})
+	}
+	r.tried = max(r.tried, last)
 	// A failed fsync may have lost any earlier write, so all are made again.
 	aside(func() {
 		if err = r.saveWarnings(others); err != nil {
 			return
 		}
-		if err = r.write(slices.Concat(r.unsynced, all)); err == nil {
+		if err = r.write(slices.Concat(r.unsynced, all, blanks)); err == nil {
 			err = r.file.Sync()
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.unsynced = nil
+	r.unsynced, r.tried = nil, last
 	for _, a := range others {
 		r.remember(a)
 	}

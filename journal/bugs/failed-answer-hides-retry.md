@@ -1,0 +1,15 @@
+# failed-answer-hides-retry: the request id of a write that had failed could outrank that of its retry, so that a later retry wrote twice
+
+**Status:** fixed.
+
+**How it showed.** A reviewer found it while attacking the fix of [destroyed-write-forgets-request-id](destroyed-write-forgets-request-id.md), which caused it. Two writes with request ids failed in one save, and only the second was tried again. After more operations than a start reads back, and a restart, a further retry wrote again.
+
+**Cause.** Answers now reach `requests` before the log is saved, and a save that fails gives their slots back. The retry took the first slot. The second still had the failed answer, whose serial was higher, and whose operation is in no log.
+
+**Fix.** The next save of answers blanks the slots that a failed one has left beyond its own, in the same fsync.
+
+**Test.** `TestTheAnswerOfAFailedWriteDoesNotHideThatOfItsRetry` in internal/store/replica/replica_test.go. It fails without the fix with "the retry wrote again".
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
