@@ -6,10 +6,10 @@
 
 **Cause.** The file was plain JSON, with no checksum and no second copy. A bad bit in an id mostly gives another id.
 
-**Fix.** It has two copies, each with a checksum, in different sectors of 512 bytes, or one if the disk has no room for more. If both are lost, the loss is unknown, as before.
+**Fix.** It has two copies, each with a checksum, in different sectors of 4 KiB, or one if the disk has no room for more. If both are lost, the loss is unknown, as before.
 
 **Test.** `TestTheRecordOfALossOutlastsAnyBadBit` in internal/store/oplog/torn_test.go. It fails without the fix with "the loss with the bad bit".
 
 **Cost.** The format of `salvage.json`. A cut on a full disk asks for 1 MiB more room.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix made one sector of the file unreadable, and the whole record was lost: both copies lay in one block of 4 KiB, and the file was read in one piece. Each copy now has blocks of its own, and the file is read by sectors. `TestTheRecordOfALossOutlastsAnUnreadableSector` failed without that, with "the loss with the bad sector". Nobody else has attacked that addition.

@@ -3,9 +3,7 @@ package oplog
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"io"
-	"io/fs"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -61,16 +59,33 @@ func ReadLoss(folder disk.FS) (loss Loss, known bool) {
 		if err != nil {
 			continue
 		}
-		text, err := disk.ReadFile(folder, lossFile)
-		if found && err != nil && !errors.Is(err, fs.ErrNotExist) {
-			continue
+		if !found {
+			break
 		}
-		if found && err == nil {
-			return decodeLoss(text)
+		text, isWhole := readLossFile(folder)
+		if loss, known = decodeLoss(text); known || isWhole {
+			return loss, known
 		}
-		break
 	}
 	return Loss{}, false
+}
+
+// readLossFile gives zeros for a sector that cannot be read, since the other half may do. It reports whether nothing failed.
+func readLossFile(folder disk.FS) (text []byte, isWhole bool) {
+	if found, err := disk.Exists(folder, lossFile); !found {
+		return nil, err == nil
+	}
+	file, err := folder.Open(lossFile)
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	sectors, err := disk.NewSectorReader(file)
+	if err != nil {
+		return nil, false
+	}
+	text, err = io.ReadAll(sectors)
+	return text, err == nil && !sectors.HasFailed()
 }
 
 // addTo records the loss in a folder, together with any earlier one that is not made good yet.
@@ -92,7 +107,7 @@ func (l Loss) Save(folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	half := slices.Concat(one, bytes.Repeat([]byte(" "), atomicBytes-len(one)%atomicBytes))
+	half := slices.Concat(one, bytes.Repeat([]byte(" "), sectorBytes-len(one)%sectorBytes))
 	if err := disk.WriteFile(folder, lossFile, slices.Concat(half, half)); !disk.IsFull(err) {
 		return err
 	}

@@ -299,3 +299,14 @@ func TestTheRecordOfALossOutlastsAnyBadBit(t *testing.T) {
 		equal(t, "the loss with the bad bit", bit, got, want)
 	}
 }
+
+func TestTheRecordOfALossOutlastsAnUnreadableSector(t *testing.T) {
+	folder, want := disktest.New(), Loss{Kept: 1, Had: 3, Own: []op.ID{{1}}, Others: []op.ID{{2}}}
+	check(t, errors.Join(disk.WriteFile(folder, SalvageFile, nil), want.Save(folder)))
+	text, err := disk.ReadFile(folder, lossFile)
+	check(t, err)
+	for sector := int64(0); sector < int64(len(text)); sector += sectorBytes {
+		got, _ := ReadLoss(&badPart{folder, lossFile, sector})
+		equal(t, "the loss with the bad sector at", sector, got, want)
+	}
+}
