@@ -208,3 +208,31 @@ func TestADropTakesBackItsAcknowledgements(t *testing.T) {
 	c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
 	eventually(t, "the laptop has the write again", func() bool { return isNamed(c.hub, south) })
 }
+
+// The laptop follows the south again while it is offline. A write there would begin its chain afresh, and so fork its key.
+func TestADeviceDoesNotWriteInADroppedGroupUntilItsOwnWritesAreBack(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	await(t, c.hub, must(addTask(t, laptop, "south", "evacuate")))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, laptop.Close())
+
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	must(0, laptop.Ready(t.Context()))
+	wantCode(t, tidewatch.ErrCatchingUp, second(addTask(t, laptop, "south", "return")))
+	grant := tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: "south"}
+	wantCode(t, tidewatch.ErrCatchingUp, second(laptop.Grant(t.Context(), grant)))
+	must(addTask(t, laptop, "north", "return"))
+
+	link(laptop, c.hub)
+	var written tidewatch.Result
+	eventually(t, "it may write in the south", func() bool {
+		written, _ = addTask(t, laptop, "south", "return")
+		return written.Op != nil
+	})
+	await(t, c.hub, written)
+	if forked := must(c.hub.Status()).Forked; len(forked) > 0 {
+		t.Fatalf("the keys %v have forked", forked)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,6 +81,9 @@ func (n *Node) retract(ctx context.Context, group string) error {
 	if !slices.Contains(n.peers.dropped, group) {
 		n.peers.dropped = append(n.peers.dropped, group)
 	}
+	if chain, found := n.history.AuthorIn(n.key, group); found {
+		n.peers.ownDropped[group] = max(n.peers.ownDropped[group], n.history.Top(chain))
+	}
 	n.engine.SetDropped(time.Now(), n.peers.dropped)
 	n.mu.Unlock()
 	if err := n.savePeers(true); err != nil {
@@ -106,6 +110,16 @@ func (n *Node) reviewDropped(now time.Time) {
 	if slices.ContainsFunc(w.dropped, following.isSynced) {
 		w.dropped, w.unsaid = slices.DeleteFunc(w.dropped, following.isSynced), true
 		n.engine.SetDropped(now, w.dropped)
+		// Own writes that are not back by now have been cancelled, or are with no peer that is known.
+		maps.DeleteFunc(w.ownDropped, func(group string, _ uint32) bool { return following.isSynced(group) })
+		n.awaitOwnDropped()
+	}
+}
+
+// awaitOwnDropped keeps the device from forking its key in a group that it has dropped, unless its owner has said to go on.
+func (n *Node) awaitOwnDropped() {
+	if !n.config.AcceptOldDisk {
+		n.replica.Ledger.AwaitOwn(n.peers.ownDropped)
 	}
 }
 

@@ -36,9 +36,10 @@ type savedPeers struct {
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 
-	Restored bool                 `json:"restored,omitempty"` // see peerWatch
-	Proofs   map[op.Key]lostWrite `json:"proofs,omitempty"`   // see gate
-	Dropped  []string             `json:"dropped,omitempty"`  // see peerWatch
+	Restored   bool                 `json:"restored,omitempty"`    // see peerWatch
+	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
+	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
+	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
@@ -61,6 +62,8 @@ type peerWatch struct {
 	restored bool
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
+	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
+	ownDropped map[string]uint32
 	// writing is held while the file is written, so that the last to be made is the one that stays.
 	writing *sync.Mutex
 
@@ -128,6 +131,9 @@ func (n *Node) watchPeers(damaged bool) {
 	n.engine.SetDoubt(n.peers.doubt.level)
 	n.peers.dropped = saved.Dropped
 	n.engine.SetDropped(now, saved.Dropped)
+	n.peers.ownDropped = map[string]uint32{}
+	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
+	n.awaitOwnDropped()
 	n.busy.Go(n.rememberPeers)
 }
 
@@ -175,6 +181,7 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
+		OwnDropped: maps.Clone(w.ownDropped),
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {

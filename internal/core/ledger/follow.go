@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -17,6 +18,8 @@ type follower struct {
 	expected map[string]bool
 	// lingering is the groups outside only that it still syncs, unshown, until its writes there have left.
 	lingering []string
+	// dropped has, by group, how long its own chain was when it dropped that group.
+	dropped map[string]uint32
 }
 
 // SetFollower says whose ledger this is, and so which groups it takes. If only is not empty,
@@ -78,6 +81,20 @@ func (l *Ledger) Narrowed() []string {
 
 // Linger has a narrowed device go on syncing these other groups, in place of those named before.
 func (l *Ledger) Linger(groups []string) { l.follower.lingering = groups }
+
+// AwaitOwn has the device write nothing in each of some groups until its own chain there is so long again.
+func (l *Ledger) AwaitOwn(lengths map[string]uint32) { l.follower.dropped = maps.Clone(lengths) }
+
+// checkOwnChain refuses a write that would take the place of one that the device has dropped.
+func (l *Ledger) checkOwnChain(partition string) error {
+	if l.follower == nil || l.follower.dropped[partition] == 0 {
+		return nil
+	}
+	if chain, found := l.log.AuthorIn(l.follower.key, partition); found && l.log.Top(chain) >= l.follower.dropped[partition] {
+		return nil
+	}
+	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first", partition, ErrOwnDropped)
+}
 
 // Lingering is what Linger was given last.
 func (l *Ledger) Lingering() []string {

@@ -67,7 +67,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 	}
 	d, need, err := l.draft(nowMs, body)
 	if err == nil {
-		err = l.checkFollowed(d.Partition)
+		err = cmp.Or(l.checkFollowed(d.Partition), l.checkOwnChain(d.Partition))
 	}
 	for i := 0; i < len(need.ahead) && err == nil; i++ {
 		_, err = l.Write(s, nowMs, need.ahead[i])
