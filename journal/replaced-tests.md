@@ -417,3 +417,15 @@ A reviewer who made none of these changes read the first four against the tests 
 | `TestEveryReloadedRowGetsItsOwnBack` wants 1,100 causes accepted | Stricter, with the same totals. It no longer goes through `ImportCSV`, which needs no splitting now |
 | Forged changes in theft_test.go have ends for generations | As strict. The same rows are hidden before the revocation, and the same totals are wanted after it |
 | The first reproduction of thief-chooses-cause does not compile | It sets a generation. `TestAForgedCauseHidesNothingAfterTheRevocation` is the same attack in the present format |
+## The second fsync, and the wait of a copy
+
+A reviewer who made none of these changes compared them with the tests as they were.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The tests of a last save that nothing witnesses also remove `ops.latest` | Yes. A power cut after a save no longer leaves that state | Yes. The assertions are the same, and a plain power cut is a further case |
+| The marked test of `acked-by-outlasts-drop` has its writer away | No, but it passes now, and is in drop_test.go | Yes, with that one |
+| The reproduction of `given-up-peer-vouches` pauses the hub, where it closed it | No. The hub has to come back at the end | Stricter: a `stale` write must be refused too, and the write must arrive |
+| The reproduction of `narrowed-device-lacks-role` waits until it is synced, where it waited until it was ready | No | It asserts the same rows, and also `synced` |
+| `TestRequestIDsAreBounded` takes a second result | It would not compile | Yes |
+| `TestEveryClaimHoldsInRandomRunsWithGroups` holds a hub only to the groups that it has heard of | Yes. No answer names another | Yes for those. It does not judge writes that may have been cancelled |

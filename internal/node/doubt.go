@@ -24,12 +24,30 @@ import (
 //
 // A copy answers only once it is sure. It knows who is likeliest to have its later writes, so it must have
 // caught up with all the peers of its last run in any case, or have had two members who are sure for copyPatience.
+// Members who have started too, and know only the copy, cannot be sure before it is. So two who miss no peer
+// of their own will also do, once they have been there for as long as an absent peer is remembered.
 type doubt struct {
 	level      int      // what the replica states; zero for good once it is sure
 	remembered []op.Key // the peers of its last run that had acknowledged something
 	isCopy     bool
 
-	accompanied time.Time // since when it has had enough company, or zero
+	accompanied streak // of having enough company
+	seconded    streak // of being level with two members who miss no peer of their own
+}
+
+// A streak is since when a condition has held at every review, or zero.
+type streak struct{ since time.Time }
+
+// extend notes whether the condition holds now, and returns for how long it has.
+func (s *streak) extend(now time.Time, holds bool) time.Duration {
+	if !holds {
+		s.since = time.Time{}
+		return 0
+	}
+	if s.since.IsZero() {
+		s.since = now
+	}
+	return now.Sub(s.since)
 }
 
 // copyPatience is how long a copy waits for an absent peer, once two others have vouched.
@@ -41,7 +59,7 @@ func (d *doubt) review(now time.Time, peers []engine.PeerStatus, unreached int, 
 		return
 	}
 	var sure []engine.PeerStatus
-	var members, company, greatest int
+	var members, company, seconders, greatest int
 	for _, p := range peers {
 		if !p.Member {
 			continue
@@ -56,6 +74,7 @@ func (d *doubt) review(now time.Time, peers []engine.PeerStatus, unreached int, 
 			sure = append(sure, p)
 		}
 		company += oneIf(p.Rounds == 0)
+		seconders += oneIf(p.Doubt < wire.MaxDoubt)
 	}
 	isUncovered := func(group string) bool {
 		return !slices.ContainsFunc(sure, func(p engine.PeerStatus) bool { return p.CaughtUpIn.Has(group) })
@@ -67,14 +86,11 @@ func (d *doubt) review(now time.Time, peers []engine.PeerStatus, unreached int, 
 	if d.isCopy {
 		hasCompany, patience = len(sure) > 1, copyPatience
 	}
-	if !hasCompany {
-		d.accompanied = time.Time{}
-	} else if d.accompanied.IsZero() {
-		d.accompanied = now
-	}
+	isAccompanied := d.accompanied.extend(now, hasCompany) > patience
+	isSeconded := d.seconded.extend(now, seconders > 1) > limit.PeerMemory
 
 	switch {
-	case hasCompany && now.Sub(d.accompanied) > patience, company > 1 && !d.isCopy:
+	case isAccompanied, isSeconded, company > 1 && !d.isCopy:
 		d.level = 0
 	case isVouchedFor && !(d.isCopy && missesPeer):
 		d.level = 0

@@ -34,6 +34,8 @@ func TestDoubt(t *testing.T) {
 		"a copy that is waiting":                 {peers: peers{waitingCopy}, sure: never},
 		"a copy has both its peers":              {isCopy: true, peers: peers{member(1, 0, 0), member(2, wire.MaxDoubt, 0)}},
 		"a copy has both, and both are in doubt": {isCopy: true, peers: peers{member(1, wire.MaxDoubt, 0), member(2, 5, 0)}, sure: never},
+		"a copy has two who wait only for it":    {isCopy: true, peers: peers{member(1, wire.MaxDoubt-1, 0), member(3, wire.MaxDoubt-1, 0)}, sure: forgotten},
+		"a copy has one who waits only for it":   {isCopy: true, peers: peers{member(1, wire.MaxDoubt-1, 0)}, sure: never},
 		"a copy has one of them":                 {isCopy: true, peers: peers{member(1, 0, 0)}, sure: never},
 		"a copy has one, and another member":     {isCopy: true, peers: peers{member(1, 0, 0), member(3, 0, 0)}, sure: time.Minute},
 	} {

@@ -14,4 +14,4 @@
 
 **Cost.** Protocol: one message. A drop may take a second longer, and fails if `peers.json` cannot be written.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read the argument, and found no way round it: a writer that gets no message cannot learn of a drop. By reading, a writer is also never told if it has lost its grant in that group, or if the device has fetched the group again before they next link. In that last case the device normally has the write again.

@@ -12,4 +12,4 @@
 
 **Cost.** A long run checks part of the log twice on its first day.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix only read it, for an empty log and for a first pass that begins at the last stretch, and found nothing. A run of under ten seconds checks nothing in the background, as before.

@@ -17,4 +17,4 @@ another member vouches for that part. `stale` reads are answered throughout.
 
 **Cost.** A replica that is started with `--accept-old-disk` may answer in the middle of an honest backlog.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read the argument, and found no way round it. A limit in time, or in operations, fails the honest backlog that is just beyond it. Nothing was run but its tests.

@@ -1,0 +1,17 @@
+# absent-peer-outweighed: a copy can answer without a later write of its own that only an absent peer has
+
+**Status:** open.
+
+**How it showed.** A phone wrote while only its hub was linked. It was then restored from an earlier copy, which knew that it was one, while the hub was away. Two other members vouched, and after ten seconds it answered without that write. A write of its own would then fork its key. The lost write itself is safe on the hub. A node with an old disk is promised to catch up before it answers (P16).
+
+**Cause.** A copy gives up on a peer that it remembers once two other members have vouched. Those may be two keys of one liar. It never waits for a peer that it first met after the copy was made.
+
+**Fix.** In part: see [given-up-peer-vouches](given-up-peer-vouches.md). Two stricter rules were built, the second of which waited ten minutes for an absent peer. The outside check failed both times, since its restored replicas waited for keys that had gone for good. Until the absent peer is back, an owner who doubts the copy can give the device a new key.
+
+**Why no fix is possible.** Take two runs that start from the same copy, with the same members linked. In the first, the original went on to write, and only one peer got that, which is now away. In the second, the original wrote nothing more, and that peer has gone for good. The copy sees the same in both. In the first it must wait for as long as that peer is away. In the second it must not wait for ever, or any one member could stop every restore by leaving. Any time limit fails the first. And if that peer was first met after the copy was made, the copy has no trace of it, so it could never answer at all.
+
+**Test.** `TestBugACopyAnswersWithoutAWriteThatOnlyAnAbsentPeerHas` in bug_absent_peer_outweighed_test.go is expected to fail, with "the copy answers without its own acknowledged write".
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
