@@ -41,7 +41,7 @@ func (s *apiServer) listen(addr string) (err error) {
 	if s.listener != nil {
 		return nil
 	}
-	s.listener, err = net.Listen("tcp", addr)
+	s.listener, err = listenAlone(addr)
 	if err == nil {
 		go func() { s.failed <- s.Serve(s.listener) }()
 	}

@@ -45,7 +45,9 @@ func replaceOutput(path string, fill func(io.Writer) error) error {
 		return err == nil
 	}
 	dir := filepath.Dir(path)
-	if exists(path) && exists(filepath.Join(dir, "key")) && exists(filepath.Join(dir, "ops.log")) {
+	hasLog := exists(filepath.Join(dir, "ops.log"))
+	isKey := filepath.Base(path) == "key" // A folder that has lost its log still has that.
+	if exists(path) && (isKey || hasLog && exists(filepath.Join(dir, "key"))) {
 		return fmt.Errorf("%s is in a replica's folder, and may be one of its own files; name a new file, or one elsewhere", path)
 	}
 	return replaceFile(path, fill)

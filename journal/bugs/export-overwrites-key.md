@@ -12,4 +12,5 @@
 
 **Cost.** A backup that is kept in the replica's own folder needs a new name each time.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran the real program with a link to the folder, a symbolic and a hard link to the key, `..`, a trailing slash and a relative path. The key outlasted them all.
+By reading, the key of a folder that had lost its log was still replaced. That is mended, and is in the test.

@@ -13,3 +13,6 @@ A new name under `.localhost` for each run would be a new site, but a browser ma
 same requests as from the app, and must accept them from one and not from the other. The cure is to give pages a new port at each run, which is what leaving out `--api` does.
 
 **Test.** `TestBugASquattersScriptGetsTheNextLinksCode` in e2e/field is expected to fail, with "the squatter's script has this run's token".
+
+**Attempts to break it.** A reviewer who did not write the argument ran the test, which fails as it says, and tried the argument by reading. It holds for one origin. A new name under `.localhost` for each run, with `serve` bound
+to `::1` as well, would answer the objection above. But that too is a new site at each run, with none of what the app has stored, and not every browser resolves such names. It was not built.

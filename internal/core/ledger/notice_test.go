@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -305,5 +306,60 @@ func TestAThiefAndItsPuppetsCrowdOutOnlyTheirOwnNotices(t *testing.T) {
 	}
 	if kept > limit.NoticeBytes {
 		t.Errorf("%d bytes are kept", kept)
+	}
+}
+
+// Coordinators revoke a volunteer and withdraw that, and are themselves revoked and reinstated. Hubs
+// hear of it late, and everybody passes notices on in any order. In the end the outsider must agree with the hubs' logs.
+func TestNoticesComeToSayWhatTheLogDoes(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		o := newOutsider(t)
+		revokers := []*ledgertest.Author{o.enrol(o.lead, "first", "coordinator", "north")}
+		o.save(o.last())
+		revokers = append(revokers, o.enrol(o.lead, "second", "coordinator", "north"))
+		o.save(o.last())
+		hubs := []*outsider{o.follower(t, o.lead), o.follower(t, o.coordinator), o.follower(t, revokers[0])}
+		authors := []*ledgertest.Author{in("north", revokers[0]), in("north", revokers[1]), o.lead}
+		var history []op.Verified
+		standing, heard := map[int]op.ID{}, make([]int, len(hubs))
+		catchUp := func(i, to int) {
+			for ; heard[i] < to; heard[i]++ {
+				hubs[i].save(history[heard[i]])
+			}
+		}
+		for range 1 + random.IntN(10) {
+			i := random.IntN(len(authors))
+			var v op.Verified
+			if id, isStanding := standing[i]; isStanding {
+				v = authors[i].Next(op.Withdrawal{Revocation: id})
+				delete(standing, i)
+			} else if authors[i] == o.lead {
+				v = o.lead.Revoke(revokers[random.IntN(2)])
+				standing[i] = v.Op().ID
+			} else {
+				v = authors[i].Revoke(o.volunteer)
+				standing[i] = v.Op().ID
+			}
+			history = append(history, v)
+			if authors[i] == o.lead {
+				o.save(v)
+			}
+			catchUp(random.IntN(len(hubs)), len(history)-random.IntN(2))
+			hubs[random.IntN(len(hubs))].hearFrom(hubs[random.IntN(len(hubs))])
+			o.hearFrom(hubs[random.IntN(len(hubs))])
+		}
+		for i := range hubs {
+			catchUp(i, len(history))
+		}
+		for range 3 {
+			for _, hub := range hubs {
+				hub.hearFrom(o)
+				o.hearFrom(hub)
+			}
+		}
+		if want := hubs[0].r.Access(o.volunteer.Key()).Member; o.letsIn() != want {
+			t.Errorf("seed %d: by the log the volunteer may read: %v, and by the notices: %v", seed, want, o.letsIn())
+		}
 	}
 }
