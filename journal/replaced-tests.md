@@ -429,3 +429,13 @@ A reviewer who made none of these changes compared them with the tests as they w
 | The reproduction of `narrowed-device-lacks-role` waits until it is synced, where it waited until it was ready | No | It asserts the same rows, and also `synced` |
 | `TestRequestIDsAreBounded` takes a second result | It would not compile | Yes |
 | `TestEveryClaimHoldsInRandomRunsWithGroups` holds a hub only to the groups that it has heard of | Yes. No answer names another | Yes for those. It does not judge writes that may have been cancelled |
+## Links
+
+A reviewer who made none of these changes read them.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `TestAStrangerAtAMembersAddressCannotKeepItFromTheLobby` replaces the reproduction of neighbour-fills-lobby | No, but weak: one place in 100 tries would do | Stricter. The first call must get a place, and keep it through 2,560 more. It tells the lobby of the knock by hand |
+| `TestAFormerMemberCannotKeepTheStrangersSlots` replaces that of former-member-keeps-slots | Yes. The member and the attacker were the same value, so nothing could tell them apart | Yes. It has real links and an endless grace, and the first call must get a slot and keep it. `TestAMemberGetsInPastAFormerOneThatHoldsEverySlot` has the attacker hang up and call again, with real grants |
+
+That reviewer then rewrote the tests in internal/core/ledger/notice_test.go for [the new form of notices](bugs/notices-cross-groups.md). Nobody else has checked those.

@@ -194,15 +194,15 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: links and strangers
 
 - [bad-peer-while-paused](bad-peer-while-paused.md): a bad address that was added during a pause kept the replica from resuming or starting
-- [cut-join-without-discovery](cut-join-without-discovery.md): after a cut join, a replica without discovery never dialled the inviter †
+- [cut-join-without-discovery](cut-join-without-discovery.md): after a cut join, a replica without discovery never dialled the inviter
 - [deleted-invites-still-work](deleted-invites-still-work.md): deleting invites.json voided no ticket while serve ran
 - [dropped-peer-returns](dropped-peer-returns.md): a dropped peer was dialled again after a pause
 - [given-address-abandoned](given-address-abandoned.md): an address that was given was never dialled again
 - [hole-punch-dials-inwards](hole-punch-dials-inwards.md): a member on the internet made a replica dial its own loopback or private network
-- [idle-peer-forgotten](idle-peer-forgotten.md): a quiet replica forgot a peer as soon as it left †
-- [long-partition-is-not-found](long-partition-is-not-found.md): the halves of a long partition took hours to find each other †
-- [own-strangers-never-go](own-strangers-never-go.md): three keys with no grant kept a replica from dialling any other key that it did not know †
-- [puppets-fill-the-relay](puppets-fill-the-relay.md): one group's puppets took every place at a relay †
+- [idle-peer-forgotten](idle-peer-forgotten.md): a quiet replica forgot a peer as soon as it left
+- [long-partition-is-not-found](long-partition-is-not-found.md): the halves of a long partition took hours to find each other
+- [own-strangers-never-go](own-strangers-never-go.md): three keys with no grant kept a replica from dialling any other key that it did not know
+- [puppets-fill-the-relay](puppets-fill-the-relay.md): one group's puppets took every place at a relay
 - [read-debt](read-debt.md): a stranger's short calls filled a replica's memory, and held up members' writes for minutes after it had left
 - [resume-needs-old-port](resume-needs-old-port.md): a replica that had asked for any port could not resume if its last was taken
 - [roomful-cannot-join](roomful-cannot-join.md): with a ticket for thirty, the nineteenth join failed
@@ -259,8 +259,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
-- [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory †
-- [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there †
+- [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory
+- [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported †
@@ -284,14 +284,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait †
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index †
-- [export-overwrites-key](export-overwrites-key.md): `export` replaced a replica's key or log, if that was the file that was named †
+- [export-overwrites-key](export-overwrites-key.md): `export` replaced a replica's key or log, if that was the file that was named
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
 - [failed-answer-hides-retry](failed-answer-hides-retry.md): the request id of a write that had failed could outrank that of its retry, so that a later retry wrote twice †
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
-- [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token †
+- [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
-- [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant †
+- [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant †
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes †
@@ -320,7 +320,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
-- [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands †
+- [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group †
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
@@ -341,7 +341,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again †
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
-- [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time †
+- [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table †
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again †
@@ -367,6 +367,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-reader-breaks-link](slow-reader-breaks-link.md): a link to a peer that read slowly broke every 15 s, so that a large write never crossed †
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
+- [squatter-keeps-connection](squatter-keeps-connection.md): whoever had a fixed `--api` port could keep a page's connection, and be sent a login code for the next run †
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment †
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
