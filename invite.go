@@ -158,7 +158,8 @@ func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error
 		}
 		// The list is short, and a thief may have crowded the device out of it.
 		namesakes = slices.DeleteFunc(namesakes, func(n Namesake) bool { return n.Key != r.Key })
-		offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, func(n Namesake) bool { return n.Asked })
+		isOthersChoice := func(n Namesake) bool { return n.Asked || n.NamedBy != db.Key() }
+		offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, isOthersChoice)
 	}
 	if r.RequestID != "" {
 		offer.ForRequest(r.RequestID)

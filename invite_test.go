@@ -247,6 +247,25 @@ func TestAChosenNameStaysMarkedUntilItIsCorrected(t *testing.T) {
 	wantAsked("after the inviter has named it", false)
 }
 
+// A thief writes the name again without the mark. A replacement must not make that this device's own choice.
+func TestAReplacementDoesNotVouchForAnothersNaming(t *testing.T) {
+	ctx := t.Context()
+	inviter, ticket := newInviter(t, t.TempDir())
+	newDevice := func() *tidewatch.DB {
+		return onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB, Offline: true})
+	}
+	impostor, thief := must(newDevice().JoinAs(ctx, ticket, "Vera")).Key, newDevice()
+	must(inviter.Grant(ctx, tidewatch.Grant{Key: thief.Key(), Role: "coordinator", Scope: "north"}))
+	carry(t, inviter, thief)
+	must(thief.Rename(ctx, impostor, "Vera"))
+	carry(t, thief, inviter)
+	_, ticket, err := inviter.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: impostor}})
+	must(newDevice().Join(ctx, must(ticket, err)))
+	if first := must(inviter.Named(ctx, "Vera"))[0]; !first.Asked || first.Status != "live" {
+		t.Errorf("the name now counts as the inviter's choice: %+v", first)
+	}
+}
+
 func TestADeviceAsksWhichOfTwoTopUpsIsMeant(t *testing.T) {
 	ctx, dir := t.Context(), t.TempDir()
 	founder, ticket := newInviter(t, t.TempDir())

@@ -17,7 +17,8 @@ type Namesake struct {
 	Scope   string `json:"scope"`
 	Status  string `json:"status"` // of the grant: live, revoked or cancelled
 	NamedBy Key    `json:"named_by"`
-	// Asked is set if the device chose the name itself, when it joined with a ticket.
+	// Asked is set if the device chose the name itself, when it joined with a ticket, or if it replaces
+	// a device whose name was not the replacer's choice.
 	Asked bool `json:"asked"`
 }
 

@@ -724,7 +724,7 @@ components:
               scope: {type: string}
               status: {type: string, enum: [live, revoked, cancelled]}
               named_by: {$ref: "#/components/schemas/Hex"}
-              asked: {type: boolean, description: "The device chose the name itself, when it joined with a ticket of this one's."}
+              asked: {type: boolean, description: "The device chose the name itself, when it joined with a ticket, or replaces a device whose name was not the replacer's choice."}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:

@@ -439,3 +439,15 @@ A reviewer who made none of these changes read them.
 | `TestAFormerMemberCannotKeepTheStrangersSlots` replaces that of former-member-keeps-slots | Yes. The member and the attacker were the same value, so nothing could tell them apart | Yes. It has real links and an endless grace, and the first call must get a slot and keep it. `TestAMemberGetsInPastAFormerOneThatHoldsEverySlot` has the attacker hang up and call again, with real grants |
 
 That reviewer then rewrote the tests in internal/core/ledger/notice_test.go for [the new form of notices](bugs/notices-cross-groups.md). Nobody else has checked those.
+## The tests of grants, lineages and raises
+
+A reviewer who made none of these changes read them against the reproductions at ae9fc3f.
+
+| change | verdict |
+| --- | --- |
+| A random schema change also lists half of the grants operations | Stricter. Both listed and unlisted grants are compared with the model |
+| The forged naming in renew_test.go sets `asked`, and the hand-made raise in policy_test.go lists the volunteer's grant | As strict. Without these the operations are invalid or miss their purpose under the new rules, and no assertion changed |
+| The reproductions of grant-ladder, late-marks, old-price, asked-name-forgotten and two cases of planted-grant-chosen moved | As strict. The names' test now fails where it used to skip |
+
+That reviewer changed one test, and nobody else has checked the change yet. The history of `TestCutsWithinCutsArrive` was itself a [ladder of one key's branches](bugs/revocation-ladder.md), which is now invalid.
+Each rung is now another key's write in the same cut. The branches, the depth of nesting and the 30 s are as before, and it still fails if no loan is excused.

@@ -123,7 +123,7 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 	case named.NamedBy != self:
 		doubt = "another device gave out the name %q:%s"
 	case named.Asked:
-		doubt = "a device chose the name %q for itself:%s"
+		doubt = "a device chose the name %q for itself, or took it over from one that this device had not named:%s"
 	default:
 		return key, nil
 	}

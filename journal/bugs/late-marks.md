@@ -15,4 +15,4 @@ Until then it could not tell the branches from a flood.
 
 **Cost.** Validity has changed. A postponed parent is fetched twice if the reader has no room to keep it meanwhile.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read which marks count against what a writer names, with merges, proposals and a thinned path, and found no split and no honest write that is refused. `TestAChainOfKeepersStopsNoRecruit` runs writes that rest on a mark in the root. The backward fetch was only read, and its own test run again.

@@ -25,4 +25,4 @@ are the reproductions of the last two cases, and pass. `TestATicketsGrantIsUsedB
 
 **Cost.** A thief can plant a lesser, back-dated grant on a coordinator. A renewer who did not enrol her, and who fetches both grants together, then gets a warning and must grant her role by name. That history is the fourth case with the thief exchanged.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix tested the argument for the first two cases by reasoning, and found no way round it: neither grant need be in the past of anything that the volunteer can trust. The cost above was reproduced, mended in part and filed as [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md). The third case had a neighbour, [planted-grant-before-the-founders](planted-grant-before-the-founders.md), which is fixed.

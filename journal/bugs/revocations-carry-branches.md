@@ -7,10 +7,19 @@ The second key pays about 220 bytes of its allowance for each branch. The branch
 
 **Cause.** A revocation has as parents the operations that made its grants, and those in its cut, and the parent rule exempts them. An honest superior needs that in order to end a key's cancelled grants, wherever they were made, so that none comes back to life.
 
-**Fix.** None yet. A revocation would have to name a cancelled grant by its id, role and scope, without descending from it, as a mark names an operation. That changes the format and the rules of liveness, and was not built.
+**Fix.** In part. It was worse than first reported, since revocations could be stacked without paying: that is fixed as [revocation-ladder](revocation-ladder.md). For the rest, two rules were built. Each makes the test below pass, and each was taken out.
+
+- No exemption for the operation that made a revoked grant.
+- An exemption only if the revoker outranks the forker, who could bring those branches in by cuts anyway.
+
+Under both, an honest coordinator could not revoke a volunteer to whom a fellow coordinator had made grants on five branches: its revocation was invalid. Leaving those grants out would let the key back in when a lead keeps one of the branches.
+That is the worse bug, and `TestARevocationEndsGrantsOnFiveBranchesOfAnEqual` in internal/core/ledger/lineage_test.go now guards against it. While a revocation descends from what it revokes, the honest one and the thief's are the same bytes.
+
+A revocation would have to name a cancelled grant by its id, role and scope, without descending from it, as a mark names an operation. That changes the format and the rules of liveness, and was not built. It would not lower what two such keys can store by much:
+with no revocation at all, 250 puppets of the second key carried the same 1,000 branches in behind one write, four each, as docs/guarantees.md allows.
 
 **Test.** `TestBugARevocationCarriesInManyBranches` in internal/core/ledger/bug_revocations_carry_branches_test.go is expected to fail.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** None yet, of the part that is fixed.

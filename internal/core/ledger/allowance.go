@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -92,22 +93,37 @@ func (a *Allowances) isPaid(p Pos) bool {
 	return paid
 }
 
-// awaitingRaise is the live operations that a version must list, so that its raises reach every grant that is here.
-func (l *Ledger) awaitingRaise(v *schema.Version) bitmap.Set {
+// awaitingRaise is the operations that a version must list, so that its raises reach every grant that is
+// here, live or not. It leaves out those that a version in a set lists.
+func (l *Ledger) awaitingRaise(v *schema.Version, listing versionSet) bitmap.Set {
 	var makers bitmap.Editor
-	every := versionSet{first: len(l.source.schemas.all)}
 	for _, p := range l.log.ControlOps() {
-		if l.log.Entry(p).Kind == op.KindGrants && l.grantsRaisedRole(p, v) && l.isPaid(p) && !l.source.isSpared(p, every) {
+		isPaidGrant := l.log.Entry(p).Kind == op.KindGrants && l.isPaid(p)
+		if isPaidGrant && l.grantsRaisedRole(p, v) && !l.source.isSpared(p, listing) {
 			makers.Put(p, true)
 		}
 	}
 	return makers.Set()
 }
 
-// grantsRaisedRole reports whether the operation at p is live, and grants a role whose allowance a version raises.
+// missedByRaise warns of the live grants that the schema change which has just been settled does not raise.
+func (l *Ledger) missedByRaise(a *act) []string {
+	all := l.source.schemas.all
+	change := all[len(all)-1]
+	if a.Kind != op.KindSchema || !change.version.RaisesAllowance() {
+		return nil
+	}
+	missed := l.awaitingRaise(change.version, change.past).Minus(l.now.Cancelled).Len()
+	if missed == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("it was drafted without %d of the operations that have granted the role, and those grants keep their old allowance until you run the statement again", missed)}
+}
+
+// grantsRaisedRole reports whether the operation at p grants a role whose allowance a version raises.
 func (l *Ledger) grantsRaisedRole(p Pos, v *schema.Version) bool {
 	for index := range limit.Grants {
-		g, made := l.authority.Grant(authority.GrantAt(p, index))
+		g, made := l.grant(authority.GrantAt(p, index))
 		if !made || l.catalog().RaisedAllowance(v, g.Role, schema.AnyGroup) > 0 {
 			return made
 		}

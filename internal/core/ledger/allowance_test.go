@@ -134,3 +134,39 @@ func TestAnAllowancePaysForEachTermAndEachDotThatEnds(t *testing.T) {
 		t.Errorf("two dots and eight terms cost %d more than their bytes", ending-plain)
 	}
 }
+
+func allowanceOfKey(r *ledgertest.Replica, k op.Key) uint64 { return r.SpendingOf(k)[0].Allowance }
+
+// A thief has cancelled a coordinator's work at the time of the raise, and is revoked afterwards.
+func TestARaiseReachesAGrantThatComesBack(t *testing.T) {
+	g := newGroup()
+	thief := g.enrol(g.founder, "thief", "lead", "a")
+	g.add(thief.Revoke(g.coordinator))
+	r := g.replica(t)
+	r.Do(g.founder.Signer, op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB"})
+	revoke(t, r, g.founder.Signer, thief.Key(), ledger.Keep{None: true})
+	if allowance := allowanceOfKey(r, g.volunteer.Key()); allowance != 8e6 {
+		t.Errorf("the volunteer's allowance is %d", allowance)
+	}
+}
+
+// A volunteer is enrolled while the proposal collects its signatures.
+func TestAProposedRaiseWarnsOfTheGrantsThatItMisses(t *testing.T) {
+	g := newGroup()
+	r, raise := g.replica(t), op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB"}
+	proposal := must(g.founder.Cosign(must(r.Propose(signer("one-time"), r.Now, raise))))
+	if warning := must(r.ReviewProposal(proposal)).Warning; warning != "" {
+		t.Errorf("with no grant to miss, the review says %q", warning)
+	}
+	r.Do(g.coordinator.Signer, grant("latecomer", "volunteer", "a"))
+	review := must(r.ReviewProposal(proposal))
+	_, warning, err := r.SubmitProposal(proposal, false)
+	r.Save()
+	if err != nil || !strings.Contains(warning, "run the statement again") || review.Warning != warning {
+		t.Errorf("the review says %q, and the submission %q, %v", review.Warning, warning, err)
+	}
+	r.Do(g.founder.Signer, raise)
+	if allowance := allowanceOfKey(r, signer("latecomer").Key()); allowance != 8e6 {
+		t.Errorf("after a second raise the allowance is %d", allowance)
+	}
+}

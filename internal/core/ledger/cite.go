@@ -81,7 +81,7 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	if len(candidates) > 1 {
 		ordered, began := l.beganFirst(k, d.Partition, candidates)
 		// The first grant decides whose top-ups are familiar, and then those must not pass an accepted one.
-		ordered = l.plantedLast(l.acceptedFirst(ordered, began))
+		ordered = l.plantedLast(l.acceptedFirst(l.foundersFirst(ordered, began), began))
 		candidates = l.acceptedFirst(ordered, began)
 	}
 	uses, err := earliestSufficient(candidates, allows)

@@ -135,28 +135,39 @@ func (l *Ledger) keeps(revocation *act, o authority.Op, parents []Pos) bool {
 type parentSet struct {
 	l     *Ledger
 	added []Pos // in order
-	has   map[Pos]bool
+	// isCleared has a key for each of those, and says whether its keepers have been added too.
+	isCleared map[Pos]bool
 }
 
 // add adds an operation, and its keepers.
 func (s *parentSet) add(p Pos) {
-	if s.has[p] {
+	if s.isCleared[p] {
 		return
 	}
-	if s.has == nil {
-		s.has = map[Pos]bool{}
-	}
-	s.has[p] = true
-	s.added = append(s.added, p)
+	s.addAlone(p)
+	s.isCleared[p] = true
 	for _, suspect := range s.l.suspectsAt(p) {
 		revocation, marked := s.l.keeperOf(suspect)
 		if revocation != 0 {
 			s.add(revocation)
 		}
 		if marked != 0 {
-			s.add(marked)
+			// The keeper's mark exempts it. Its own keepers could lead on to others without end.
+			s.addAlone(marked)
 		}
 	}
+}
+
+// addAlone adds an operation without its keepers.
+func (s *parentSet) addAlone(p Pos) {
+	if _, has := s.isCleared[p]; has {
+		return
+	}
+	if s.isCleared == nil {
+		s.isCleared = map[Pos]bool{}
+	}
+	s.isCleared[p] = false
+	s.added = append(s.added, p)
 }
 
 // keeperOf is the parents that clear a suspect, or zeros. A suspect that is live has a keeper, since its grants are suspended.

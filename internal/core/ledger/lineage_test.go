@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -221,5 +222,85 @@ func TestRandomHistoriesOfForkedGranters(t *testing.T) {
 			tr.run(shuffled(h.rng, h.all), 20)
 			tr.actHonestly()
 		})
+	}
+}
+
+// Each of a thief's revocations keeps the next operation of its chain in a group, and each of those uses
+// another grant. So every marked operation has a keeper of its own.
+func TestAChainOfKeepersStopsNoRecruit(t *testing.T) {
+	g := newPartitioned()
+	thief := g.enrol(g.founder, "thief", "lead", "north")
+	spares := g.add(thief.Next(slices.Repeat(grant("thief", "coordinator", "north"), limit.Parents/2+1)))
+	inGroup := in("north", thief)
+	recruit := in("north", g.enrol(inGroup, "recruit", "coordinator", "north"))
+	g.add(recruit.Next(op.Merge{}))
+	g.ops = append(g.ops, branches(inGroup, limit.KeyBranches+1)...)
+	var marks []op.Mark
+	for i := range spares.Op().Body.(op.Grants) {
+		inGroup.Uses = []op.GrantRef{ledgertest.Ref(spares, i)}
+		marks = append(marks, g.add(inGroup.Next(grant("puppet", "observer", "north"))).Op().Mark())
+	}
+	for i, next := range marks[1:] {
+		g.add(thief.Next(op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(spares, i)}, Marks: []op.Mark{next}}))
+	}
+	g.add(g.founder.Next(op.Revocation{Grants: thief.Uses, Cut: []op.ID{thief.Prev}, Marks: marks[:1]}))
+	r := g.replica(t)
+	for _, writer := range []*op.Signer{g.lead.Signer, recruit.Signer} {
+		write := r.Do(writer, grant("newcomer", "observer", "north"))
+		if heads := r.HeadsIn("north"); !slices.Equal(heads, []ledger.Pos{r.Pos(write)}) {
+			t.Errorf("after a write the heads are %v", heads)
+		}
+	}
+}
+
+// Each rung is a new branch, with an allowance to itself. It revokes a lesser grant of a stolen key, and
+// has the last rung in its cut, which exempts that.
+func TestRevocationsMakeNoLadderOfBranches(t *testing.T) {
+	for _, keys := range []int{1, 2} {
+		g := newGroup()
+		var thieves, spares []*ledgertest.Author
+		for i := range keys {
+			thieves = append(thieves, g.enrol(g.lead, fmt.Sprint("thief", i), "coordinator", "a"))
+			spares = append(spares, g.enrol(g.lead, fmt.Sprint("thief", i), "observer", "a"))
+		}
+		rung := with(thieves[0]).Next(op.Merge{})
+		for i := range keys * (limit.KeyBranches + 1) {
+			g.wantValidity(t, fmt.Sprintf("with %d keys, rung %d", keys, i), rung, true)
+			rung = with(thieves[(i+1)%keys]).Revoke(spares[i%keys], g.add(rung))
+		}
+		g.wantValidity(t, fmt.Sprintf("with %d keys, a rung above five branches", keys), rung, false)
+	}
+}
+
+// A roving coordinator's first write in the group must name the grant that opened it, and that grant's keeper.
+func TestAnOpenersKeeperHasRoomAmongManyHeads(t *testing.T) {
+	genesis := ledgertest.Genesis(examples.FloodGroups, 1, signer("founder"))
+	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
+	forker := g.enrol(g.founder, "forker", "steward", "*")
+	g.enrol(forker, "lead", "lead", "north")
+	opener := g.last()
+	g.ops = append(g.ops, branches(forker, limit.KeyBranches+1)...)
+	revocation := g.add(g.founder.Revoke(forker, opener))
+	g.add(g.founder.Next(op.Merge{}, revocation))
+	rover := g.enrol(g.founder, "rover", "coordinator", "*")
+	for i := range 2 * limit.Parents {
+		g.add(g.enrol(g.founder, fmt.Sprint("head", i), "lead", "south").Next(op.Merge{}))
+	}
+	g.replica(t).Do(rover.Signer, grant("newcomer", "observer", "north"))
+}
+
+// The forker's superior may yet keep any of those branches, and so bring its grant back.
+func TestARevocationEndsGrantsOnFiveBranchesOfAnEqual(t *testing.T) {
+	g := newGroup()
+	forker := g.enrol(g.lead, "forker", "coordinator", "a")
+	for i := range limit.KeyBranches + 1 {
+		forker.Time = int64(i)
+		g.enrol(with(forker), "volunteer", "volunteer", "a")
+	}
+	r := g.replica(t)
+	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), ledger.Keep{})
+	r.Add(g.lead.Revoke(forker, g.last()))
+	if r.Access(g.volunteer.Key()).Member {
+		t.Error("the key is a member again")
 	}
 }

@@ -41,18 +41,22 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does", schema.ErrForbidden)
 	}
 	var room markRoom
-	var spared bitmap.Set
+	var spared, raised bitmap.Set
+	every := versionSet{first: len(l.source.schemas.all)}
 	if mayBar(v) {
 		if err := l.markHeads(&d, &room); err != nil {
 			return d, err
 		}
-		every := versionSet{first: len(l.source.schemas.all)}
 		spared = l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v, every)
 	}
 	if v.RaisesAllowance() {
-		spared = spared.Union(l.awaitingRaise(v))
+		raised = l.awaitingRaise(v, every)
 	}
-	l.list(&d, spared, &room)
+	l.list(&d, spared.Union(raised.Minus(l.now.Cancelled)), &room)
+	// A cancelled grant may come back. But a revoked thief may have made millions, so these get only the room that is left.
+	needed := len(d.ahead)
+	l.list(&d, raised.Intersect(l.now.Cancelled), &room)
+	d.ahead = d.ahead[:needed]
 	return d, nil
 }
 

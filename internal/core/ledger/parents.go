@@ -14,8 +14,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// This file has the parent rule: an operation is invalid if its past holds five branches of
-// the author of a parent, or of an operation in a parent's lineage (lineage.go). It concerns only
+// This file has the parent rule: an operation is invalid if its past holds five branches of its own
+// author, of the author of a parent, or of an operation in a parent's lineage (lineage.go). It concerns only
 // chains that have five branches in the whole log. Those are flagged, and a parent or a part
 // of its lineage that is on one is a suspect.
 //
@@ -29,6 +29,7 @@ import (
 var ErrUnfinished = errors.New("the operation has not been judged yet")
 
 // A doubt is a suspect that no standing revocation clears, with the parent that it is held against.
+// If that is zero, the suspect stands for the operation's own chain, which nothing exempts.
 type doubt struct{ parent, suspect Pos }
 
 // checkParents applies the parent rule. The operation's prev is in the log, or ahead of it, or neither.
@@ -48,6 +49,9 @@ func (l *Ledger) checkParents(v *Valid, ahead []*Valid, prev Pos, prevAhead *Val
 				doubts = append(doubts, doubt{p, suspect})
 			}
 		}
+	}
+	if usesOnlyRoles(v.uses) && l.forks.isFlagged(v.chain) {
+		doubts = append(doubts, doubt{suspect: l.log.At(v.chain, 1)})
 	}
 	hasDoubts := func(parent *Valid) bool {
 		return parent != prevAhead && slices.ContainsFunc(parent.suspects, isInDoubt)
@@ -86,6 +90,9 @@ func (l *Ledger) searchParents(v *Valid, prev Pos, doubts []doubt) error {
 }
 
 func (l *Ledger) errBranches(d doubt) error {
+	if d.parent == 0 {
+		return fmt.Errorf("%w: its author has more than %d branches in its past", schema.ErrForbidden, limit.KeyBranches)
+	}
 	relation := "is by"
 	if d.suspect != d.parent {
 		relation = "rests on a grant by"
@@ -96,7 +103,10 @@ func (l *Ledger) errBranches(d doubt) error {
 
 // breaksRule reports whether a doubt makes the operation invalid.
 func (q *query) breaksRule(d doubt) bool {
-	return q.hasTooManyBranches(q.l.log.Entry(d.suspect).Author) && !q.isKept(d.suspect) && !q.hasMarkOf(d.parent)
+	if !q.hasTooManyBranches(q.l.log.Entry(d.suspect).Author) {
+		return false
+	}
+	return d.parent == 0 || !q.isKept(d.suspect) && !q.hasMarkOf(d.parent)
 }
 
 // isKept reports whether a revocation among the parents, live or not, clears a suspect.

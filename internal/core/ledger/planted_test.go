@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -257,6 +258,113 @@ func TestAHomeIsNotAThiefsChoice(t *testing.T) {
 	for name, want := range map[string]string{"wrote": "north", "founders'": "north", "unknown": ""} {
 		if home := r.Home(signer(name).Key()); home != want {
 			t.Errorf("%s: the home is %q, want %q", name, home, want)
+		}
+	}
+}
+
+// The thief's grant is dated back, and has been fetched together with the enrolment. But someone whom the
+// renewer trusts had built on the enrolment before the thief's grant came.
+func TestAWitnessedEnrolmentIsRenewedInFull(t *testing.T) {
+	for _, partition := range []string{schema.Root, "north"} {
+		for witness, want := range map[string]string{"renewer": "coordinator", "founder": "coordinator", "accomplice": "volunteer"} {
+			g, scope := newGroupIn(partition)
+			authors := map[string]*ledgertest.Author{"founder": g.founder}
+			for _, name := range []string{"renewer", "accomplice"} {
+				authors[name] = g.enrol(g.founder, name, "lead", scope)
+			}
+			thief := in(partition, g.enrol(g.founder, "thief", "coordinator", scope))
+			device := g.enrol(g.lead, "device", "coordinator", scope)
+			enrolment, by := g.last(), authors[witness]
+			if partition != schema.Root {
+				by = in(partition, by)
+			}
+			g.add(by.Next(op.Merge{}, enrolment))
+			g.enrol(thief, "device", "volunteer", scope)
+			g.add(by.Next(op.Merge{}, g.last()))
+			if got := renewedRoles(g.replica(t), signer("renewer").Key(), device.Key()); got != want {
+				t.Errorf("in %q, with the %s as witness, a top-up renews %q", partition, witness, got)
+			}
+		}
+	}
+}
+
+// An operation in the root cannot descend from an enrolment in a group, so it does not show that the thief's grant came first.
+func TestAWitnessInTheRootSaysNothingOfAGroup(t *testing.T) {
+	g := newPartitioned()
+	coordinator := in("north", g.enrol(g.lead, "coordinator", "coordinator", "north"))
+	accomplice := g.enrol(g.enrol(g.founder, "thief", "lead", "north"), "accomplice", "coordinator", "north")
+	planted := g.last()
+	g.enrol(coordinator, "accomplice", "volunteer", "north")
+	g.add(g.lead.Next(op.Merge{}, planted))
+	if got := renewedRoles(g.replica(t), g.lead.Key(), accomplice.Key()); got != "volunteer" {
+		t.Errorf("a top-up renews %q", got)
+	}
+}
+
+// renewedRoles is the names of the roles that a top-up would grant.
+func renewedRoles(r *ledgertest.Replica, by, device op.Key) string {
+	var names []string
+	for _, held := range must(r.PlanRenewal(by, device, true)).Roles {
+		names = append(names, r.Catalog().RoleName(held.Role))
+	}
+	return strings.Join(names, " ")
+}
+
+// A new steward, who has no ticket, fetches a thief's grant before the founders'.
+func TestTheFoundersGrantIsUsedThoughAPlantedOneComesFirst(t *testing.T) {
+	for _, partition := range []string{schema.Root, "north"} {
+		g, scope := newGroupIn(partition)
+		g.enrol(g.lead, "steward", "coordinator", scope)
+		steward := g.enrol(g.founder, "steward", "steward", "*")
+		own, r := g.last(), g.replica(t)
+		for range 2 {
+			wantUses(t, r.Do(steward.Signer, grant("recruit", "volunteer", scope)), own)
+		}
+	}
+}
+
+// The thief signs what an honest writer would refuse to, with its own grant and with all that others have planted on it.
+func TestPlantedGrantsDoNotAddUp(t *testing.T) {
+	const assignments = `
+		CREATE TABLE assignments (org TEXT, volunteer TEXT, done INTEGER, PRIMARY KEY (org, volunteer)) %s;
+		CREATE POLICY own ON assignments FOR UPDATE USING (has_role('volunteer', org) AND volunteer = author());`
+	for partition, text := range map[string]string{
+		schema.Root: fmt.Sprintf(rankedSchema+assignments, "", "", ""),
+		"north":     fmt.Sprintf(rankedSchema+assignments, ", 8 MB IN ROOT", "PARTITION BY (org)", "PARTITION BY (org)"),
+	} {
+		// The thief is also one of two founders, who must both sign.
+		thief, victim := signer("thief"), signer("victim").Key()
+		genesis := ledgertest.Genesis(text, 2, signer("founder"), thief)
+		steward, made := ledgertest.Founder(signer("founder"), genesis).Enrol(signer("steward"), "steward", "*")
+		g := &group{ops: []op.Verified{genesis, must(thief.Cosign(made))}}
+		victims := g.enrol(steward, "victim", "volunteer", "north").Uses
+		revocation := g.add(steward.Next(op.Revocation{Grants: victims}))
+		volunteer := g.enrol(steward, "thief", "volunteer", "north")
+		observer, lead := g.enrol(steward, "thief", "observer", "north"), g.enrol(steward, "thief", "lead", "south")
+		finish := func(k op.Key) op.Rows {
+			return op.Rows{{Table: 1, Verb: op.Update, Key: []op.Value{op.Text("north"), op.Text(k.String())}, Sets: []op.Set{{Column: 2, Value: op.Int(1)}}}}
+		}
+		r := g.replica(t)
+		r.Add(in(partition, volunteer).Next(finish(thief.Key())))
+
+		stranger, asFounder := with(volunteer), with(volunteer, ledgertest.Ref(genesis, 0))
+		stranger.Signer = signer("stranger")
+		attacks := map[string]op.Verified{
+			"a key with no grant writes under another's": in(partition, stranger).Next(op.Merge{}),
+			"one founder writes as the founders":         in(partition, asFounder).Next(op.Merge{}),
+			"an observer changes a row":                  in(partition, with(observer, lead.Uses...)).Next(report("north", "gym", 1)),
+		}
+		for i, a := range []*ledgertest.Author{volunteer, lead, with(volunteer, lead.Uses...), with(lead, slices.Concat(volunteer.Uses, observer.Uses)...)} {
+			attacks[fmt.Sprint("another's assignment ", i)] = in(partition, a).Next(finish(victim))
+			attacks[fmt.Sprint("a grant ", i)] = with(a).Next(grant("puppet", "observer", "north"))
+			attacks[fmt.Sprint("a revocation ", i)] = with(a).Next(op.Revocation{Grants: victims})
+			attacks[fmt.Sprint("a withdrawal ", i)] = with(a).Next(withdraw(revocation))
+			attacks[fmt.Sprint("a schema change ", i)] = with(a).Next(op.Schema{Text: tighten(1)})
+		}
+		for what, v := range attacks {
+			if _, err := r.Submit(v); !errors.Is(err, schema.ErrForbidden) && !errors.Is(err, op.ErrSignature) {
+				t.Errorf("in %q, %s: %v", partition, what, err)
+			}
 		}
 	}
 }

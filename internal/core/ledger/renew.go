@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -36,7 +37,7 @@ func (l *Ledger) PlanRenewal(by, target op.Key, limited bool) (Renewal, error) {
 	if l.isFounder(by) {
 		mine = []authority.Grant{foundersGrant}
 	}
-	c, enrolment := l.catalog(), l.undisputed(l.enrolmentOf(target, by, theirs[0]), theirs)
+	c, enrolment := l.catalog(), l.undisputed(by, l.enrolmentOf(target, by, theirs[0]), theirs)
 	var renewed, others []authority.Grant
 	for _, g := range theirs {
 		isSound := includes(c, enrolment, g) || l.isWordOf(by, g.ID.Pos())
@@ -81,7 +82,8 @@ func (l *Ledger) enrolmentOf(k, trusted op.Key, firstLive authority.Grant) []aut
 // undisputed lowers the grants that seem to be a key's enrolment to what they are sure to have given.
 // Of two concurrent grants that were fetched together, either may be the enrolment and the other a
 // thief's, dated back. If one includes the other, the key is sure to have been given the lesser.
-func (l *Ledger) undisputed(enrolment, theirs []authority.Grant) []authority.Grant {
+// There is no doubt if the renewer or the founders have built on the first without the other.
+func (l *Ledger) undisputed(renewer op.Key, enrolment, theirs []authority.Grant) []authority.Grant {
 	if len(enrolment) == 0 {
 		return nil
 	}
@@ -90,21 +92,53 @@ func (l *Ledger) undisputed(enrolment, theirs []authority.Grant) []authority.Gra
 		return enrolment
 	}
 	until := l.source.read(first).Received + limit.FetchedTogether.Milliseconds()
+	var witnesses []Pos
 	for _, rival := range theirs {
+		maker := rival.ID.Pos()
 		isAbove := func(g authority.Grant) bool { return g.Held != rival.Held && includes(c, []authority.Grant{g}, rival) }
-		if rival.ID.Pos() <= first || !slices.ContainsFunc(enrolment, isAbove) {
+		if maker <= first || !slices.ContainsFunc(enrolment, isAbove) {
 			continue
 		}
-		if l.source.read(rival.ID.Pos()).Received > until {
+		if l.source.read(maker).Received > until {
 			break
 		}
-		// A thief can plant any number, so the later ones are taken to be concurrent.
+		if searches == 0 {
+			witnesses = l.witnessesOf(first, renewer, rival.Scope)
+		}
+		// A thief can plant any number, so the later ones are settled only by what needs no search.
 		searches++
-		if searches > limit.RivalGrants || !l.precedes(first, rival.ID.Pos()) {
+		maySearch := searches <= limit.RivalGrants
+		lacksRival := func(witness Pos) bool {
+			couldName := rival.Partition == schema.Root || rival.Partition == l.source.partitionAt(witness)
+			return couldName && (witness < maker || maySearch && !l.precedes(maker, witness))
+		}
+		cameLater := slices.ContainsFunc(witnesses, lacksRival) || maySearch && l.precedes(first, maker)
+		if !cameLater {
 			enrolment = append(slices.DeleteFunc(enrolment, isAbove), rival)
 		}
 	}
 	return enrolment
+}
+
+// witnessesOf lists early operations, in the root or in a group, that descend from the one at p and are the word of k or of the founders.
+func (l *Ledger) witnessesOf(p Pos, k op.Key, group string) (witnesses []Pos) {
+	founders, _ := l.Founders()
+	depth := l.log.Entry(p).Depth
+	for _, key := range append([]op.Key{k}, founders...) {
+		for _, partition := range []string{schema.Root, group} {
+			chain, known := l.log.AuthorIn(key, partition)
+			if !known {
+				continue
+			}
+			at := func(index int) Pos { return l.log.At(chain, uint32(index+1)) }
+			length := int(l.log.Top(chain))
+			index := sort.Search(length, func(i int) bool { return at(i) > p && l.log.Entry(at(i)).Depth > depth })
+			if index < length && l.isWordOf(k, at(index)) && l.precedes(p, at(index)) {
+				witnesses = append(witnesses, at(index))
+			}
+		}
+	}
+	return witnesses
 }
 
 // isWordOf reports whether the operation at p is k's or the founders'.

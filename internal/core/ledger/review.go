@@ -41,7 +41,7 @@ func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.unseenSpares(v.Op()))
+	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()))
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 
@@ -72,7 +72,7 @@ func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning stri
 		return 0, "", fmt.Errorf("%w: nothing was submitted, since %s. Draft it again on a replica that is in sync, or look at its dry run and force it",
 			schema.ErrConstraint, strings.Join(doubts, "; "))
 	}
-	return at, strings.Join(slices.Concat(doubts, l.survivorsOf(a)), "; "), nil
+	return at, strings.Join(slices.Concat(doubts, l.survivorsOf(a), l.missedByRaise(a)), "; "), nil
 }
 
 // doubtsAbout lists what the parents and marks of an act that has just been settled do that its

@@ -176,7 +176,7 @@ func (l *Ledger) partitionOfGrants(grants op.Grants) (partition string, err erro
 
 // narrow writes merges until d can name every head, and returns the heads that are left.
 func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
-	mentioned := len(l.mentionedBy(&d))
+	mentioned := len(l.mentionedBy(&d)) + l.openersKeepers(s.Key(), &d)
 	room := limit.Parents - mentioned - 1 // One is for prev.
 	if room < 0 {
 		return nil, fmt.Errorf("%w: the operation mentions %d others, and may mention %d", op.ErrTooLarge, mentioned, limit.Parents-1)
@@ -195,7 +195,7 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
 	slices.SortStableFunc(heads, func(a, b Pos) int { return cmp.Compare(l.source.partitionAt(a), l.source.partitionAt(b)) })
 	d.Body = op.Merge{}
 	for l.fitting(heads, room) < len(heads) {
-		count := l.fitting(heads, limit.Parents-len(l.mentionedBy(&d))-1)
+		count := l.fitting(heads, limit.Parents-len(l.mentionedBy(&d))-l.openersKeepers(s.Key(), &d)-1)
 		if count == 0 {
 			// Only a thief above some ten ranks can make a head that needs so many keepers. It must not stop the write.
 			heads = heads[1:]
@@ -208,6 +208,18 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
 		heads = heads[count:] // The merge will be the next operation's prev.
 	}
 	return heads, nil
+}
+
+// openersKeepers is how many keepers may come with the opener that takes the place of a draft's prev.
+func (l *Ledger) openersKeepers(k op.Key, d *op.Draft) int {
+	if l.forks.flagged.Len() == 0 || l.ownTip(k, d.Partition) != 0 {
+		return 0
+	}
+	opener := l.openerFor(d, nil)
+	if opener == 0 {
+		return 0
+	}
+	return len(l.withKeepers([]Pos{opener})) - 1
 }
 
 // ownTip is where k's chain in a partition goes on, or zero. A forked key keeps to the

@@ -53,7 +53,7 @@ type Offer struct {
 	Expires time.Time `json:"expires"`
 	Label   string    `json:"label,omitempty"` // for the inviter's own list
 	Name    string    `json:"name,omitempty"`  // for the new device
-	// NameAsked says that a device chose Name: the one that claims a place, or the one that is replaced.
+	// NameAsked says that the inviter did not choose Name. The device that claims a place did, or whoever named the one that is replaced.
 	NameAsked bool `json:"name_asked,omitempty"`
 	// Replaces is a lost device, whose rows pass to the new one.
 	Replaces op.Key `json:"replaces,omitzero"`

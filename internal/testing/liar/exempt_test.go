@@ -59,20 +59,20 @@ func TestARevocationOfGrantsOnManyBranchesArrives(t *testing.T) {
 	w.wantToCross(append(more, lead.Next(op.Revocation{Grants: puppets})))
 }
 
-// Each revocation is cancelled, and keeps four branches, of which one descends from the revocation before.
+// Each revocation is cancelled, and keeps four branches, and another key's write that descends from the revocation before.
 func TestCutsWithinCutsArrive(t *testing.T) {
 	w := newWorld(t, 2)
 	carrier, forker := w.enrol("observer", "carrier"), w.enrol("volunteer", "forker")
 	w.base = append(w.base, w.founder.Revoke(forker))
 	var more, before []op.Verified
 	for i := range manyBranches {
-		revoker := w.enrol("coordinator", "revoker", i)
-		w.base = append(w.base, w.founder.Revoke(revoker))
-		cut := []op.Verified{forkOf(forker).Next(op.Merge{}, before...)}
-		for range limit.KeyBranches - 1 {
+		revoker, rung := w.enrol("coordinator", "revoker", i), w.enrol("volunteer", "rung", i)
+		w.base = append(w.base, w.founder.Revoke(revoker), w.founder.Revoke(rung))
+		cut := []op.Verified{rung.Next(op.Merge{}, before...)}
+		for range limit.KeyBranches {
 			cut = append(cut, forkOf(forker).Next(op.Merge{}))
 		}
-		before = []op.Verified{revoker.Revoke(forker, cut...)}
+		before = []op.Verified{revoker.Next(op.Revocation{Grants: slices.Concat(forker.Uses, rung.Uses), Cut: ledgertest.IDs(cut...)})}
 		more = slices.Concat(more, cut, before)
 	}
 	w.wantToCross(append(more, carrier.Next(op.Merge{}, before...)))

@@ -358,6 +358,10 @@ func (h *History) validSpending(n *node) error {
 
 // validParents is the parent rule.
 func (h *History) validParents(n *node) error {
+	usesOnlyRoles := len(n.Uses) > 0 && !slices.Contains(n.Uses, h.foundersGrant())
+	if usesOnlyRoles && h.forks[chainOf(n)] >= 4 && branches(h.chains[chainOf(n)], closure(n.parents)) > 4 {
+		return errors.New("its past holds five branches of its own author")
+	}
 	for _, p := range n.parents {
 		suspects := h.lineage(p)
 		if p.ID == n.Prev {

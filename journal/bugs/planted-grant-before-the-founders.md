@@ -1,0 +1,15 @@
+# planted-grant-before-the-founders: a new steward wrote under a lead's planted grant that had reached it before the founders'
+
+**Status:** fixed.
+
+**How it showed.** While [planted-grant-arrives-first](planted-grant-arrives-first.md) was attacked. A steward with no ticket fetched a stolen lead's grant of coordinator before its own, and enrolled people under that. The lead could then cancel a steward's work.
+
+**Cause.** `home` went by the founders' grant, but the choice of a grant for a write still went by arrival until the key had written.
+
+**Fix.** A key's first grant from the founders goes ahead of any of a lesser role or scope, but for the one that the key began with and those of its tickets (`foundersFirst` in ledger/home.go).
+
+**Test.** `TestTheFoundersGrantIsUsedThoughAPlantedOneComesFirst` in internal/core/ledger/planted_test.go. It fails without the fix, naming the planted grant as used.
+
+**Cost.** None known. A device whose own grant is not the founders', and that has neither a ticket nor a write, still goes by arrival: see [planted-grant-chosen](planted-grant-chosen.md).
+
+**Attempts to break it.** None yet.
