@@ -91,6 +91,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 - [model.md](model.md): a second implementation to compare with
 - [simulator.md](simulator.md): the seeded simulator, and planted bugs that show whether the checks can fail
+- [sieges.md](sieges.md): liars of every known tactic beside one honest link, over 5,500 seeds
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs found by someone who wrote none of the code

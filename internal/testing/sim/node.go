@@ -53,9 +53,10 @@ type node struct {
 
 	*process // nil while it is down
 
-	// These run, if they are set, at the end of each step and of each save.
-	afterStep func(n *node)
-	afterSave func(n *node, saved ledger.Batch, shown *tables.State)
+	// These run, if they are set, in each step before anything is admitted, at its end, and at that of each save.
+	afterReceiving func(n *node)
+	afterStep      func(n *node)
+	afterSave      func(n *node, saved ledger.Batch, shown *tables.State)
 }
 
 // A process is one run of a device's program.
@@ -247,6 +248,9 @@ func (n *node) step() {
 		if n.open[d.link] != nil {
 			n.engine.Receive(now, d.link, d.frame)
 		}
+	}
+	if n.afterReceiving != nil {
+		n.afterReceiving(n)
 	}
 	heard := len(n.inbox) > 0
 	clear(n.inbox)

@@ -20,10 +20,10 @@ func TestALeftoverWithAnothersNameDoesNotSpoilRecords(t *testing.T) {
 }
 
 // twinKeys finds both keys at once, to be quick. To match a given key takes 2^24 tries, which is minutes.
-func twinKeys() (a, b *op.Signer) {
+func twinKeys(name string) (a, b *op.Signer) {
 	seen := map[wire.Tag]*op.Signer{}
 	for i := 0; ; i++ {
-		s := ledgertest.Signer("twin", i)
+		s := ledgertest.Signer(name, i)
 		prefix := wire.TagOf(s.Key(), "").Prefix(wire.MinPrefix)
 		if seen[prefix] != nil {
 			return seen[prefix], s
@@ -37,7 +37,7 @@ func rejoinWithALeftoverTwin(t *testing.T, collides bool) {
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	w.costs = LaptopCosts
-	coordinatorKey, puppetKey := twinKeys()
+	coordinatorKey, puppetKey := twinKeys("twin")
 	if !collides {
 		puppetKey = ledgertest.Signer("an ordinary puppet")
 	}
@@ -96,7 +96,7 @@ func fetchATwinsChain(t *testing.T, collides bool) {
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	w.costs = LaptopCosts
-	firstKey, secondKey := twinKeys()
+	firstKey, secondKey := twinKeys("twin")
 	if !collides {
 		firstKey = ledgertest.Signer("an ordinary puppet")
 	}
