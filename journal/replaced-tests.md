@@ -451,3 +451,13 @@ A reviewer who made none of these changes read them against the reproductions at
 
 That reviewer changed one test, and nobody else has checked the change yet. The history of `TestCutsWithinCutsArrive` was itself a [ladder of one key's branches](bugs/revocation-ladder.md), which is now invalid.
 Each rung is now another key's write in the same cut. The branches, the depth of nesting and the 30 s are as before, and it still fails if no loan is excused.
+## Stray proofs, saved loans and paging
+
+A reviewer who made none of these changes read the diffs.
+
+| change | verdict |
+| --- | --- |
+| The tests of vouchers for stray proofs gave way to `TestProofsInInventedGroupsAreNotStored` | Stricter. It allows none of 1,000 on an independent hub's word, where the reproduction allowed 999 |
+| `TestARestartDoesNotRenewALiarsQuota` | The reproduction, word for word |
+| The two tests in peak_test.go | The same load and the same 30 s. Only the marks and a message changed |
+| `TestEveryNameMeansOneOperation` counts the lengths that are needed | As strict for those, and it now fixes each name's length. Names are a byte longer on purpose |

@@ -66,8 +66,8 @@ func (h *History) IsStray(o *op.Op) bool {
 	return h.ledger.IsStrayProof(o) && h.ledger.Takes(o) && h.ledger.Wanted(o)
 }
 
-// Partitions is how many partitions have an operation in the log. A proof that was stray may be
-// needed once that has changed.
+// Partitions grows whenever the log takes the first operation of a partition. A proof that was
+// stray may then be needed.
 func (h *History) Partitions() int { return h.log.Partitions() }
 
 // CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.

@@ -393,6 +393,7 @@ func (h *History) takeBack() {
 		h.locator.set(w.index, 0)
 		window.unstaged = append(window.unstaged, w)
 	}
+	h.stopPaging()
 }
 
 // Stuck reports whether a failed save has left operations that must be saved before any

@@ -76,6 +76,7 @@ type History struct {
 // New makes the history of a ledger in which nothing is staged. Own is the device's key.
 // The history keeps scratch files in the folder, until Close.
 func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
+	_ = folder.Remove(heldFile) // only to give back the space that a run which crashed has taken
 	log := l.Log()
 	return &History{
 		ShowEvery: limit.ShowEvery,

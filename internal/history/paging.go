@@ -36,6 +36,7 @@ type pager struct {
 	folder disk.FS
 	file   disk.File // nil until it is needed
 	end    int64     // the bytes that have been written since it was last emptied
+	isUsed bool      // a write has been tried since then, and even one that failed may take space
 	err    error     // the first failure to read it
 }
 
@@ -133,6 +134,23 @@ func (h *History) pageIn(w *waiting) error {
 	return nil
 }
 
+// stopPaging brings everything back into memory, and empties the file. It is for after a failed save: the
+// next needs all the operations at once, and on a full disk it needs the file's space too.
+func (h *History) stopPaging() {
+	for w := range h.window.all {
+		if !w.isPagedOut() {
+			continue
+		}
+		if h.pageIn(w) != nil {
+			return
+		}
+		w.parents, w.paging = h.parentSetOf(w), paging{}
+		h.window.resize(w, sizeOf(w.valid.Op(), w.parents))
+		h.window.paged--
+	}
+	h.pager.empty()
+}
+
 // parentSetOf is a waiting operation's parents. It is empty after a failure to read.
 func (h *History) parentSetOf(w *waiting) bitmap.Sparse[Index] {
 	if w.isPagedOut() {
@@ -158,6 +176,7 @@ func (p *pager) write(b []byte) (err error) {
 			return err
 		}
 	}
+	p.isUsed = true
 	_, err = p.file.WriteAt(b, p.end)
 	return err
 }
@@ -191,8 +210,8 @@ func (p *pager) fail(err error) {
 
 // empty is for when nothing is paged out.
 func (p *pager) empty() {
-	if p.end > 0 {
-		p.end = 0
+	if p.isUsed {
+		p.end, p.isUsed = 0, false
 		_ = p.file.Truncate(0) // only to give the space back
 	}
 }

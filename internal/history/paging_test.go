@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -146,4 +147,53 @@ func TestTheFrontierWidensSoonAfterABacklog(t *testing.T) {
 	f := newFixture(t)
 	indexes := f.admitRounds(8, 4*limit.BehindHeads, time.Minute)
 	f.wantSaved(2*limit.ShowAfter, true, indexes[len(indexes)-1]...)
+}
+
+// The log needs less room for the held operations than their pages take.
+func TestTheScratchFileGivesWayToTheLogOnAFullDisk(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	c.holdBack(3 * pagedCount)
+	c.replica.FS.SetLimit(c.replica.FS.Used() + 1)
+	c.Hurry(c.Len())
+	if c.save() == nil {
+		t.Fatal("the disk is not full")
+	}
+	if left, _ := disk.ReadFile(c.replica.FS, heldFile); len(left) > 0 {
+		t.Fatalf("%s keeps %d bytes that the log needs", heldFile, len(left))
+	}
+	c.replica.FS.SetLimit(0)
+	c.wantSaved(0, true, c.Len())
+	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged != 0 {
+		t.Errorf("%d operations of %d bytes are left", ops, bytes)
+	}
+}
+
+func TestAStartRemovesThePagesThatACrashLeft(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	c.holdBack(pagedCount)
+	c.replica.Crash()
+	if err := disk.WriteFile(c.replica.FS, heldFile, []byte("pages that reached the disk")); err != nil {
+		t.Fatal(err)
+	}
+	New(c.replica.Ledger, op.Key{}, c.replica.FS)
+	if left, _ := disk.ReadFile(c.replica.FS, heldFile); len(left) > 0 {
+		t.Errorf("%s still has %d bytes", heldFile, len(left))
+	}
+}
+
+// A failure to read must not pass for a verdict, for which the peer would be blamed.
+func TestAChildOfAnUnreadablePageIsNotInvalid(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	_, held := c.split()
+	c.Widespread(c.admit(c.others[3].Next(report(), held[0])))
+	c.holdBack(pagedCount)
+	c.replica.FS.SetHook(func(call disktest.Call) error {
+		if call.Name == heldFile {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	if _, err := c.offer(c.others[3].Next(report()), Arrival{}); !errors.Is(err, oplog.ErrDamaged) || errors.Is(err, ledger.ErrInvalid) {
+		t.Errorf("admitting gave %v", err)
+	}
 }

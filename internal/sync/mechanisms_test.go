@@ -148,6 +148,10 @@ var mechanisms = []mechanism{
 		"pending/admit.go", "failed || p.assumedWrongly(a)", "failed"},
 	{"records that fail in turn are fetched in full form together", "../testing/sim", "TestManyWritesWhoseGrantWasLeftOutCostNoRoundTripEach",
 		"pending/assemble.go", "\t\ts.noteSpoilt(a)\n", ""},
+	{"records are searched thoroughly once one has lost a parent", "../testing/sim", "TestWritesUnderManyLeftOutGrantsCostNoRoundTripEach",
+		"pending/assemble.go", " || f.source.latelyLostParent()", ""},
+	{"stray proofs count in the reader's sum of heads", "../testing/sim", "TestStrayProofsAreNotFetchedAgainAfterEachWrite",
+		"engine/reading.go", " + l.list.StraySum()", ""},
 	{"a list that had a stray proof is opened again for a new group", "../testing/sim", "TestAProofThatWasStrayIsTakenOnceItsGroupHasWork",
 		"engine/reading.go", "if l.source.MayLackProof() &&", "if false &&"},
 

@@ -176,22 +176,22 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cancelled-hops](cancelled-hops.md): 50,000 cancelled ancestors took 105 s over three hops
 - [control-starves-lists](control-starves-lists.md): a revoked key kept the window for live traffic full, so that a replica listed nothing
 - [dropped-parents](dropped-parents.md): two honest replicas on one good link took 41 to 49 s over 20,000 operations
-- [empty-pushes](empty-pushes.md): one frame of empty pushes made 278,528 orphans †
+- [empty-pushes](empty-pushes.md): one frame of empty pushes made 278,528 orphans
 - [fake-spreading](fake-spreading.md): a revoked key held the upload slot for over seven minutes
 - [follow-flood](follow-flood.md): 40 KB of `Follow` messages froze a replica for nine seconds
 - [forged-proof](forged-proof.md): a copy of a proof with other evidence blocked the true one
-- [free-checks](free-checks.md): a liar had signatures checked without end, at no charge †
+- [free-checks](free-checks.md): a liar had signatures checked without end, at no charge
 - [hangs-up-before-verdict](hangs-up-before-verdict.md): a liar who hung up in time was never blamed
 - [head-without-its-grant](head-without-its-grant.md): a replica never took a new volunteer's grant and writes
 - [kept-aside](kept-aside.md): a liar's early copy of a live write blocked the honest copy
 - [leaf-clock](leaf-clock.md): a leaf whose clock was set back stopped relaying
-- [leftover-twin](leftover-twin.md): one leftover slowed honest syncing to nine operations a second †
-- [outage-leaf](outage-leaf.md): an outage of three seconds made a device with a broad line a leaf †
-- [rebound-parent](rebound-parent.md): two honest replicas took 21 minutes over 2,000 operations †
+- [leftover-twin](leftover-twin.md): one leftover slowed honest syncing to nine operations a second
+- [outage-leaf](outage-leaf.md): an outage of three seconds made a device with a broad line a leaf
+- [rebound-parent](rebound-parent.md): two honest replicas took 21 minutes over 2,000 operations
 - [reinstated-meets-newcomer](reinstated-meets-newcomer.md): a device that was granted again and a new one never synced with each other
 - [slow-ancestors](slow-ancestors.md): a liar who repeated its answers stalled a replica for 50 minutes
 - [stalled-walk](stalled-walk.md): a liar's silent fetch delayed honest writes by 17 minutes
-- [strays](strays.md): each revival leaked memory on every link of a hub †
+- [strays](strays.md): each revival leaked memory on every link of a hub
 
 ## Fixed: links and strangers
 
@@ -297,6 +297,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes †
+- [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed †
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice †
@@ -316,7 +317,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [loss-record-decays](loss-record-decays.md): a bad bit in `salvage.json` made a repair forget what it had lost, or wait for what never was
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged †
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
-- [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out †
+- [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL †
@@ -329,7 +330,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation †
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
-- [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link †
+- [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good †
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first
@@ -350,7 +351,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md): a replacement made a name that a thief wrote count as the replacer's own choice †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table †
-- [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again †
+- [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back †
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
 - [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
@@ -368,6 +369,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [scrub-starts-afresh](scrub-starts-afresh.md): a device that ran only briefly never checked the later part of a long log
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
 - [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
+- [short-runs-never-raise-quota](short-runs-never-raise-quota.md): a replica that never ran for two minutes could refuse a valid operation for good †
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder †
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link †
@@ -378,7 +380,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment †
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
-- [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances †
+- [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet †
+- [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
 - [thief-redirects-trace](thief-redirects-trace.md): a thief with a copy of a key could have `keep_through` keep its work, and cancel the owner's †
@@ -391,6 +394,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
+- [unknown-grants-in-turn](unknown-grants-in-turn.md): writes under grants that a list left out still took a round trip each †
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither

@@ -59,6 +59,7 @@ func (l *Log) numberContext(c context) (number Context, isNew bool) {
 		l.contextNumbers[c] = number
 		if _, numbered := l.partitionNumbers[c.partition]; !numbered {
 			l.partitionNumbers[c.partition] = number
+			l.partitionsBegun++
 		}
 	}
 	return number, !known

@@ -41,6 +41,7 @@ type Log struct {
 
 	authors          flat.Index // of keys
 	partitionNumbers map[string]Context
+	partitionsBegun  int // see Partitions
 	contextNumbers   map[context]Context
 	chains           chainTable
 	heads            headSet
@@ -91,8 +92,8 @@ func (l *Log) Holds(partition string) bool {
 	return known
 }
 
-// Partitions is how many partitions the log Holds.
-func (l *Log) Partitions() int { return len(l.partitionNumbers) }
+// Partitions is how many times the log has come to hold a partition. A rollback does not lower it.
+func (l *Log) Partitions() int { return l.partitionsBegun }
 
 // AuthorOf is AuthorIn for the root.
 func (l *Log) AuthorOf(k op.Key) (Author, bool) { return l.AuthorIn(k, "") }

@@ -63,9 +63,10 @@ type accountKey struct {
 const strayProofs = ^dag.Chain(0)
 
 type account struct {
-	loans   []loan    // one for each branch
-	raises  int       // how often its quota has been raised
-	raiseAt time.Time // when that is next due, or zero if nothing has been refused since
+	loans  []loan // one for each branch
+	raises int    // how often its quota has been raised
+	// roomAt is when it last had room for a loan. That is saved with the loan, so the wait for a raise goes on between runs.
+	roomAt time.Time
 }
 
 type loan struct {
@@ -92,17 +93,23 @@ func (l *Loans) Allow(now time.Time, history dag.Writer, b Borrower, a *Ancestor
 		return nil
 	}
 	hasRoom := func() bool { return len(ac.loans) < quota*(1+ac.raises) }
-	if hasRoom() || isExcused(history, b, a) {
-		return nil
+	if !hasRoom() {
+		if isExcused(history, b, a) {
+			return nil
+		}
+		ac.repay(history)
 	}
-	ac.repay(history)
-	if hasRoom() || slices.ContainsFunc(ac.loans, ac.replacedBy(history, a)) {
+	switch {
+	case hasRoom():
+	case slices.ContainsFunc(ac.loans, ac.replacedBy(history, a)):
 		return nil
+	case b.isMember() && ac.isDueARaise(now):
+		ac.raises++
+	default:
+		return ErrOverdrawn
 	}
-	if b.isMember() && ac.raise(now) {
-		return nil
-	}
-	return ErrOverdrawn
+	ac.roomAt = now
+	return nil
 }
 
 // isExcused reports whether a key that can grant or revoke has signed for an ancestor's exemption.
@@ -118,17 +125,9 @@ func isExcused(history dag.Writer, b Borrower, a *Ancestor) bool {
 	return keeper != nil && history.CanRevoke(keeper.Author, keeper.Uses) || history.HasMarkOf(a.Op)
 }
 
-// raise is for an account that is full. It reports whether it has made room.
-func (ac *account) raise(now time.Time) bool {
-	if ac.raiseAt.IsZero() {
-		ac.raiseAt = now.Add(limit.LoanPatience << ac.raises)
-	}
-	if now.Before(ac.raiseAt) {
-		return false
-	}
-	ac.raises++
-	ac.raiseAt = time.Time{}
-	return true
+// isDueARaise is for an account that is full. A clock that was set back between runs does not prolong the wait.
+func (ac *account) isDueARaise(now time.Time) bool {
+	return now.Sub(ac.roomAt).Abs() >= limit.LoanPatience<<ac.raises
 }
 
 // replacedBy returns a test for the loans that are in an ancestor's past, as its parents or on its branch.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -13,8 +14,8 @@ import (
 
 // Loans stay in the log, which does not say who brought them. So their accounts are saved too.
 //
-// The encoding is a checksum, and then for each account its borrower, its flags, its raises and its
-// loans. A loan is its id and its child's, since indexes and chains' numbers do not outlast a run.
+// The encoding is a checksum, and then for each account its borrower, its flags, its raises, its roomAt
+// and its loans. A loan is its id and its child's, since indexes and chains' numbers do not outlast a run.
 
 // An account's flags.
 const (
@@ -42,6 +43,7 @@ func (l *Loans) TakeChanges(history dag.Reader) []byte {
 		}
 		b = append(append(b, key.Carrier[:]...), key.Peer[:]...)
 		b = codec.AppendInt(append(b, flags), ac.raises)
+		b = binary.LittleEndian.AppendUint64(b, uint64(ac.roomAt.UnixMilli()))
 		b = codec.AppendInt(b, len(ac.loans))
 		for _, open := range ac.loans {
 			b = append(append(b, open.id[:]...), open.child[:]...)
@@ -68,6 +70,7 @@ func (l *Loans) Restore(history dag.Reader, saved []byte) error {
 		r.Fill(key.Peer[:])
 		flags := r.Byte()
 		ac := &account{raises: int(r.AtMost(mostRaises, "the number of raises"))}
+		ac.roomAt = time.UnixMilli(int64(r.Uint64()))
 		for range r.Count(math.MaxInt32, 2*len(op.ID{}), "the number of loans") {
 			var open loan
 			r.Fill(open.id[:])

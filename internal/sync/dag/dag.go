@@ -63,7 +63,7 @@ type Writer interface {
 	Wanted(o *op.Op) bool
 	// IsStray reports whether an operation is a live proof that is not wanted, since nothing is known of its group.
 	IsStray(o *op.Op) bool
-	// Partitions is how many partitions have an operation that is held.
+	// Partitions grows whenever the first operation of a partition comes to be held.
 	Partitions() int
 	// CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 	CheckSigners(o *op.Op) error

@@ -327,3 +327,24 @@ func TestARestartDoesNotRenewALiarsQuota(t *testing.T) {
 	}
 	atMost(t, "operations stored", int(disk.Len()), limit.ExemptLoans+2)
 }
+
+// The reader runs for half a minute at a time, as one does that only ever runs sync. A valid operation must still arrive.
+func TestShortRunsDoNotKeepAFullQuotaFromBeingRaised(t *testing.T) {
+	thief, carrier := syncnet.NewAuthor("thief").In("north"), syncnet.NewAuthor("carrier").In("north")
+	var ops []op.Verified
+	for range limit.ExemptLoans * 3 / 2 {
+		ops = append(ops, thief.Fork().Next())
+	}
+	ops = append(ops, carrier.Next(ops...))
+	disk := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	disk.Cancel(thief.Key(), true)
+	for hour := range time.Duration(3) {
+		net := syncnet.New(t, syncnet.Lossless)
+		net.Run(hour * time.Hour)
+		net.Link(net.Add(ops...), net.Start(syncnet.NewAuthor("reader"), disk))
+		net.Run(30 * time.Second)
+	}
+	if disk.Find(last(ops).Op().ID) == 0 {
+		t.Errorf("after three runs the reader holds %d operations of %d", disk.Len(), 1+len(ops))
+	}
+}

@@ -264,7 +264,8 @@ func (l *link) compareHeads(now time.Time) {
 		l.engine.wakeBy(due)
 		return
 	}
-	sums := [2]uint64{l.quiet.Sum, l.readerSampler(l.shared).HeadsSum()}
+	// Stray proofs are heads at the sender, and another list would only bring them again.
+	sums := [2]uint64{l.quiet.Sum, l.readerSampler(l.shared).HeadsSum() + l.list.StraySum()}
 	l.quiet = nil
 	l.spendReads(now, openingReads/4)
 	if sums[0] != sums[1] && sums != l.unequal {

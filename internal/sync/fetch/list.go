@@ -76,6 +76,8 @@ type listing struct {
 	passed   []passedEntry
 	passedAt time.Time
 	forgot   bool // there were earlier ones, so the list can never be acknowledged beyond them
+	// straySum is the checksum of the checked entries that were stray proofs.
+	straySum uint64
 	// saved is the first entry that is not known to be durable here. It can move on to each of
 	// marks once the history has saved all that it held then.
 	saved uint64
@@ -245,6 +247,7 @@ func (l *List) retire(now time.Time, end uint64) {
 			*l.indexes.At(n) = uint32(o.Index)
 			l.reader.OnChecked(o.Index, l.link)
 		case o.IsStray: // Nothing is lacking without it.
+			l.straySum += l.salt.Hash(&o.ID)
 		default:
 			l.passed = append(l.passed, passedEntry{n, o})
 			l.passedAt = now
@@ -403,6 +406,9 @@ func (l *List) Unconfirmed() bool { return l.guessed && !l.CaughtUp() }
 
 // Behind is about how many of the sender's operations remain to be settled. The sender may lie.
 func (l *List) Behind() uint64 { return l.cells.End() - l.head + l.backlog }
+
+// StraySum is the sum of the hashes of the stray proofs on the list.
+func (l *List) StraySum() uint64 { return l.straySum }
 
 // HasPassed reports whether any entry has been passed over, as unwanted.
 func (l *List) HasPassed() bool { return len(l.passed) > 0 || l.forgot }

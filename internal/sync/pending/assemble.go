@@ -192,10 +192,10 @@ type search struct {
 //
 // It stops at the first that is lacking, and takes the nearest first, as the likeliest to be the
 // last to come. But where entries have been passed over or left out it goes on, since a long chain of
-// cancelled operations would otherwise find its hopeless parents one round trip at a time.
+// records would otherwise find its hopeless parents one round trip at a time.
 func (f *search) all(r *wire.Record, header *op.Header) {
 	list := f.source.list
-	thorough := list.HasPassed() || f.source.hasGaps
+	thorough := list.HasPassed() || f.source.hasGaps || f.source.latelyLostParent()
 	for near := r.Near; ; near = near[1:] {
 		f.parents, near = list.AppendHeld(f.parents, f.Number, near, f.end)
 		if len(near) == 0 {

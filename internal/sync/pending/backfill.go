@@ -82,6 +82,9 @@ func (s *Source) reviewParked(now time.Time) {
 	}
 }
 
+// latelyLostParent reports whether reviewParked has lately had reason to search again.
+func (s *Source) latelyLostParent() bool { return s.pool.calledAt.Sub(s.searchedAt) < limit.DoubtTime }
+
 // searchAgain has the parents of the records that wait for one looked for again.
 func (s *Source) searchAgain() {
 	for _, a := range s.parkedInOrder() {

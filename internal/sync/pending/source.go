@@ -53,7 +53,7 @@ type Source struct {
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
 
-	// strayAmong is how many partitions were held when the list first had a stray proof, or zero.
+	// strayAmong is History.Partitions as of when the list first had a stray proof, or zero.
 	strayAmong int
 
 	backfilling

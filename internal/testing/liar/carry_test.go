@@ -190,3 +190,39 @@ func TestWalksThatAreAbandonedLeaveFewBranches(t *testing.T) {
 		}
 	}
 }
+
+// A member is cut off in the middle of some walks, and then loses their operations, as an honest one may.
+// Its quota is full of loans that nobody will repay. Its next valid operation must arrive all the same.
+func TestAQuotaThatAbandonedWalksHaveFilledRefusesNothingForEver(t *testing.T) {
+	w := newWorld(t, 1)
+	forker, carrier := w.enrol("volunteer", "forker"), w.enrol("observer", "carrier")
+	w.base = append(w.base, w.founder.Revoke(forker))
+	victim := w.honest(0)
+	offer := func(isCutOff bool, length time.Duration) op.Verified {
+		store := Store{}
+		var branches []op.Verified
+		for range limit.KeyBranches {
+			branches = append(branches, forkOf(forker).Next(op.Merge{}))
+		}
+		for _, v := range slices.Concat(w.base, branches) {
+			store.Add(v.Op())
+		}
+		if isCutOff { // A walk comes to the least id last.
+			delete(store, slices.MinFunc(ledgertest.IDs(branches...), op.ID.Compare))
+		}
+		wanted, dealer := forkOf(carrier).Next(op.Merge{}, branches...), NewDealer(store, 0)
+		dealer.Deal(wanted.Op())
+		w.actors, w.keys = append(w.actors, dealer), append(w.keys, carrier.Key())
+		link := w.link(0, len(w.actors)-1)
+		w.run(length)
+		w.closed[link] = errHangUp
+		victim.Disconnect(w.now, link)
+		return wanted
+	}
+	for range limit.Loans {
+		offer(true, time.Second)
+	}
+	if victim.Pos(offer(false, limit.LoanPatience+10*time.Second)) == 0 {
+		t.Error("a valid operation is refused for good")
+	}
+}

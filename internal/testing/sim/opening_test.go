@@ -80,6 +80,37 @@ func TestManyWritesWhoseGrantWasLeftOutCostNoRoundTripEach(t *testing.T) {
 	}
 }
 
+// The sender hears of the fork while it is answering, and from then on names the grants by their ids. To the
+// reader those are unknown parents, which each record has behind the one that it waits for.
+func TestWritesUnderManyLeftOutGrantsCostNoRoundTripEach(t *testing.T) {
+	w := newWorld(1, simnet.Path{Delay: 100 * time.Millisecond, Loss: 0.02}, simnet.PhoneLine)
+	defer w.close()
+	w.costs = LaptopCosts
+	members := w.enrol("coordinator", 3)
+	reader, sender, coordinator := w.newNode(members[0]), w.newNode(members[1]), members[2]
+	w.base = append(w.base, coordinator.Next(ledgertest.Shelter(group, "kept")))
+	restored := *coordinator
+	var lost, later []op.Verified
+	for range 300 {
+		lost = append(lost, coordinator.Next(op.Merge{}))
+	}
+	var volunteers []*ledgertest.Author
+	for i := range 100 {
+		volunteer, grant := restored.Enrol(ledgertest.Signer("v", i), "volunteer", group)
+		volunteers, later = append(volunteers, volunteer), append(later, grant)
+	}
+	for i := range 1000 {
+		later = append(later, volunteers[i%len(volunteers)].Next(ledgertest.Report(group, "kept", 1), later[len(later)-1]))
+	}
+	reader.start(slices.Concat(w.base, lost)...)
+	sender.start(slices.Concat(w.base, later)...)
+	w.join(reader, sender)
+	w.Run(convergeWithin)
+	if reader.history.Find(later[len(later)-1].Op().ID) == 0 {
+		t.Errorf("after %v the reader holds %d operations of %d: %v", convergeWithin, reader.history.Len(), sender.history.Len(), w.err)
+	}
+}
+
 type leftOutGrant struct {
 	writes  int  // the volunteer's
 	lost    int  // the coordinator's writes that its backup lacked

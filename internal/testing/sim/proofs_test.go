@@ -154,3 +154,44 @@ func TestAProofThatWasStrayIsTakenOnceItsGroupHasWork(t *testing.T) {
 		}
 	}
 }
+
+// The sender's proofs are heads that the reader will never have. That must not be taken for a difference
+// each time that the two fall quiet, since the list would be opened again, and all the proofs be sent once more.
+func TestStrayProofsAreNotFetchedAgainAfterEachWrite(t *testing.T) {
+	w := newHubWorld(t)
+	sender, reader := w.startHub(0, w.proofsInInventedGroups(t, 300)...), w.startHub(1)
+	w.join(reader, sender)
+	w.Run(time.Minute)
+	before := sender.BytesOut
+	for range 10 {
+		sender.change(change{stage: func() { sender.submit([]op.Verified{w.founder.Next(op.Merge{})}) }})
+		w.Run(10 * time.Second)
+	}
+	if sent := sender.BytesOut - before; sent > 100<<10 || w.err != nil {
+		t.Errorf("ten small writes cost %d bytes: %v", sent, w.err)
+	}
+}
+
+// A reader with many chains guesses where its list should start, which is long after the proof.
+func TestAProofThatWasStrayIsFoundAgainByAGuess(t *testing.T) {
+	w := newHubWorld(t)
+	lead, leadsGrant := w.founder.Enrol(ledgertest.Signer("lead"), "lead", schema.EveryScope)
+	_, opening := lead.Enrol(ledgertest.Signer("coordinator"), "coordinator", "north")
+	w.base = append(w.base, leadsGrant, w.founder.Revoke(lead))
+	crowd := w.enrolIn(schema.EveryScope, "lead", limit.ExactChains+1)
+	writer := *w.accused
+	writer.Partition = "north"
+	work, later := writer.Next(op.Merge{}, opening), []op.Verified{w.proofIn(t, "north")}
+	for i := range 2 * limit.LeadIn {
+		later = append(later, crowd[i%len(crowd)].Next(op.Merge{}, later[max(i, 1):]...))
+	}
+	first, middle := w.startHub(0, later...), w.startHub(1)
+	w.join(first, middle)
+	w.Run(20 * time.Second)
+	last := w.startHub(2, append(later[1:], opening, work)...)
+	w.join(middle, last)
+	w.Run(convergeWithin)
+	if last.history.Live(last.history.Find(work.Op().ID)) || w.err != nil {
+		t.Errorf("the suspended key's work is not cancelled: %v", w.err)
+	}
+}
