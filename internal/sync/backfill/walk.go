@@ -364,10 +364,11 @@ func (w *Walk) pushParent() bool {
 }
 
 // push adds a step. If the path is too long, it first keeps only the steps whose levels are
-// multiples of the least power of two that leaves half as many.
+// multiples of the least power of two that leaves half as many. It also keeps the new step's
+// child, which postpone needs.
 func (w *Walk) push(s step) {
 	for stride, isLong := 2, len(w.path) >= limit.BackfillIDs; isLong; stride *= 2 {
-		w.path = slices.DeleteFunc(w.path, func(s step) bool { return s.level%stride != 0 })
+		w.path = slices.DeleteFunc(w.path, func(old step) bool { return old.level%stride != 0 && old.id != s.child })
 		isLong = len(w.path) > limit.BackfillIDs/2
 	}
 	w.path = append(w.path, s)

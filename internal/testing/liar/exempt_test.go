@@ -119,6 +119,24 @@ func TestBranchesThatCancelledRevocationsMarkArrive(t *testing.T) {
 	w.wantToCross(slices.Concat(revocations, parents, []op.Verified{carrier.Next(op.Merge{}, parents...)}))
 }
 
+// The same lies at the depth where the reader's path is full, and is thinned just as it meets the first branch.
+func TestMarkedBranchesArriveWhereThePathIsThinned(t *testing.T) {
+	w, carrier, marker, branches, revocations := markedWorld(t)
+	relay := w.enrol("lead", "relay")
+	relay.Partition = "g"
+	w.base = append(w.base, w.founder.Revoke(marker), w.founder.Revoke(relay))
+	tip := forkOf(marker).Next(op.Merge{})
+	for tip.Op().ID[0] != 0 {
+		tip = forkOf(marker).Next(op.Merge{})
+	}
+	parents := append(branches, tip)
+	more := slices.Concat(revocations, parents, []op.Verified{relay.Next(op.Merge{}, parents...)})
+	for range limit.BackfillIDs - 2 {
+		more = append(more, relay.Next(op.Merge{}))
+	}
+	w.wantToCross(append(more, carrier.Next(op.Merge{}, more[len(more)-1])))
+}
+
 // Each branch of a revoked coordinator's key enrols a puppet, and descends from the last puppet's
 // write. One live write names the last, in order to carry them all in.
 func TestPuppetsCarryInFewBranchesOfTheirGranter(t *testing.T) {
