@@ -156,7 +156,8 @@ func (r *row) apply(s *state, w write) *state {
 	case wire.Delete:
 		next.opened, next.inserts = false, nil
 	case wire.Insert:
-		next.inserts = append(slices.Clip(s.inserts), w)
+		// The states of a row share one array. What this overwrites belongs to states that have been dropped.
+		next.inserts = append(s.inserts, w)
 		next.opened = s.opened || !isEnded
 	}
 	if next.opened && !s.opened && c.Entry != wire.Replace && r.reused && table.Counter != 0 {
