@@ -401,4 +401,4 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
-- [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write †
+- [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

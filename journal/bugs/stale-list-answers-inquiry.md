@@ -11,7 +11,7 @@ It also counted so if the device was already asking for it alone, having decline
 **Fix.** A device does not ask for a group alone, or for the root alone, while a request for a list is under way. A group counts as asked for only if it really was, and no longer does once the device has changed what it follows.
 
 **Test.** `TestAFormerMemberAsksForItsLostGroupThoughItsListIsOpenedAgain` in internal/sync/engine/access_test.go brings the news of the grant at each of 100 moments. Without the fix, ten of them fail in each of its two cases, with "the phone never hears that it has lost the north".
-The failed run left no trace of its messages. This race fits what it did leave: its operations, the peers' notices, and two links that were level and idle.
+The failed run left no trace of its messages. This race fits what it did leave: its operations, the peers' notices, and two links that were level and idle. With real replicas on loopback, 300 tries of a like story did not show it without the fix.
 
 **Cost.** The question may come one round trip later.
 
