@@ -374,6 +374,52 @@ func TestARespeltTriggerKeepsItsKeywords(t *testing.T) {
 	}
 }
 
+// Both founders add one.line, and the table log has a column with that name too. Each view
+// must give what it gave on its author's device.
+func TestRespellingFollowsTheScopeOfEachName(t *testing.T) {
+	for _, view := range []string{
+		`AS SELECT line || (SELECT line FROM log) FROM one`,
+		`AS SELECT one.line || log.line FROM one, log`,
+		`AS SELECT x.line || one.line FROM main.one x JOIN log AS one ON 1`,
+		`AS SELECT line || (SELECT line FROM (SELECT line FROM log)) FROM one`,
+		`AS SELECT line || (SELECT line FROM (SELECT '!' line)) FROM one`,
+		`AS SELECT x.line || y.line FROM (SELECT o.* FROM one o) x, (SELECT * FROM log) y`,
+		`AS SELECT (SELECT one.line || line FROM log) FROM one`,
+		`AS SELECT line || '!' FROM all_@`,
+		`AS SELECT line || (SELECT line FROM logged_@) FROM some_@`,
+		`AS WITH x AS (SELECT line FROM one), y (line) AS (SELECT line FROM log) SELECT x.line || y.line FROM x, y`,
+		`(line) AS SELECT line || '!' FROM one WHERE line NOT IN (SELECT line FROM log)`,
+		`AS SELECT line FROM (SELECT iif(n = 2, line || '!', 'z') AS line FROM one, (SELECT 1 n UNION SELECT 2) ORDER BY line LIMIT 1)`,
+	} {
+		t.Run(view, func(t *testing.T) {
+			t.Parallel()
+			db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+				CREATE VIEW all_@ AS SELECT * FROM one
+				CREATE VIEW some_@ AS SELECT line FROM one
+				CREATE VIEW logged_@ AS SELECT line FROM log
+				CREATE VIEW of_@ `+view)
+			play(t, db, `INSERT INTO one (id) VALUES (1)
+				INSERT INTO log VALUES ('!')
+				SELECT * FROM of_a UNION ALL SELECT * FROM of_b => [["a!"] ["b!"]]`)
+		})
+	}
+	for _, body := range []string{
+		`INSERT INTO log (line) VALUES (new.line)`,
+		`INSERT INTO log (line) SELECT line FROM one`,
+		`INSERT INTO log VALUES (''); UPDATE log SET line = one.line FROM one WHERE log.line = ''`,
+		`INSERT INTO log VALUES (new.line), (''); DELETE FROM log WHERE line = ''`,
+		`INSERT INTO one (id, line) SELECT 1, line FROM one WHERE 1 ON CONFLICT DO UPDATE SET line = excluded.line; INSERT INTO log SELECT line FROM one`,
+	} {
+		t.Run(body, func(t *testing.T) {
+			t.Parallel()
+			db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+				CREATE TRIGGER on_@ AFTER INSERT ON one WHEN new.line = '@' BEGIN `+body+`; END`)
+			play(t, db, `INSERT INTO one (id) VALUES (1)
+				SELECT line FROM log ORDER BY line => [["a"] ["b"]]`)
+		})
+	}
+}
+
 func TestAViewKeepsWhatALaterChangeGivesItsNames(t *testing.T) {
 	for name, transcript := range map[string]string{
 		"a table": `CREATE VIEW of_@ AS SELECT line FROM due

@@ -120,7 +120,7 @@ func (c *compiler) respellView(d viewDecl) {
 	c.referents[id] = referents
 	c.edit(func(c *Catalog) {
 		view := find(c.Views, func(v *View) bool { return v.ID == id })
-		view.Rest = c.respelling(referents).apply(d.rest)
+		view.Rest = c.respelling(referents).apply(d.rest, "")
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 
 // A view or a trigger is kept as text. If a concurrent version takes a name that the text uses, the thing that its
 // author meant shows under a suffix, and SQLite would find the other. So the merge respells such names.
-// It does not parse the text. Where it takes one kind of name for another, the result names nothing, and fails when it is used.
+// It does not parse the text, but follows its scopes: see scope.go.
 
 // A referent is what a name in a view or a trigger meant to its author.
 type referent struct {
@@ -16,7 +16,15 @@ type referent struct {
 	column ColumnID // or the zero id, for the object itself
 }
 
-// referents lists the tables, views and full-text indexes that some texts may name, and the columns of those tables. Target is a trigger's, or "".
+// table is the id of a column's table, and zero for anything else.
+func (r referent) table() [16]byte {
+	if r.column == (ColumnID{}) {
+		return [16]byte{}
+	}
+	return r.object
+}
+
+// referents lists the tables, views and full-text indexes that some texts may name, and the columns that they may name. Target is a trigger's, or "".
 func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	names := []string{fold(target)}
 	for _, text := range texts {
@@ -30,21 +38,26 @@ func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
+	var tables []*Table
+	isIndirect := false
 	for _, name := range names {
 		if !c.hasObject(name) {
 			continue
 		}
 		if view := c.View(name); view != nil {
-			all = append(all, referent{name: name, object: view.ID})
+			all, isIndirect = append(all, referent{name: name, object: view.ID}), true
 		}
 		if index := c.FullText(name); index != nil {
-			all = append(all, referent{name: name, object: index.ID})
+			all, isIndirect = append(all, referent{name: name, object: index.ID}), true
 		}
-		t := c.Table(name)
-		if t == nil {
-			continue
+		if t := c.Table(name); t != nil {
+			all, tables = append(all, referent{name: name, object: t.ID}), append(tables, t)
 		}
-		all = append(all, referent{name: name, object: t.ID})
+	}
+	if isIndirect { // A view or an index may pass on the columns of any table.
+		tables = c.Tables
+	}
+	for _, t := range tables {
 		for _, col := range t.all {
 			if _, isNamed := slices.BinarySearch(names, fold(col.Name)); isNamed {
 				all = append(all, referent{fold(col.Name), t.ID, col.ID})
@@ -80,13 +93,17 @@ func (c *Catalog) allReferents() map[[16]byte][]referent {
 func (c *compiler) respellOlder() {
 	now := c.catalog.allReferents()
 	gainedBy := func(id [16]byte) []referent {
-		return slices.DeleteFunc(now[id], func(r referent) bool { return slices.Contains(c.referents[id], r) })
+		had := map[referent]bool{}
+		for _, r := range c.referents[id] {
+			had[r] = true
+		}
+		return slices.DeleteFunc(now[id], func(r referent) bool { return had[r] })
 	}
 	for _, v := range c.catalog.Views {
 		if id, gained := v.ID, gainedBy(v.ID); len(gained) > 0 {
 			c.edit(func(c *Catalog) {
 				if view := find(c.Views, func(v *View) bool { return v.ID == id }); view != nil {
-					view.Rest = view.late.add(c, gained).apply(view.Rest)
+					view.Rest = view.late.add(c, gained).apply(view.Rest, "")
 				}
 			})
 		}
@@ -110,7 +127,7 @@ type lateReferents []referent
 func (late *lateReferents) add(c *Catalog, gained []referent) respelling {
 	isTaken := func(r referent) bool {
 		return slices.ContainsFunc(*late, func(earlier referent) bool {
-			isAlike := earlier.name == r.name && (earlier.column == ColumnID{}) == (r.column == ColumnID{})
+			isAlike := earlier.name == r.name && earlier.table() == r.table()
 			return isAlike && sameName(c.nameOf(earlier), r.name)
 		})
 	}
@@ -131,58 +148,80 @@ func (c *Catalog) nameOf(r referent) string {
 }
 
 func (t *Trigger) respell(r respelling) {
-	t.Event, t.When, t.Body = r.apply(t.Event), r.apply(t.When), slices.Clone(t.Body)
+	target := r.catalog.Target(t)
+	t.Event, t.When, t.Body = r.apply(t.Event, target), r.apply(t.When, target), slices.Clone(t.Body)
 	for i, statement := range t.Body {
-		t.Body[i] = r.apply(statement)
+		t.Body[i] = r.apply(statement, target)
 	}
 }
 
 func isName(t token) bool { return t.kind == tokenWord || t.kind == tokenQuoted }
 
 // A respelling has the present names of the referents whose old ones now mean something else, by the old ones.
-type respelling struct{ objects, columns map[string]string }
+type respelling struct {
+	catalog *Catalog
+	objects map[string]string
+	columns map[string]map[TableID]string
+}
 
 func (c *Catalog) respelling(referents []referent) respelling {
-	r := respelling{map[string]string{}, map[string]string{}}
+	r := respelling{c, map[string]string{}, map[string]map[TableID]string{}}
 	for _, each := range referents {
 		if each.column == (ColumnID{}) {
 			if now := c.objectName(each.object); now != "" && !sameName(now, each.name) && c.hasObject(each.name) {
 				r.objects[each.name] = now
-				if c.FullText(now) != nil { // It has a hidden column with its own name.
-					r.columns[each.name] = now
-				}
 			}
 		} else if t := c.tableIDs[each.object]; t != nil {
 			if col := t.anyColumnByID(each.column); col != nil && !sameName(col.Name, each.name) && t.HasColumn(each.name) {
-				r.columns[each.name] = col.Name
+				if r.columns[each.name] == nil {
+					r.columns[each.name] = map[TableID]string{}
+				}
+				r.columns[each.name][t.ID] = col.Name
 			}
 		}
 	}
 	return r
 }
 
-// apply respells one text.
-func (r respelling) apply(text string) string {
+// apply respells one text. Target is the present name of a trigger's table or view, or "".
+func (r respelling) apply(text, target string) string {
 	if len(r.objects)+len(r.columns) == 0 {
 		return text
 	}
-	tokens := tokenize(text)
-	isTable, isColumn := tablePlaces(tokens), columnPlaces(tokens)
+	o, views, searches := outline(text, target), map[*View]*outlinedText{}, map[string]*columnSearch{}
 	var b strings.Builder
 	copied := 0
-	for i, t := range tokens {
-		now := r.columns[fold(t.text)]
-		if isTable[i] {
-			now = r.objects[fold(t.text)]
+	for i, t := range o.tokens {
+		name, now := fold(t.text), ""
+		switch {
+		case o.isTable[i]:
+			now = r.ofTableName(o, i)
+		case o.isColumn[i] && (r.columns[name] != nil || r.objects[name] != ""):
+			if searches[name] == nil {
+				searches[name] = &columnSearch{r, name, views, map[*scope]string{}}
+			}
+			now = searches[name].ofToken(o, i)
 		}
-		isNamed := isColumn[i] || isTable[i] && (isName(t) || t.kind == tokenString) // SQLite takes a string there for a name.
-		if now == "" || !isNamed || isTable[i] && definesCommonTable(tokens, t.text) {
-			continue
+		if now != "" && !sameName(now, name) {
+			b.WriteString(text[copied:t.at] + quote(now, `"`))
+			copied = t.end
 		}
-		b.WriteString(text[copied:t.at] + quote(now, `"`))
-		copied = t.end
 	}
 	return b.String() + text[copied:]
+}
+
+// ofTableName gives the new name for the token at i, which stands where a table's name does, or "".
+func (r respelling) ofTableName(o *outlinedText, i int) string {
+	t := o.at(i)
+	now := r.objects[fold(t.text)]
+	isNamed := isName(t) || t.kind == tokenString // SQLite takes a string there for a name.
+	if _, isCommon := o.common[fold(t.text)]; now == "" || isCommon || !isNamed {
+		return ""
+	}
+	if from, _ := o.qualified(i); from.isAliased && o.at(i+1).is(".") {
+		return ""
+	}
+	return now
 }
 
 // tablePlaces marks the tokens that stand where SQL has the name of a table.
@@ -215,18 +254,6 @@ func tablePlaces(tokens []token) []bool {
 		}
 	}
 	return places
-}
-
-// definesCommonTable reports whether a WITH gives a name to a query, which then hides the table with that name.
-func definesCommonTable(tokens []token, name string) bool {
-	for i := 1; i+2 < len(tokens); i++ {
-		beginsWith := tokens[i-1].is("WITH", "RECURSIVE")
-		isDefinition := tokens[i+1].is("AS") && tokens[i+2].is("(", "NOT", "MATERIALIZED") || tokens[i-1].is(",") && tokens[i+1].is("(")
-		if isName(tokens[i]) && sameName(tokens[i].text, name) && (beginsWith || isDefinition) {
-			return true
-		}
-	}
-	return false
 }
 
 // is reports whether the token is one of some keywords or symbols.

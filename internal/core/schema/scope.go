@@ -1,0 +1,367 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+)
+
+// One name can mean several things in a view or a trigger. This file finds, for namesake.go, which
+// tables are in scope at each token, and so whose column a name is. It checks nothing.
+
+// An outlinedText is a view's text or one part of a trigger, with its scopes.
+type outlinedText struct {
+	tokens            []token
+	isTable, isColumn []bool
+	scopes            []*scope       // by token
+	closers           map[int]int    // of each opening parenthesis
+	queries           map[int]*scope // the first in each pair of parentheses, or at wholeText outside all
+	common            map[string]int // where a WITH defines each name
+	isDeclared        map[int]bool   // The token is in a list that names a query's columns.
+	isOrdering        map[int]bool   // The token is in a query's ORDER BY.
+}
+
+// wholeText stands for the parenthesis that is open outside all others.
+const wholeText = -1
+
+// A scope is one SELECT, or a statement that writes.
+type scope struct {
+	outer   *scope
+	sources []source
+	results []int // the last token of each result column
+}
+
+// A source is a table, a view or a subquery whose columns are in scope.
+type source struct {
+	name      string // folded, or "" for a subquery
+	at        int
+	qualifier string
+	isAliased bool
+}
+
+var endsResults = strings.Fields(`FROM WHERE GROUP HAVING ORDER LIMIT UNION INTERSECT EXCEPT ON )`)
+
+// outline reads a text. Target is the table or view of a trigger, or "".
+func outline(text, target string) *outlinedText {
+	tokens := tokenize(text)
+	o := &outlinedText{tokens: tokens, isTable: tablePlaces(tokens), isColumn: columnPlaces(tokens), scopes: make([]*scope, len(tokens)),
+		closers: closersOf(tokens), queries: map[int]*scope{}, common: map[string]int{}, isDeclared: map[int]bool{}, isOrdering: map[int]bool{}}
+	trigger := &scope{}
+	if target != "" {
+		trigger.sources = []source{{fold(target), wholeText, "new", true}, {fold(target), wholeText, "old", true}}
+	} else {
+		o.declareColumns(0)
+	}
+	o.findScopes(&scope{outer: trigger})
+	return o
+}
+
+func closersOf(tokens []token) map[int]int {
+	closers := map[int]int{}
+	var open []int
+	for i, t := range tokens {
+		if t.is("(") {
+			open, closers[i] = append(open, i), len(tokens)-1
+		} else if last := len(open) - 1; t.is(")") && last >= 0 {
+			open, closers[open[last]] = open[:last], i
+		}
+	}
+	return closers
+}
+
+// at is the token at i, or the end of the text if there is none.
+func (o *outlinedText) at(i int) token {
+	if i < 0 || i >= len(o.tokens) {
+		return o.tokens[len(o.tokens)-1]
+	}
+	return o.tokens[i]
+}
+
+func (o *outlinedText) findScopes(statement *scope) {
+	type level struct {
+		opener       int
+		outer, inner *scope
+		isOrdering   bool
+	}
+	levels := []level{{opener: wholeText, outer: statement, inner: statement}}
+	for i, t := range o.tokens {
+		l := &levels[len(levels)-1]
+		o.scopes[i], o.isOrdering[i] = l.inner, l.isOrdering
+		o.noteSource(l.inner, i)
+		o.noteCommonTable(i)
+		switch {
+		case t.is("(") && o.isTable[i]: // A subquery in FROM does not see the tables beside it.
+			levels = append(levels, level{opener: i, outer: l.inner.outer, inner: l.inner})
+		case t.is("("):
+			levels = append(levels, level{opener: i, outer: l.inner, inner: l.inner})
+		case t.is(")") && len(levels) > 1:
+			levels = levels[:len(levels)-1]
+		case t.is("SELECT"):
+			l.inner = &scope{outer: l.outer, results: o.resultsAfter(i)}
+			if o.queries[l.opener] == nil {
+				o.queries[l.opener] = l.inner
+			}
+		case t.is("ORDER"):
+			l.isOrdering = o.queries[l.opener] != nil
+		case t.is("ON") && o.at(i+1).is("CONFLICT") && o.at(i+2).is("(", "DO"):
+			l.inner, l.isOrdering = statement, false
+		}
+	}
+}
+
+// noteSource adds to a scope the table or the subquery that begins at i, if any does.
+func (o *outlinedText) noteSource(s *scope, i int) {
+	t, before, after := o.at(i), o.at(i-1), i+1
+	if !o.isTable[i] || before.is("IN", "OR") || o.at(after).is(".") || t.is("SELECT", "VALUES", "WITH", "SET", "OF", "OR") {
+		return
+	}
+	found := source{at: i}
+	switch {
+	case t.is("(") && o.at(after).is("SELECT", "VALUES", "WITH"):
+		after = o.closers[i] + 1
+	case isName(t) || t.kind == tokenString:
+		found.name, found.qualifier = fold(t.text), fold(t.text)
+		if o.at(after).is("(") {
+			after = o.closers[after] + 1
+		}
+	default:
+		return
+	}
+	if o.at(after).is("AS") {
+		after++
+	}
+	if after < len(o.tokens) && o.isColumn[after] {
+		found.qualifier, found.isAliased = fold(o.at(after).text), true
+	}
+	s.sources = append(s.sources, found)
+	if before.is("INTO") {
+		s.sources = append(s.sources, source{found.name, i, "excluded", true})
+	}
+}
+
+func (o *outlinedText) noteCommonTable(i int) {
+	if isName(o.at(i)) && o.at(i-1).is("WITH", "RECURSIVE", ",") && o.bodyAfter(i) != 0 {
+		o.common[fold(o.at(i).text)] = i
+		o.declareColumns(i + 1)
+	}
+}
+
+// bodyAfter is the parenthesis around the query that a WITH names at i, or zero.
+func (o *outlinedText) bodyAfter(i int) int {
+	if i++; o.at(i).is("(") {
+		i = o.closers[i] + 1
+	}
+	if !o.at(i).is("AS") {
+		return 0
+	}
+	for i++; o.at(i).is("NOT", "MATERIALIZED"); {
+		i++
+	}
+	if !o.at(i).is("(") {
+		return 0
+	}
+	return i
+}
+
+// declareColumns marks the list of column names that opens at i, if any does.
+func (o *outlinedText) declareColumns(i int) {
+	for each := i + 1; each < o.closers[i]; each++ {
+		o.isDeclared[each] = true
+	}
+}
+
+// resultsAfter lists the last token of each result column of the SELECT at i.
+func (o *outlinedText) resultsAfter(i int) (results []int) {
+	for i++; ; i++ {
+		t := o.at(i)
+		isEnd := t.kind == tokenEnd || t.is("SELECT") || t.is(endsResults...) && !o.at(i-1).is("DISTINCT")
+		if isEnd || t.is(",") {
+			results = append(results, min(i, len(o.tokens))-1)
+		}
+		if isEnd {
+			return results
+		}
+		if t.is("(") {
+			i = o.closers[i]
+		}
+	}
+}
+
+// isAlias reports whether the name at i is given to something there.
+func (o *outlinedText) isAlias(i int) bool {
+	before := o.at(i - 1)
+	isValue := i > 0 && (o.isColumn[i-1] || before.kind != tokenWord && before.kind != tokenSymbol)
+	return o.isDeclared[i] || isValue || before.is("AS", ")", "END", "NULL")
+}
+
+// isWholeResult reports whether a result column that ends at i is nothing but a column.
+func (o *outlinedText) isWholeResult(i int) bool {
+	for o.at(i - 1).is(".") {
+		i -= 2
+	}
+	return o.at(i-1).is("SELECT", "DISTINCT", "ALL", ",")
+}
+
+// qualified finds the source that the qualifier at i names.
+func (o *outlinedText) qualified(i int) (source, bool) {
+	name := fold(o.at(i).text)
+	for s := o.scopes[max(i, 0)]; s != nil; s = s.outer {
+		if n := slices.IndexFunc(s.sources, func(each source) bool { return each.qualifier == name }); n >= 0 {
+			return s.sources[n], true
+		}
+	}
+	return source{}, false
+}
+
+// A columnSearch finds what one column name should be now, wherever it stands. Its methods give "" if there is no such column.
+type columnSearch struct {
+	respelling
+	name    string
+	views   map[*View]*outlinedText
+	results map[*scope]string // what ofQuery has found, or "" while it is at work
+}
+
+var jsonTableColumns = strings.Fields(`key value type atom id parent fullkey path json root`)
+
+// ofToken is for the name at i.
+func (c *columnSearch) ofToken(o *outlinedText, i int) string {
+	if o.at(i - 1).is(".") {
+		if from, found := o.qualified(i - 2); found {
+			return c.ofSource(o, from)
+		}
+		return ""
+	}
+	isTerm := o.at(i-1).is("BY", ",") && (o.at(i+1).kind == tokenEnd || o.at(i+1).is(",", ")", "ASC", "DESC", "NULLS", "COLLATE", "LIMIT"))
+	if o.isAlias(i) || o.isOrdering[i] && isTerm && c.isAliasIn(o, o.scopes[i]) {
+		return c.name
+	}
+	for s := o.scopes[i]; s != nil; s = s.outer {
+		if now := c.ofSources(o, s.sources, o.isInUsing(i)); now != "" {
+			return now
+		}
+		if o.isPastResults(s, i) && c.isAliasIn(o, s) {
+			return c.name
+		}
+	}
+	return ""
+}
+
+func (o *outlinedText) isPastResults(s *scope, i int) bool {
+	return len(s.results) > 0 && i > s.results[len(s.results)-1]
+}
+
+func (o *outlinedText) isInUsing(i int) bool {
+	for o.at(i - 1).is(",") {
+		i -= 2
+	}
+	return o.at(i-1).is("(") && o.at(i-2).is("USING")
+}
+
+func (c *columnSearch) isAliasIn(o *outlinedText, s *scope) bool {
+	return slices.ContainsFunc(s.results, func(i int) bool { return sameName(o.at(i).text, c.name) && o.isAlias(i) })
+}
+
+// ofSources asks the first source that has the column. If all are meant, as in USING, it prefers a new name,
+// so that the join fails and does not compare another column.
+func (c *columnSearch) ofSources(o *outlinedText, sources []source, meansAll bool) (now string) {
+	for _, from := range sources {
+		if each := c.ofSource(o, from); each != "" {
+			now = each
+		}
+		if now != "" && (!meansAll || now != c.name) {
+			break
+		}
+	}
+	return now
+}
+
+func (c *columnSearch) ofSource(o *outlinedText, from source) string {
+	if from.name == "" {
+		return c.ofQuery(o, o.queries[from.at])
+	}
+	if at, isCommon := o.common[from.name]; isCommon && from.at != wholeText {
+		return c.ofNamedQuery(o, at+1, o.bodyAfter(at))
+	}
+	name := from.name
+	if now, isRespelt := c.objects[name]; isRespelt {
+		name = now
+	}
+	if t := c.catalog.Table(name); t != nil {
+		return c.ofTable(t)
+	}
+	if view := c.catalog.View(name); view != nil {
+		if c.views[view] == nil {
+			c.views[view] = outline(view.Rest, "")
+		}
+		return c.ofNamedQuery(c.views[view], 0, wholeText)
+	}
+	if index := c.catalog.FullText(name); index != nil {
+		return c.ofFullText(index, from.name)
+	}
+	if strings.HasPrefix(name, "json") && slices.Contains(jsonTableColumns, c.name) {
+		return c.name
+	}
+	return ""
+}
+
+func (c *columnSearch) ofTable(t *Table) string {
+	if now, isRespelt := c.columns[c.name][t.ID]; isRespelt {
+		return now
+	}
+	if t.HasColumn(c.name) {
+		return c.name
+	}
+	return ""
+}
+
+func (c *columnSearch) ofFullText(index *FullText, writtenName string) string {
+	if writtenName == c.name { // It has a hidden column with its own name.
+		return index.Name
+	}
+	t := c.catalog.tableIDs[index.Table]
+	if now := c.ofTable(t); now != "" && t.anyColumn(now) != nil && slices.Contains(index.columns, t.anyColumn(now).ID) {
+		return now
+	}
+	return ""
+}
+
+// ofNamedQuery is for a view or a table of a WITH, whose columns may be named by a list that opens at list.
+func (c *columnSearch) ofNamedQuery(o *outlinedText, list, body int) string {
+	if !o.at(list).is("(") {
+		return c.ofQuery(o, o.queries[body])
+	}
+	if slices.ContainsFunc(o.tokens[list:o.closers[list]], func(t token) bool { return sameName(t.text, c.name) }) {
+		return c.name
+	}
+	return ""
+}
+
+func (c *columnSearch) ofQuery(o *outlinedText, s *scope) string {
+	if now, isKnown := c.results[s]; isKnown || s == nil {
+		return now
+	}
+	c.results[s] = ""
+	for _, i := range s.results {
+		if now := c.ofResult(o, s, i); now != "" {
+			c.results[s] = now
+			break
+		}
+	}
+	return c.results[s]
+}
+
+// ofResult is for the result column that ends at i.
+func (c *columnSearch) ofResult(o *outlinedText, s *scope, i int) string {
+	t := o.at(i)
+	switch {
+	case t.is("*") && !o.at(i-1).is("."):
+		return c.ofSources(o, s.sources, false)
+	case t.is("*"), sameName(t.text, c.name) && (o.isAlias(i) || o.isWholeResult(i)):
+		return c.ofToken(o, i)
+	}
+	for _, now := range c.columns[c.name] { // A view may have been respelt already.
+		if sameName(t.text, now) {
+			return t.text
+		}
+	}
+	return ""
+}
