@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -86,4 +87,33 @@ func TestARowIsHiddenIfAMergedBudgetLeavesANotNullColumnUncomputed(t *testing.T)
 		`+selectHidden+` => [["t" "[1]" "each value that wide_x is computed from may have 262144 bytes"]]
 		ALTER TABLE t DROP COLUMN wide_z
 		SELECT id, length(wide_x) FROM t ORDER BY id => [[1 409600] [2 1]]`)
+}
+
+// The rows come back only once the schema change is saved, so the rest of its transaction would miss them.
+func TestATransactionDoesNotWriteOverRowsThatItBringsBack(t *testing.T) {
+	for _, write := range []string{`UPDATE t SET cots = 1`, `INSERT INTO t VALUES (2, 5, 3)`} {
+		founder, _ := tightenedOverALateWrite(t)
+		play(t, founder, `BEGIN
+			ALTER TABLE t DROP CHECK (cots BETWEEN 0 AND 100)
+			`+write+`
+			COMMIT => !brings back hidden rows of t
+			BEGIN
+			ALTER TABLE t ALTER CHECK (cots BETWEEN 0 AND 100) TO (cots BETWEEN 0 AND 150)
+			UPDATE t SET cots = 150
+			ALTER TABLE t DROP CHECK (cots BETWEEN 0 AND 150)
+			COMMIT
+			SELECT id, cots FROM t ORDER BY id => [[1 500] [2 200] [3 150]]`)
+	}
+}
+
+func TestAWriteThatACheckCouldHideIsChargedForTheChildren(t *testing.T) {
+	_, phone := tightenedOverALateWrite(t)
+	spent := func() int64 {
+		return must(phone.Query(t.Context(), `SELECT max(spent) FROM tidewatch_grants`)).Rows[0][0].Int()
+	}
+	before := spent()
+	play(t, phone, `UPDATE t SET cots = 41`)
+	if cost := spent() - before; cost < limit.HidingCost {
+		t.Errorf("the write cost %d", cost)
+	}
 }

@@ -430,3 +430,14 @@ func TestAnAnswerSaysThatACounterWasNotRecounted(t *testing.T) {
 		})
 	}
 }
+
+func TestARecountCountsAfterItsTransactionHasReplacedTheRow(t *testing.T) {
+	for _, replacement := range []string{`REPLACE INTO t VALUES ('cots', 40, 'counted')`, "DELETE FROM t\nINSERT INTO t VALUES ('cots', 0, 'counted')"} {
+		mine, theirs := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, quantity COUNTER, note TEXT)`, `INSERT INTO t VALUES ('cots', 40, '')`)
+		play(t, theirs, `UPDATE t SET quantity = quantity + 4`)
+		time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+		play(t, mine, "BEGIN\n"+replacement+"\nUPDATE t SET quantity = 40\nCOMMIT")
+		carry(t, theirs, mine)
+		wantRows(t, `[[40]]`, must(mine.Query(t.Context(), `SELECT quantity FROM t`)))
+	}
+}

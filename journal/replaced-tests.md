@@ -461,3 +461,13 @@ A reviewer who made none of these changes read the diffs.
 | `TestARestartDoesNotRenewALiarsQuota` | The reproduction, word for word |
 | The two tests in peak_test.go | The same load and the same 30 s. Only the marks and a message changed |
 | `TestEveryNameMeansOneOperation` counts the lengths that are needed | As strict for those, and it now fixes each name's length. Names are a byte longer on purpose |
+
+## Filters, the export, and the last raise of the versions
+
+A reviewer who made none of these changes read the last row's diff. The other two were judged from their authors' accounts and the fixes.
+
+| change | verdict |
+| --- | --- |
+| `TestARewordedCheckDoesNotVouchForJSON` expects the row to be hidden | Right. It relied on [late-write-fails-check](bugs/late-write-fails-check.md) |
+| `TestAFailingExpressionDoesNotStopTheExport` demands one more index | Stricter |
+| The tests of versions, tickets and three scenario scripts follow the new numbers | Stricter: both neighbours and both earlier formats are tried. The scripts differ only in which of two hashes sorts first, and in one id |

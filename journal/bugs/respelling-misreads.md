@@ -15,4 +15,4 @@ And a change that gives a meaning to a name in an older view or trigger respells
 
 **Cost.** Compiling a schema change reads the text of every view and trigger twice.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran views and triggers in which the name also means another table's column, an alias, or a view's column. Several read the wrong column in silence: see [respelling-ignores-scope](respelling-ignores-scope.md) and [using-join-not-respelt](using-join-not-respelt.md). The choice of keywords held.

@@ -40,3 +40,5 @@ is the second choice for every app that lacks it. To tell a literal from an argu
 docs/guarantees.md, which made that promise weaker. The row is taken out again, and the bug is open. A recount through a view fell under the exception
 even if it set nothing else: see [view-hides-counter-intent](view-hides-counter-intent.md). The refusal in the second case is right. Committing must
 either show 44 after the transaction has set 40, or erase an addition that it never read.
+
+Another reviewer ran twelve transactions against the warning, and read the argument. It holds, but its way out, a statement that sets the counter alone, did not work after a `REPLACE` in the same transaction: see [recount-after-replace-lost](recount-after-replace-lost.md).

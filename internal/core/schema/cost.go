@@ -19,7 +19,8 @@ func (c *Catalog) CanHideRows(ch *op.Change) bool {
 // canHideItself reports whether a column's value can hide its own row.
 func (t *Table) canHideItself(column int) bool {
 	return slices.ContainsFunc(t.ForeignKeys, func(fk ForeignKey) bool { return slices.Contains(fk.Columns, column) }) ||
-		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return slices.Contains(u.Columns, column) })
+		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return slices.Contains(u.Columns, column) }) ||
+		t.IsFiltered(column)
 }
 
 // markReferenced notes which tables a foreign key points at.

@@ -59,6 +59,11 @@ func (t *Table) Admits(row []op.Value) bool {
 	return true
 }
 
+// IsFiltered reports whether one of the table's filters reads a column.
+func (t *Table) IsFiltered(column int) bool {
+	return slices.ContainsFunc(t.Filters, func(f Filter) bool { return slices.Contains(f.Columns, column) })
+}
+
 // Explain says why one of the table's filters hides a row.
 func (t *Table) Explain(f *Filter) string {
 	if f.bounded == nil {

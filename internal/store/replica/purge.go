@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,6 +58,54 @@ func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition m
 		return true
 	})
 	return byPartition, err
+}
+
+// refuseWritesAfterReturn refuses a transaction that writes after a schema change which brings back
+// rows that a filter hid. Its statements have not seen those rows. The tables must show the whole log.
+func (r *Replica) refuseWritesAfterReturn(steps []sandbox.Step) error {
+	for _, step := range steps {
+		if len(step.Edits) == 0 {
+			continue
+		}
+		for _, t := range r.Ledger.Catalog().Tables {
+			returns, err := r.hasReturningRow(t, step.Catalog.TableByID(t.ID))
+			if err != nil {
+				return err
+			}
+			if returns {
+				return fmt.Errorf("%w: this schema change brings back hidden rows of %s, which the writes after it have not seen; commit it first",
+					sandbox.ErrSyntax, t.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// hasReturningRow reports whether a row fails a table's filters, and passes those of its next state, which may be nil.
+func (r *Replica) hasReturningRow(t, next *schema.Table) (found bool, err error) {
+	isGone := func(f schema.Filter) bool {
+		return !slices.ContainsFunc(next.Filters, func(kept schema.Filter) bool { return kept.ID == f.ID })
+	}
+	if next == nil || !slices.ContainsFunc(t.Filters, isGone) {
+		return false, nil
+	}
+	state, err := r.tables.Flush()
+	if err != nil {
+		return false, err
+	}
+	defer state.Release()
+	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), t.ID, func(c merge.Conflict) bool {
+		values := make([]op.Value, len(next.Columns))
+		for n, column := range next.Columns {
+			values[n] = column.Default
+			if was := t.ColumnByID(column.ID); was >= 0 {
+				values[n] = c.Values[was]
+			}
+		}
+		found = !t.Admits(c.Values) && next.Admits(values)
+		return !found
+	})
+	return found, err
 }
 
 // A conflict is a row that some constraints hide or clear, in a table that is about to lose some.

@@ -505,3 +505,29 @@ func TestAGroupReadsWhatTheTablesWillHaveOfAKeyThatIsUsedAgain(t *testing.T) {
 	must(0, a.commit())
 	a.wantStock(`[["oats" 2] ["rice" 2]]`)
 }
+
+// The ring has gone round, and the damaged slots are those of its latest answers, which lie further back than the lag.
+func TestAnswersThatAreRecoveredKeepTheirAgeInTheRing(t *testing.T) {
+	const capacity, requests = 8, 12
+	d := foundDevice(t)
+	d.requests = must(openRequests(d.fs, capacity, 1))
+	request := func(i int) {
+		x := &txn{id: fmt.Sprint(i), sql: fmt.Sprintf(`INSERT INTO stock VALUES ('north', '%d', 1)`, i)}
+		must(0, errors.Join(d.group(x), x.err))
+	}
+	for i := range requests {
+		request(i)
+	}
+	d.exec(`DELETE FROM stock`)
+	for _, i := range []int64{requests - 2, requests - 1} {
+		d.fs.Flip(requestsFile, i%capacity*answerBytes, 0)
+	}
+	d.requests = must(openRequests(d.fs, capacity, 1))
+	must(0, d.requests.recover(d.Ledger))
+	request(requests)
+	for i := requests - capacity + 1; i <= requests; i++ {
+		if _, found := d.Answered(fmt.Sprint(i)); !found {
+			t.Errorf("request %d is forgotten", i)
+		}
+	}
+}

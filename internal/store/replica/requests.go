@@ -184,7 +184,13 @@ func (r *requests) add(a answer) answer {
 // recover reads the answers at the log's end.
 func (r *requests) recover(l *ledger.Ledger) error {
 	log := l.Log()
-	for p := range l.LocalRows(log.Len()-min(log.Len(), r.lag)+1, log.Len()) {
+	after := log.Len() - min(log.Len(), r.lag)
+	// Spoilt slots may have held the latest answers, which must again be the last to leave the ring.
+	if len(r.spoilt) > 0 && r.serial > 0 {
+		latest := r.byKey[r.bySlot[r.slot(answer{serial: r.serial})]]
+		after = min(after, cmp.Or(log.Find(latest.witness), after))
+	}
+	for p := range l.LocalRows(after+1, log.Len()) {
 		record, err := log.Read(p)
 		if err != nil {
 			return err

@@ -230,6 +230,9 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		return result, err
 	}
 	if len(steps) > 0 {
+		if err := r.refuseWritesAfterReturn(steps); err != nil {
+			return Result{}, err
+		}
 		if err := r.stagePurge(now, steps[len(steps)-1].Catalog); err != nil {
 			return Result{}, err
 		}

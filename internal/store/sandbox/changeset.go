@@ -45,7 +45,7 @@ type row struct {
 
 	verb op.Verb
 	// values has, by column, what was written. Where kinds has added, the value is the
-	// sum of the additions. Both are nil in a delete.
+	// sum of the additions. Both are nil in a delete. In an insert, kinds has only later recounts.
 	values []op.Value
 	kinds  []setKind
 
@@ -158,6 +158,7 @@ func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setK
 	r := cs.next(t, old, true)
 	if r.verb == op.Insert {
 		r.values = values
+		r.noteRecounts(sets)
 		return cs.add(r)
 	}
 	if r.values == nil {
@@ -173,6 +174,24 @@ func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setK
 		}
 	}
 	return cs.add(r)
+}
+
+// noteRecounts records which counters of an inserted row an update has recounted.
+func (r *row) noteRecounts(sets []setKind) {
+	for n, c := range r.table.Columns {
+		if !c.Counter || sets[n] != assigned {
+			continue
+		}
+		if r.kinds == nil {
+			r.kinds = make([]setKind, len(sets))
+		}
+		r.kinds[n] = assigned
+	}
+}
+
+// isSavedBack reports whether an inserted row has a counter at the value that it had, and no statement has recounted that.
+func (r *row) isSavedBack(column int) bool {
+	return r.isRecountToFirstValue(column) && (r.kinds == nil || r.kinds[column] != assigned)
 }
 
 // set folds in one updated column. An addition after a recount is a recount.
@@ -233,14 +252,14 @@ func (r *row) prior() merge.Prior {
 }
 
 // inserted sets every column. A new row adds to its counters. One that takes another's
-// place recounts those that differ, and adds nothing to the rest.
+// place recounts those that differ or were recounted since, and adds nothing to the rest.
 func (r *row) inserted() (sets []op.Set) {
 	for n, c := range r.table.Columns {
 		if c.Cell < 0 {
 			continue
 		}
 		set := op.Set{Column: n, Value: r.values[n], Add: c.Counter && !r.existed}
-		if r.isRecountToFirstValue(n) {
+		if r.isSavedBack(n) {
 			set.Add, set.Value = true, op.Int(0)
 		}
 		sets = append(sets, set)
@@ -287,7 +306,7 @@ func (cs *changeSet) savesCounterBack() bool {
 			return true
 		}
 		for n := range r.values {
-			if r.verb == op.Insert && r.isRecountToFirstValue(n) {
+			if r.verb == op.Insert && r.isSavedBack(n) {
 				return true
 			}
 		}

@@ -128,3 +128,28 @@ func TestAnEstimateCountsTheChildrenOfARowThatIsEnteredAgain(t *testing.T) {
 		t.Errorf("cancelling the operation in its cause is said to visit %d rows", got)
 	}
 }
+
+// The writer has not heard of the rewording.
+func TestAnEstimateCountsTheChildrenOfARowThatACheckMayHide(t *testing.T) {
+	const children = 100
+	r, liar := forged(t, `CREATE TABLE p (id INTEGER PRIMARY KEY, n INTEGER CHECK (n > 0));
+		CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE)`)
+	parent := op.Change{Verb: op.Insert, Key: []op.Value{op.Int(1)}, Sets: []op.Set{{Column: 1, Value: op.Int(1)}}}
+	first := op.MakeSeen(op.Dot{Tag: op.Anyone, Depth: 2})
+	rows := op.Rows{parent}
+	for i := range int64(children) {
+		rows = append(rows, op.Change{Table: 1, Verb: op.Insert, Key: []op.Value{op.Int(i)}, Sets: parent.Sets, References: []op.Seen{first}})
+	}
+	r.admit(liar.Next(rows))
+	r.commit()
+	old := r.state.Catalog
+	r.admit(liar.Next(op.Schema{Text: `ALTER TABLE p ALTER CHECK (n > 0) TO (n = 1)`}))
+	r.commit()
+
+	var e Estimator
+	defer e.Close()
+	update := op.Rows{{Verb: op.Update, Key: parent.Key, Sets: []op.Set{{Column: 1, Value: op.Int(2)}}}}
+	if got := e.Cascade(r.state, old, liar.Next(update).Op(), 2*children); got < children || !r.state.MayCascade(old, update) {
+		t.Errorf("the update is said to visit %d rows", got)
+	}
+}

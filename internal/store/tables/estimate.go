@@ -51,7 +51,7 @@ func (e *Estimator) Close() {
 func (s *State) MayCascade(c *schema.Catalog, changes op.Rows) bool {
 	for i := range changes {
 		own := c.TableByNumber(changes[i].Table)
-		if s.parentTable(own) != nil && (changes[i].Verb != op.Update || setsForeignKey(own, changes[i].Sets)) {
+		if t := s.parentTable(own); t != nil && t.mayShowOrHide(own, &changes[i]) {
 			return true
 		}
 	}
@@ -63,6 +63,13 @@ func (s *State) Awaits() bool { return s.awaits }
 
 // parentTable finds a table of some operation's catalog, if any foreign key points at it.
 func (s *State) parentTable(own *schema.Table) *table { return s.parents[own.ID] }
+
+// mayShowOrHide reports whether a change may do so to its own row. Own is the table as its author had it,
+// which may lack a filter.
+func (t *table) mayShowOrHide(own *schema.Table, change *op.Change) bool {
+	isFiltered := func(s op.Set) bool { return t.IsFiltered(t.ColumnByID(own.Columns[s.Column].ID)) }
+	return change.Verb != op.Update || setsForeignKey(own, change.Sets) || slices.ContainsFunc(change.Sets, isFiltered)
+}
 
 func setsForeignKey(t *schema.Table, sets []op.Set) bool {
 	return slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
@@ -123,8 +130,8 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, depth uint32
 	for i := 0; i < len(changes) && e.left > 0; i++ {
 		change := &changes[i]
 		own := c.TableByNumber(change.Table)
-		t, moves := e.state.parentTable(own), change.Verb != op.Delete && setsForeignKey(own, change.Sets)
-		if t == nil || change.Verb == op.Update && !moves {
+		t := e.state.parentTable(own)
+		if t == nil || !t.mayShowOrHide(own, change) {
 			continue
 		}
 		key := t.layout.appendKey(nil, change.Key)
