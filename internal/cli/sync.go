@@ -118,18 +118,34 @@ const idleBytes = 8 << 10
 type highWater struct {
 	position       int64
 	unacknowledged int
-	bytes          map[tidewatch.Key]uint64
+	links          map[tidewatch.Key]linkBytes
+}
+
+// linkBytes follows the links to one peer.
+type linkBytes struct {
+	earlier uint64 // what the present link had carried when the count began
+	last    uint64 // its count at the last look, which falls if another link takes its place
+	most    uint64 // carried by any one link since the count began
 }
 
 // raise takes in a status, and reports whether that goes beyond the earlier ones.
 func (h *highWater) raise(s tidewatch.Status) (isHigher bool) {
-	if h.bytes == nil || s.Position != h.position || s.Unacknowledged != h.unacknowledged {
-		*h, isHigher = highWater{s.Position, s.Unacknowledged, map[tidewatch.Key]uint64{}}, true
+	begins := h.links == nil || s.Position != h.position || s.Unacknowledged != h.unacknowledged
+	if begins {
+		*h, isHigher = highWater{s.Position, s.Unacknowledged, map[tidewatch.Key]linkBytes{}}, true
 	}
 	for _, peer := range s.Peers {
-		if bytes := peer.BytesIn + peer.BytesOut; bytes > h.bytes[peer.Key]+idleBytes {
-			h.bytes[peer.Key], isHigher = bytes, true
+		link, bytes := h.links[peer.Key], peer.BytesIn+peer.BytesOut
+		if begins {
+			link.earlier = bytes
+		} else if bytes < link.last {
+			link.earlier = 0
 		}
+		if carried := bytes - link.earlier; carried > link.most+idleBytes {
+			link.most, isHigher = carried, true
+		}
+		link.last = bytes
+		h.links[peer.Key] = link
 	}
 	return isHigher
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -217,4 +218,20 @@ func TestACommandGoesOnWhenItsUsualPortIsTakenAtTheLastMoment(t *testing.T) {
 	db, err := tidewatch.Open(dir, options)
 	f.check(err)
 	f.check(db.Close())
+}
+
+// A link carries much, and breaks. The next begins its count at zero.
+func TestSyncWaitsForANewLinkThatGetsFurtherWithAWrite(t *testing.T) {
+	var record highWater
+	for _, step := range []struct {
+		bytes   uint64
+		isMoved bool
+	}{{50_000_000, true}, {50_100_000, true}, {20_000, false}, {90_000, false}, {200_000, true}, {30_000, false}} {
+		var s tidewatch.Status
+		s.Peers = slices.Grow(s.Peers, 1)[:1]
+		s.Peers[0].BytesIn = step.bytes
+		if got := record.raise(s); got != step.isMoved {
+			t.Errorf("at %d bytes, movement is %v", step.bytes, got)
+		}
+	}
 }
