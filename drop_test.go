@@ -236,3 +236,22 @@ func TestADeviceDoesNotWriteInADroppedGroupUntilItsOwnWritesAreBack(t *testing.T
 		t.Fatalf("the keys %v have forked", forked)
 	}
 }
+
+// A laptop's last write is in the south, which it then drops. Its next write must still lead back to that one.
+func TestKeepingThroughAWriteKeepsEarlierWorkInAGroupThatWasDropped(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	must(addTask(t, laptop, "north", "prepare"))
+	await(t, c.hub, must(addTask(t, laptop, "south", "evacuate")))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	must(0, laptop.Ready(t.Context()))
+	last := must(addTask(t, laptop, "north", "return"))
+	await(t, c.hub, last)
+
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: laptop.Key(), KeepThrough: []tidewatch.ID{*last.Op}}))
+	if cancelled := must(c.hub.Status()).Cancelled; cancelled != 0 {
+		t.Errorf("%d earlier operations are cancelled", cancelled)
+	}
+}

@@ -77,7 +77,12 @@ func (n *Node) unconfirmed(group string, confirmed map[op.ID]bool) (unconfirmed 
 // little time to hear of that, and has the others told when they next link.
 func (n *Node) retract(ctx context.Context, group string) error {
 	const patience = time.Second
+	last, err := locked(n, func() (*ledger.LastWrite, error) { return n.replica.Ledger.LastWriteOf(n.key), nil })
+	if err != nil {
+		return err
+	}
 	n.mu.Lock()
+	n.peers.lastWrite = last
 	if !slices.Contains(n.peers.dropped, group) {
 		n.peers.dropped = append(n.peers.dropped, group)
 	}

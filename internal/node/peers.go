@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -40,6 +41,7 @@ type savedPeers struct {
 	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
+	LastWrite  *ledger.LastWrite    `json:"last_write,omitempty"`  // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
@@ -64,6 +66,8 @@ type peerWatch struct {
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
 	ownDropped map[string]uint32
+	// lastWrite is the device's latest operation when it last dropped a group, or nil.
+	lastWrite *ledger.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.
 	writing *sync.Mutex
 
@@ -134,6 +138,8 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.ownDropped = map[string]uint32{}
 	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
 	n.awaitOwnDropped()
+	n.peers.lastWrite = saved.LastWrite
+	n.replica.Ledger.RecallLastWrite(saved.LastWrite)
 	n.busy.Go(n.rememberPeers)
 }
 
@@ -181,7 +187,7 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped),
+		OwnDropped: maps.Clone(w.ownDropped), LastWrite: w.lastWrite,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {

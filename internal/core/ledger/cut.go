@@ -78,6 +78,9 @@ func (p *planner) cutOf(g authority.Grant) cut {
 		p.warn("this device does not follow every group in which key %s could write, and keeps none of its work in those; "+
 			"to keep that, revoke it from a device that follows them", p.target.Short())
 	}
+	if len(p.keep.Through) > 0 && l.Partitioned() && p.named[g.Scope] == nil {
+		p.followTraces() // The grant may have been used in a group of which nothing has arrived.
+	}
 	c := cut{}
 	isDefault := p.keep.SinceMs == nil && len(p.keep.Through) == 0
 	for chain := range l.authority.Accounts(g.ID) {
@@ -199,28 +202,43 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	return l.tipsBefore(tips, unseen.Has)
 }
 
+// followTraces sets traced and later, and warns if a trace leads to an operation that is not here.
+func (p *planner) followTraces() {
+	if p.traced != nil {
+		return
+	}
+	order := p.l.writingOrderOf(p.target)
+	var isWhole bool
+	p.traced, isWhole = order.before(p.keep.Through)
+	if !isWhole {
+		p.warn("key %s wrote something before the operations that are named which has not reached this replica, so that and earlier work may be cancelled too; "+
+			"sync first, or name an operation in each group", p.target.Short())
+	}
+	latest := slices.Compact(slices.Sorted(slices.Values(p.keep.Through)))
+	latest = slices.DeleteFunc(latest, p.traced.has)
+	for _, named := range latest {
+		p.traced.set(named)
+	}
+	// If the named operations are in no known order, nothing is taken to follow them all.
+	p.later = newDenseSet(p.l.log.Len())
+	if len(latest) == 1 {
+		p.later = order.after(latest[0], p.traced)
+	}
+}
+
 // tracedOn is the last operations of a chain that the key had written before one of those that are named.
 // The order of arrival says nothing of that, and a thief chooses the times that its operations claim.
+// It warns if it leaves out one that is not shown to be later, whatever any clock says.
 func (p *planner) tracedOn(chain oplog.Author) []Pos {
 	l := p.l
-	if p.traced == nil {
-		var isWhole bool
-		if p.traced, isWhole = l.writtenThrough(p.target, p.keep.Through); !isWhole {
-			p.warn("key %s wrote something before the operations that are named which has not reached this replica, so earlier work may be cancelled too; "+
-				"sync first, or name an operation in each group", p.target.Short())
-		}
-	}
-	var namedTime int64
-	for _, named := range p.keep.Through {
-		namedTime = max(namedTime, l.timeAt(named))
-	}
+	p.followTraces()
 	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
 		if p.traced.has(at) {
 			return false
 		}
-		if !p.doubted && l.timeAt(at) < namedTime {
+		if !p.doubted && !p.later.has(at) {
 			p.doubted = true
-			p.warn("operations such as %s, in %s, claim to be earlier than those that are named, and are cancelled, since none of those follows them; "+
+			p.warn("operations such as %s, in %s, are cancelled, though they do not follow those that are named, and so could claim to be earlier; "+
 				"if they are honest, name them too", l.log.ID(at).Short(), describePartition(l.log.PartitionOf(chain)))
 		}
 		return true

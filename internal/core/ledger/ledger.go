@@ -68,7 +68,8 @@ type Ledger struct {
 	ancestry  map[[2]Pos]bool // see precedes
 
 	keyChains keyChains
-	openedAt  Pos // the log's length when the ledger was opened
+	openedAt  Pos        // the log's length when the ledger was opened
+	dropped   *LastWrite // see RecallLastWrite
 
 	offered   *Speculation     // see Offer
 	replaced  *authority.State // whose place a Speculation has taken since the last Commit, or nil

@@ -79,7 +79,8 @@ type planner struct {
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 
 	traced  denseSet // what the key had written by the time of the named operations; nil until it is needed
-	doubted bool     // it has warned of an operation that claims to be among those, and is not
+	later   denseSet // what it is shown to have written after them
+	doubted bool     // it has warned of an operation that is in neither set
 
 	revocations []op.Revocation
 	warnings    []string

@@ -334,3 +334,30 @@ func TestCancelledGrantsDoNotKeepASuperiorFromEndingTheLiveOnes(t *testing.T) {
 		t.Errorf("the plan, which warns %q, leaves %+v", warning, r.Access(g.volunteer.Key()))
 	}
 }
+
+// A steward writes in the north and then in the root, by a clock that is set back in between.
+func TestKeepingThroughAnOperationNeverCancelsEarlierWorkWithoutAWarning(t *testing.T) {
+	g := newPartitioned()
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	device, restored := g.replica(t), g.replica(t)
+	device.Now += 60_000
+	north := device.Do(steward.Signer, grant("newcomer", "volunteer", "north"))
+	traced, untraced := device.Do(steward.Signer, op.Merge{}), restored.Do(steward.Signer, op.Merge{})
+	later := device.Do(steward.Signer, grant("puppet", "volunteer", "north"))
+
+	for name, c := range map[string]struct {
+		last    op.Verified
+		others  []op.Verified
+		warning string
+	}{
+		"nothing of the north has arrived":     {traced, nil, "has not reached this replica"},
+		"the device had lost its write":        {untraced, []op.Verified{north}, "do not follow"},
+		"all that is cancelled is shown later": {traced, []op.Verified{north, later}, ""},
+	} {
+		r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{c.last}, c.others)...)
+		warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), ledger.Keep{Through: positions(r, c.last)})).Warning
+		if !strings.Contains(warning, c.warning) || c.warning == "" && warning != "" {
+			t.Errorf("%s: it warns %q", name, warning)
+		}
+	}
+}

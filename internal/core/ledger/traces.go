@@ -45,10 +45,51 @@ func (l *Ledger) traceFor(k op.Key, partition string) op.Trace {
 		return op.Trace{}
 	}
 	last := l.lastWritten(k)
+	if l.isDroppedLater(k, last) {
+		return l.dropped.Op.Trace()
+	}
 	if last == 0 || l.source.partitionAt(last) == partition {
 		return op.Trace{}
 	}
 	return l.log.ID(last).Trace()
+}
+
+// A LastWrite is a key's latest operation at some moment. A device saves its own before it drops a
+// group, since its next operation must trace that one even if the log no longer has it.
+type LastWrite struct {
+	Key op.Key `json:"key"`
+	Op  op.ID  `json:"op"`
+	// Seqs has the length of each of the key's chains at that moment, by partition.
+	Seqs map[string]uint32 `json:"seqs"`
+}
+
+// LastWriteOf returns a key's LastWrite, or nil if it has written nothing. Nothing may be staged.
+func (l *Ledger) LastWriteOf(k op.Key) *LastWrite {
+	last := l.lastWritten(k)
+	if l.isDroppedLater(k, last) {
+		return l.dropped
+	}
+	if last == 0 {
+		return nil
+	}
+	w := &LastWrite{Key: k, Op: l.log.ID(last), Seqs: map[string]uint32{}}
+	for _, chain := range l.chainsOfKey(k) {
+		partition := l.log.PartitionOf(chain)
+		w.Seqs[partition] = l.source.Seq(l.ownTip(k, partition))
+	}
+	return w
+}
+
+// RecallLastWrite gives the ledger what LastWriteOf returned before a group was dropped, which may be nil.
+func (l *Ledger) RecallLastWrite(w *LastWrite) { l.dropped = w }
+
+// isDroppedLater reports whether a key wrote the recalled operation after the one at last, which may be zero.
+func (l *Ledger) isDroppedLater(k op.Key, last Pos) bool {
+	w := l.dropped
+	if w == nil || w.Key != k {
+		return false
+	}
+	return last == 0 || l.log.ID(last) != w.Op && l.source.Seq(last) <= w.Seqs[l.source.partitionAt(last)]
 }
 
 // lastWritten is a key's latest operation in any partition, or zero. Those that came from peers were signed
@@ -67,7 +108,7 @@ func (l *Ledger) lastWritten(k op.Key) Pos {
 	if own == 0 {
 		return latest
 	}
-	if written, _ := l.writtenThrough(k, []Pos{latest}); !written.has(own) {
+	if written, _ := l.writingOrderOf(k).before([]Pos{latest}); latest != own && !written.has(own) {
 		return own
 	}
 	return latest
@@ -107,28 +148,67 @@ func (l *Ledger) openingAt(p Pos) (time int64, follows op.Trace) {
 	return time, follows
 }
 
-// writtenThrough finds some operations of a key's, and all that it had written before them. It
-// reports whether the log has every operation that they lead to.
-func (l *Ledger) writtenThrough(k op.Key, last []Pos) (written denseSet, isWhole bool) {
-	byTrace := map[op.Trace]Pos{}
+// A writingOrder is what a key's prev links and traces say of the order of its operations.
+type writingOrder struct {
+	l       *Ledger
+	byTrace map[op.Trace]Pos
+}
+
+func (l *Ledger) writingOrderOf(k op.Key) writingOrder {
+	w := writingOrder{l, map[op.Trace]Pos{}}
 	for _, chain := range l.chainsOfKey(k) {
 		for o := range l.walkBack(l.log.Tips(chain)) {
-			byTrace[l.log.ID(o.Pos).Trace()] = o.Pos
+			w.byTrace[l.log.ID(o.Pos).Trace()] = o.Pos
 		}
 	}
-	written, isWhole = newDenseSet(l.log.Len()), true
+	return w
+}
+
+// links is an operation's prev and the one that it traces, either of which may be zero.
+// It reports whether the log has both.
+func (w writingOrder) links(p Pos) (earlier [2]Pos, isWhole bool) {
+	_, follows := w.l.openingAt(p)
+	traced := w.byTrace[follows]
+	return [2]Pos{w.l.log.Entry(p).Prev, traced}, follows == op.Trace{} || traced != 0
+}
+
+// before finds all that the key had written before any of some operations. It reports
+// whether the log has every operation that they lead to.
+func (w writingOrder) before(last []Pos) (written denseSet, isWhole bool) {
+	written, isWhole = newDenseSet(w.l.log.Len()), true
 	for todo := slices.Clone(last); len(todo) > 0; {
-		p := todo[len(todo)-1]
-		todo = todo[:len(todo)-1]
-		if p == 0 || written.has(p) {
-			continue
+		earlier, found := w.links(todo[len(todo)-1])
+		todo, isWhole = todo[:len(todo)-1], isWhole && found
+		for _, p := range earlier {
+			if p != 0 && !written.has(p) {
+				written.set(p)
+				todo = append(todo, p)
+			}
 		}
-		written.set(p)
-		_, follows := l.openingAt(p)
-		if follows != (op.Trace{}) && byTrace[follows] == 0 {
-			isWhole = false
-		}
-		todo = append(todo, l.log.Entry(p).Prev, byTrace[follows])
 	}
 	return written, isWhole
+}
+
+// after finds the operations that lead back to one. It reads none of those that are known to be earlier.
+func (w writingOrder) after(first Pos, known denseSet) denseSet {
+	next := map[Pos][]Pos{}
+	for _, p := range w.byTrace {
+		if known.has(p) {
+			continue
+		}
+		earlier, _ := w.links(p)
+		for _, link := range earlier {
+			next[link] = append(next[link], p)
+		}
+	}
+	later := newDenseSet(w.l.log.Len())
+	for todo := []Pos{first}; len(todo) > 0; todo = todo[1:] {
+		for _, p := range next[todo[0]] {
+			if !later.has(p) {
+				later.set(p)
+				todo = append(todo, p)
+			}
+		}
+	}
+	return later
 }
