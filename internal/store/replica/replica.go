@@ -231,8 +231,8 @@ func (r *Replica) Commit(now time.Time) (Saved, error) {
 	}
 	r.requests.afterCommit(answers)
 	if batch.From == 0 && batch.To > 0 {
-		db := r.Log.DB()
-		r.Aside(func() { noteDB(r.folder, db) })
+		// This is not done aside, since nobody may see the verdicts before the owner knows of the save.
+		noteDB(r.folder, r.Log.DB())
 	}
 	return r.saved(batch), nil
 }

@@ -531,3 +531,17 @@ func TestAnswersThatAreRecoveredKeepTheirAgeInTheRing(t *testing.T) {
 		}
 	}
 }
+
+// The owner tells its history of a save once Commit has returned. A step that ran in between would
+// see the new verdicts beside the old history, and judge its links by that mixture for good.
+func TestACommitLetsNobodyInOnceItHasPublished(t *testing.T) {
+	a, b := foundDevice(t), openDevice(t, disktest.New(), clerk)
+	t.Cleanup(func() { a.Close(); b.Close() })
+	b.Aside = func(wait func()) {
+		if b.Ledger.View().Len != 0 {
+			t.Error("the commit of the genesis let others in after it had published its verdicts")
+		}
+		wait()
+	}
+	b.pull(a)
+}
