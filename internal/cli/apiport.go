@@ -14,6 +14,9 @@ import (
 // leavingTime is how long the last run's process may take to end, and so to close its sockets.
 const leavingTime = 2 * time.Second
 
+// socketTables are the files in which Linux lists every TCP socket.
+var socketTables = []string{"/proc/net/tcp", "/proc/net/tcp6"}
+
 // listenAlone is net.Listen for the API. Whoever had a fixed port before can keep the connections that
 // browsers made to it, and would go on getting their requests, login codes among them. So that is an error.
 func listenAlone(addr string) (net.Listener, error) {
@@ -35,7 +38,7 @@ func listenAlone(addr string) (net.Listener, error) {
 // Only Linux says so. One that waits to be accepted, or has been closed, has no inode there.
 func hasAcceptedConnection(at netip.AddrPort) bool {
 	const localField, stateField, inodeField, listening = 1, 3, 9, "0A"
-	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
+	for _, table := range socketTables {
 		text, _ := os.ReadFile(table)
 		for line := range strings.Lines(string(text)) {
 			fields := strings.Fields(line)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,10 +45,11 @@ func replaceOutput(path string, fill func(io.Writer) error) error {
 		_, err := os.Lstat(path)
 		return err == nil
 	}
-	dir := filepath.Dir(path)
-	hasLog := exists(filepath.Join(dir, "ops.log"))
-	isKey := filepath.Base(path) == "key" // A folder that has lost its log still has that.
-	if exists(path) && (isKey || hasLog && exists(filepath.Join(dir, "key"))) {
+	// This is the file that replaceFile writes. The system may take a path with ".." in it for another, or for none.
+	dir, name := filepath.Dir(path), filepath.Base(path)
+	isKey := strings.EqualFold(name, "key") // A folder that has lost its log still has that.
+	isInFolder := exists(filepath.Join(dir, "ops.log")) && exists(filepath.Join(dir, "key"))
+	if exists(filepath.Join(dir, name)) && (isKey || isInFolder || strings.EqualFold(name, "ops.log")) {
 		return fmt.Errorf("%s is in a replica's folder, and may be one of its own files; name a new file, or one elsewhere", path)
 	}
 	return replaceFile(path, fill)

@@ -12,4 +12,5 @@
 
 **Cost.** After a lead has replaced a device that a coordinator named, the lead's commands go on asking about that name until it runs `rename`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix had a stolen coordinator rename a volunteer, replaced the volunteer, and then revoked the thief. The successor keeps the thief's name, since the replacer wrote it again,
+but it is marked, so commands ask, and `rename` corrects it. The lost device cannot rename itself.

@@ -11,6 +11,7 @@ the connection that it kept. The page answers there with a code that works. A te
 
 **Test.** `TestTheAPIDoesNotStartBesideASquattersConnection` in internal/cli/apiport_linux_test.go. It fails without the fix with "listening beside the squatter's connection gives <nil>".
 
-**Cost.** None known. It needs `/proc/net/tcp`, and so does nothing but on Linux. Whether other systems let `serve` bind beside another user's connection was not tried. If they do, they are left as in [squatters-script-stays](squatters-script-stays.md).
+**Cost.** None known. It needs `/proc/net/tcp`, and so does nothing but on Linux.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran its test again, and otherwise only read it. A connection that is half shut, or at a mapped IPv6 address, still counts. The table is not read at one instant,
+so a squatter that churns sockets might make the kernel skip a line; that was not tried. Other systems are open as [kept-connection-unseen](kept-connection-unseen.md).

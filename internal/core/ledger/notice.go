@@ -45,6 +45,9 @@ type Notices struct {
 // is for its own revocations and corrections, which a thief's many revocations must not crowd out.
 const witnessBytes = limit.NoticeChainBytes / 4
 
+// spareRounds is how many rounds an issuer answers beyond one for each operation in its log.
+const spareRounds = 1 << 20
+
 // NewNotices makes an empty list.
 func NewNotices(l *Ledger) *Notices {
 	return &Notices{noticeBook: newNoticeBook(), ledger: l, logged: map[op.Alias]Pos{}}
@@ -217,8 +220,7 @@ func (ns *Notices) review(p Pos, isNews bool) {
 		last, ours := ns.wordsOn(about, alias, g)
 		isSaid := about.Stands == (last != nil && last.Stands)
 		isRepeat := !isNews && ours != nil && ours.Stands == about.Stands
-		isFinal := last != nil && last.Round == math.MaxUint32
-		if isSaid || isRepeat || isFinal || isCrowded && ours == nil {
+		if isSaid || isRepeat || !ns.mayAnswer(last) || isCrowded && ours == nil {
 			continue
 		}
 		drafts[i].Grants = append(drafts[i].Grants, alias)
@@ -233,6 +235,17 @@ func (ns *Notices) review(p Pos, isNews bool) {
 			ns.add(ns.entryFor(draft, own[i]))
 		}
 	}
+}
+
+// mayAnswer reports whether this device may override a notice, which can be nil. A liar could pick the last round
+// but one, and the answer to that would outlast the liar and be final. So the rounds that are answered grow only
+// with the log, and whatever changes a verdict also makes room to say so.
+func (ns *Notices) mayAnswer(n *Notice) bool {
+	if n == nil {
+		return true
+	}
+	isInReach := n.Issuer == ns.signer.Key() || uint64(n.Round) < spareRounds+uint64(ns.view.Len)
+	return isInReach && n.Round < math.MaxUint32
 }
 
 // wordsOn finds the notice that counts for a draft's revocation and one grant, and the latest by the draft's issuer.

@@ -363,3 +363,38 @@ func TestNoticesComeToSayWhatTheLogDoes(t *testing.T) {
 		}
 	}
 }
+
+// A thief contradicts the log in a very late round, to draw an answer that cannot be taken back once the thief is revoked.
+func TestAThiefCannotUseUpTheRoundsOfANotice(t *testing.T) {
+	rounds := []uint32{1, math.MaxUint32 - 2, math.MaxUint32 - 1, math.MaxUint32}
+	for i := range uint32(16) { // These lie on both sides of the last round that is answered.
+		rounds = append(rounds, 1<<20+i)
+	}
+	for _, round := range rounds {
+		for _, isRevoked := range []bool{true, false} {
+			o := newOutsider(t)
+			thief := o.enrol(o.lead, "thief", "coordinator", "north")
+			o.save(o.last())
+			history := []op.Verified{in("north", thief).Revoke(o.volunteer)}
+			if isRevoked {
+				history[0] = in("north", o.lead).Revoke(o.volunteer)
+				history = append(history, in("north", thief).Next(op.Withdrawal{Revocation: history[0].Op().ID}))
+			}
+			lie := o.say(thief, history[0].Op().ID, round, isRevoked)
+			gone, hub := o.follower(t, o.coordinator), o.follower(t, o.lead)
+			gone.hears(lie)
+			gone.save(history...)
+			hub.hearFrom(gone)
+			hub.save(history...)
+			o.hearFrom(hub)
+
+			fall := o.lead.Revoke(thief)
+			hub.save(fall)
+			o.save(fall)
+			o.hearFrom(hub)
+			if o.letsIn() == isRevoked {
+				t.Errorf("after a lie in round %d the volunteer is revoked: %v, and may read: %v", round, isRevoked, o.letsIn())
+			}
+		}
+	}
+}

@@ -29,11 +29,12 @@ func deferPort(fd uintptr) {
 
 // ReviewTimeout tells a slow reader from a dead path, and must be called more often than deadAfter. Linux applies
 // its timeout to a window that stays shut as well, and a reader opens that only after some 100 KB.
+// Data also waits unsent when there is no route, but then the window is open.
 func (c *Conn) ReviewTimeout() {
 	_ = c.raw.Control(func(fd uintptr) {
 		timeout := deadAfter
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && info.Unacked == 0 && info.Notsent_bytes > 0 {
+		if err == nil && info.Unacked == 0 && info.Notsent_bytes > 0 && info.Snd_wnd < info.Snd_mss {
 			timeout = shutAfter
 		}
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))

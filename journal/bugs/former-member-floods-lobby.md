@@ -1,0 +1,12 @@
+# former-member-floods-lobby: a former member at an unknown member's own address can keep it from shaking hands
+
+**Status:** open.
+
+**How it showed.** In a test of the lobby alone. A handshake outlasts each hostile call with a chance of 63 in 64: about one in 23 outlasts 200 calls, and practically none outlasts 2,000. A device that is still to join fares the same against any neighbour.
+
+**Cause.** This is what is left of [neighbour-fills-lobby](neighbour-fills-lobby.md). A knock proves only that the caller has read the genesis, which a revoked device has too, and credentials come only after the handshake.
+
+**What was tried.** That entry's random choice and knock, which turned a certain refusal into a chance. Nothing more was built. Credentials in the first packet would go to a listener that has proved nothing yet.
+A handshake for which the listener keeps no state until the caller's last message would need no lobby, and is another protocol.
+
+**Test.** `TestBugAFormerMembersFloodKeepsAnUnknownMemberOut` in internal/transport is expected to fail, with "none of the member's handshakes was left to finish".
