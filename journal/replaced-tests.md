@@ -384,7 +384,7 @@ The author of this section has not read the engine, and held every change in `ch
 | judge/epoch.go | `own-writes` has lost its excuse for cancelled ancestors | The text is that of b834b71 again |
 | model/model.go | The order of writes follows anchors, and `Beaten` asks what a revival would do | It agrees with the protocol. But it **was less strict:** the order used to be fixed, so one comparison held for ever, and now only the verdicts of the moment were tried. It is replaced: see below |
 | model/model.go | A proof in a group against a grant for `*` is in no hash | It agrees with the protocol. Such a proof must still cancel what it did |
-| model/rows.go | Dots, ends and causes replace generations | It agrees with "Keys that are used again" and "Foreign keys", clause by clause. The model is now the work of the rule's author, and would share a mistake in the rule itself. So the stories of thefts expect rows from the promises. The model does not know of filters, which the checker's schema never has |
+| model/rows.go | Dots, ends and causes replace generations | It agrees with "Keys that are used again" and "Foreign keys", clause by clause. The model is now the work of the rule's author, and would share a mistake in the rule itself. So the stories of thefts expect rows from the promises. It also copied a row's inserts at each new one, and the judge of one eclipse ran out of memory. That is mended. The model does not know of filters, which the checker's schema never has |
 | wire/op.go, wire/decode.go | The new fields, and the versions | They agree with the protocol. The decoder still refuses what does not encode back to itself |
 | liar/attacks.go | Five attacks on generations became attacks on dots and entries; more wrong versions | As strict, but none tried the limits of anchors, ends or causes. Six now do |
 | liar/histories.go, liar/liar.go | "A delete with the greatest generation" became a `REPLACE` | **Wrong.** The insert left out any column that the founders had added, and was then rightly refused, which the judge took for a broken promise. It now sets them |
@@ -393,7 +393,7 @@ The author of this section has not read the engine, and held every change in `ch
 | judge/across.go, app/write.go, contract/schema.go | A recount to the value held must be saved | Stricter |
 | contract/sqlite.go, local/tear.go | `WITHOUT ROWID`; folders are not torn | As strict, as the section before this one found |
 | story/story.go | Two stories are no longer expected to fail | Stricter. Their assertions are unchanged |
-| testdata/planted | One patch follows the new rule | Not run. Two others, last-arrival-wins and no-signature-check, no longer applied |
+| testdata/planted | One patch follows the new rule | Not run. Two others, last-arrival-wins and no-signature-check, no longer applied, and someone else has since brought them up to date |
 
 These changes are the author's own, and so want another's check.
 
