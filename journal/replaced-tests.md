@@ -452,7 +452,7 @@ A reviewer who made none of these changes read them against the reproductions at
 | The forged naming in renew_test.go sets `asked`, and the hand-made raise in policy_test.go lists the volunteer's grant | As strict. Without these the operations are invalid or miss their purpose under the new rules, and no assertion changed |
 | The reproductions of grant-ladder, late-marks, old-price, asked-name-forgotten and two cases of planted-grant-chosen moved | As strict. The names' test now fails where it used to skip |
 
-That reviewer changed one test, and nobody else has checked the change yet. The history of `TestCutsWithinCutsArrive` was itself a [ladder of one key's branches](bugs/revocation-ladder.md), which is now invalid.
+That reviewer changed one test, which another has [checked](#nested-cuts). The history of `TestCutsWithinCutsArrive` was itself a [ladder of one key's branches](bugs/revocation-ladder.md), which is now invalid.
 Each rung is now another key's write in the same cut. The branches, the depth of nesting and the 30 s are as before, and it still fails if no loan is excused.
 ## Stray proofs, saved loans and paging
 
@@ -474,3 +474,12 @@ A reviewer who made none of these changes read the last row's diff. The other tw
 | `TestARewordedCheckDoesNotVouchForJSON` expects the row to be hidden | Right. It relied on [late-write-fails-check](bugs/late-write-fails-check.md) |
 | `TestAFailingExpressionDoesNotStopTheExport` demands one more index | Stricter |
 | The tests of versions, tickets and three scenario scripts follow the new numbers | Stricter: both neighbours and both earlier formats are tried. The scripts differ only in which of two hashes sorts first, and in one id |
+## Nested cuts
+
+A reviewer who did not make the change compared `TestCutsWithinCutsArrive` with the test as it was.
+
+| was the old test wrong? | is the new one as strict? |
+| --- | --- |
+| Yes, now. From its third level on, a branch had five of its own key's in its past, which [is invalid](bugs/revocation-ladder.md) | Yes. It has the same 320 levels, 1,280 branches of one key and 30 s, and one more write in each level. The nesting no longer runs through the forked key, but no valid history's can. It fails if no loan is excused, and also if only the excuse for a cut is taken away |
+
+The fixes that came with that rule, and those of copies, traces and the index of barriers, changed no other existing test.

@@ -36,19 +36,26 @@ func (l *Ledger) acceptedFirst(grants []authority.Grant, began authority.GrantID
 	return append(first, rest...)
 }
 
-// foundersFirst moves the first grant from the founders ahead of the lesser ones that came before it, but for
+// foundersFirst moves each grant from the founders ahead of the lesser ones from others that came before it, but for
 // the one that the key began with. No thief made it, and the maker of a lesser one may be of lower rank than its holder.
 func (l *Ledger) foundersFirst(grants []authority.Grant, began authority.GrantID) []authority.Grant {
-	from := slices.IndexFunc(grants, func(g authority.Grant) bool {
-		return slices.Contains(l.cachedOp(g.ID.Pos()).Uses, authority.Founders)
-	})
-	for to := range max(from, 0) {
-		isLesser := grants[to].Held != grants[from].Held && includes(l.catalog(), grants[from:from+1], grants[to])
-		if isLesser && grants[to].ID != began {
-			return slices.Concat(grants[:to], grants[from:from+1], grants[to:from], grants[from+1:])
+	ordered := make([]authority.Grant, 0, len(grants))
+	isFromFounders := map[authority.GrantID]bool{}
+	for _, g := range grants {
+		isLesser := func(other authority.Grant) bool {
+			mayBePassed := other.ID != began && !isFromFounders[other.ID]
+			return mayBePassed && other.Held != g.Held && includes(l.catalog(), []authority.Grant{g}, other)
 		}
+		to := len(ordered)
+		if slices.Contains(l.cachedOp(g.ID.Pos()).Uses, authority.Founders) {
+			isFromFounders[g.ID] = true
+			if lesser := slices.IndexFunc(ordered, isLesser); lesser >= 0 {
+				to = lesser
+			}
+		}
+		ordered = slices.Insert(ordered, to, g)
 	}
-	return grants
+	return ordered
 }
 
 // firstChain is the first of k's chains to have arrived, among those in the root and where it holds a grant.

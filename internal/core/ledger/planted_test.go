@@ -323,6 +323,15 @@ func TestTheFoundersGrantIsUsedThoughAPlantedOneComesFirst(t *testing.T) {
 	}
 }
 
+// The founders' first grant to the key does not allow the write, and their second came after the planted one.
+func TestALaterGrantFromTheFoundersIsUsedBeforeAPlantedOne(t *testing.T) {
+	g := newGroup()
+	g.enrol(g.founder, "steward", "observer", "a")
+	g.enrol(g.lead, "steward", "coordinator", "a")
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	wantUses(t, g.replica(t).Do(steward.Signer, shelter("a", "1")), g.last())
+}
+
 // The thief signs what an honest writer would refuse to, with its own grant and with all that others have planted on it.
 func TestPlantedGrantsDoNotAddUp(t *testing.T) {
 	const assignments = `

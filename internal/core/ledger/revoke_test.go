@@ -297,6 +297,39 @@ func TestAThiefCannotRedirectTheTraceOfADeviceThatGoesOnWriting(t *testing.T) {
 	}
 }
 
+// The thief extends the device's branch, so that its tip is not the device's own, and signs a longer branch beside it.
+func TestAThiefCannotLureADeviceOffItsOwnBranch(t *testing.T) {
+	for name, body := range map[string]op.Body{
+		"it writes in the same group": grant("next", "volunteer", "north"),
+		"it writes in the root":       op.Merge{},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newPartitioned()
+			steward := g.enrol(g.founder, "steward", "steward", "*")
+			device, onTop, beside := g.replica(t), g.replica(t), g.replica(t)
+			onTop.Add(device.Do(steward.Signer, grant("newcomer", "volunteer", "north")))
+			device.Add(onTop.Do(steward.Signer, grant("puppet", "observer", "north")))
+			var longer []op.Verified
+			for range 3 {
+				longer = append(longer, beside.Do(steward.Signer, grant("puppet", "volunteer", "north")))
+			}
+			device.Add(longer...)
+			last := device.Do(steward.Signer, body)
+
+			r := ledgertest.New(t, device.Ops()...)
+			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+			for _, stolen := range longer {
+				if !r.Cancelled().Has(r.Pos(stolen)) {
+					t.Error("an operation on the thief's branch is kept")
+				}
+			}
+			if !r.Access(signer("newcomer").Key()).Member {
+				t.Error("the owner's first write is cancelled")
+			}
+		})
+	}
+}
+
 func TestADeviceThatIsRestoredFromAnOldCopyTracesItsLaterWork(t *testing.T) {
 	g := newPartitioned()
 	g.enrol(g.founder, "other", "lead", "south")

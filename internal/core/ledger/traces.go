@@ -96,12 +96,18 @@ func (l *Ledger) isDroppedLater(k op.Key, last Pos) bool {
 // by this device before it was restored, or else by a thief. They can be its own only if it has written
 // nothing since it started, and if they lead back to whatever it wrote last.
 func (l *Ledger) lastWritten(k op.Key) Pos {
-	var tips []Pos
+	var everyTip, tips []Pos
+	for _, chain := range l.chainsOfKey(k) {
+		everyTip = append(everyTip, l.log.Tips(chain)...)
+	}
+	own := l.lastLocal(everyTip)
+	if len(everyTip) == 0 || own > l.openedAt || own == slices.Max(everyTip) {
+		return own
+	}
 	for _, chain := range l.chainsOfKey(k) {
 		tips = append(tips, l.ownTip(k, l.log.PartitionOf(chain)))
 	}
-	own := l.lastLocal(tips)
-	if len(tips) == 0 || own > l.openedAt || own == slices.Max(tips) {
+	if own == slices.Max(tips) {
 		return own
 	}
 	latest := l.latestOf(tips)

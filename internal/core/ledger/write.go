@@ -223,21 +223,31 @@ func (l *Ledger) openersKeepers(k op.Key, d *op.Draft) int {
 }
 
 // ownTip is where k's chain in a partition goes on, or zero. A forked key keeps to the
-// branch that it has written on here: any other may have more on its way, and a write
-// there would fork it again. Failing that, it takes the longest.
+// branch that it has written on here, even if a copy of the key has extended that: any other may
+// have more on its way, and a write there would fork it again. Failing that, it takes the longest.
 func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 	chain, ok := l.log.AuthorIn(k, partition)
 	if !ok {
 		return 0
 	}
 	if l.log.Forked(chain) {
-		for _, tip := range slices.Backward(l.log.Tips(chain)) {
-			if flags(l.log.Entry(tip).Mark.Flags)&flagLocal != 0 {
-				return tip
-			}
+		tips := l.log.Tips(chain)
+		if own := l.lastLocal(tips); own != 0 {
+			return l.longestThrough(own, tips)
 		}
 	}
 	return l.log.At(chain, l.log.Top(chain))
+}
+
+// longestThrough is the tip of the longest of some branches that hold the operation at p.
+func (l *Ledger) longestThrough(p Pos, tips []Pos) Pos {
+	longest, seq := p, l.log.Entry(p).Seq
+	for _, tip := range tips {
+		if tip > p && l.log.Entry(tip).Seq > l.log.Entry(longest).Seq && l.log.Ancestor(tip, seq) == p {
+			longest = tip
+		}
+	}
+	return longest
 }
 
 // place makes d the next on k's chain, after heads, and finds all its parents.
