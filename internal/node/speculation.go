@@ -22,7 +22,7 @@ import (
 // The same goes for a suspension, a policy change, and a peer's row change that would show or hide many other rows. Package
 // history relays a peer's operation meanwhile, so that all replicas speculate at once.
 //
-// If very many grants change, even the verdicts are first worked out on a copy: see ledger.Speculation.
+// If very many grants change, or very many rows must be read, even the verdicts are first worked out on a copy: see ledger.Speculation.
 //
 // This changes only when an operation is saved, and never what is shown with it.
 

@@ -410,8 +410,29 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 
 // ReviewProposal says what a proposal would do here.
 func (n *Node) ReviewProposal(ctx context.Context, v op.Verified) (replica.Effect, error) {
-	return ready(ctx, n, nil, func(context.Context) (replica.Effect, error) {
-		return locked(n, func() (replica.Effect, error) { return n.replica.ReviewProposal(v) })
+	return ready(ctx, n, nil, func(ctx context.Context) (replica.Effect, error) {
+		review := func(postpones bool) (replica.Effect, error) {
+			return locked(n, func() (replica.Effect, error) {
+				n.replica.Postpones = postpones
+				defer func() { n.replica.Postpones = false }()
+				return n.replica.ReviewProposal(v)
+			})
+		}
+		effect, err := review(true)
+		postponed, ok := errors.AsType[*replica.PostponedError](err)
+		if !ok {
+			return effect, err
+		}
+		err = n.speculator.inTurn(ctx, func() error {
+			c := &change{forecast: postponed.Forecast}
+			if err := n.speculateOnVerdicts(ctx, c); err != nil {
+				return err
+			}
+			defer n.offerVerdicts(c)()
+			effect, err = review(false)
+			return err
+		})
+		return effect, err
 	})
 }
 

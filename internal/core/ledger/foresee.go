@@ -17,17 +17,18 @@ func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 	return cancelled
 }
 
-// ForeseeWithin is Foresee, unless next would make or unmake more than so many grants. It then returns
-// only a Forecast, which is otherwise nil.
+// ForeseeWithin is Foresee, unless next would make or unmake more than so many grants, or have
+// more than so many row changes read for a policy change. It then returns only a Forecast, which is otherwise nil.
 func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast) {
 	l.settle()
 	var acts []*act
-	barred, marks := l.now.bars, map[op.Mark]Pos{}
+	var policies []Valid
+	marks := map[op.Mark]Pos{}
 	for _, v := range next {
 		o := v.Op()
 		if v.awaited {
 			marks[o.Mark()] = l.log.Find(o.Prev)
-			barred = l.barsWithMark(o, barred)
+			policies = append(policies, v)
 		}
 		if v.suspends {
 			acts = append(acts, l.proofsAgainst(o.Author, o.Partition)...)
@@ -37,7 +38,9 @@ func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast
 		case v.suspends && !isFoundersBarrier:
 			// The proofs cancel whatever it does itself. None can suspend the founders' grant.
 		case v.version != nil:
-			barred = l.barsWith(&v)
+			if v.version.IsBarrier() {
+				policies = append(policies, v)
+			}
 		case !authority.IsBarrier(o.Body.Kind()):
 			// It does no more than fit a mark.
 		case v.act.Kind == op.KindProof:
@@ -46,7 +49,12 @@ func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast
 			acts = append(acts, v.act)
 		}
 	}
-	f := l.forecastOf(acts, marks, barred)
+	f, trial := l.forecastOf(acts, marks, l.now.bars), l.tryPolicies(l.source, policies)
+	if !l.activateWithin(trial, grants) {
+		f.unjudged, f.versions = policies, l.source.schemas.all
+		return bitmap.Set{}, f
+	}
+	f.bars = trial.settle(&trial.source, l.findings)
 	foreseen, done := l.foresee(f, grants)
 	if !done {
 		return bitmap.Set{}, f
@@ -88,43 +96,12 @@ func (l *Ledger) appendProof(acts []*act, g authority.GrantID, partition string)
 	return append(acts, &act{Act: authority.Act{Kind: op.KindProof, Partition: partition, Suspends: g}})
 }
 
-// barsWith is what would be barred if a schema change that is not in the log were next in it. The change is
-// judged as it will be then, on copies, since with concurrent changes it may bar more than by itself, or lift a bar.
-func (l *Ledger) barsWith(change *Valid) bars {
-	parents, missing := l.Resolve(change.Op())
-	if len(missing) > 0 || !change.version.IsBarrier() {
-		return l.now.bars
-	}
-	e := entrant{parents: parents, act: change.act}
-	e.Pos = l.log.Len() + 1
-	l.prepareChange(&e)
-	s, policy := l.source, policyState{bars: l.now.bars}
-	s.schemas.cache = new(catalogs) // Another version may get this one's number.
-	s.schemas.add(e.Pos, change.version, change.past, change.act.Marks, change.Op().Body.(op.Schema).Spares)
-	policy.take(&e, &s.schemas)
-	return policy.settle(&s)
-}
-
 // isAwaited reports whether an operation that is not in the log fits a mark of a revocation or of a policy change.
 func (l *Ledger) isAwaited(o *op.Op) bool {
 	if len(l.marking) == 0 || o.Partition == schema.Root {
 		return false
 	}
 	return l.policy.awaited[o.Mark()] || l.authority.Awaits(o.Mark())
-}
-
-// barsWithMark is what would be barred, instead of before, if an operation that fits a mark were next in the log.
-func (l *Ledger) barsWithMark(o *op.Op, before bars) bars {
-	parents, missing := l.Resolve(o)
-	if len(missing) > 0 {
-		return before
-	}
-	e := entrant{mark: o.Mark(), parents: parents}
-	e.Pos = l.log.Len() + 1
-	l.prepare(&e)
-	policy := policyState{bars: before}
-	policy.take(&e, &l.source.schemas)
-	return policy.settle(&l.source)
 }
 
 // forecastOf expects some live barriers to follow all that is staged, and the operations that fit
@@ -135,7 +112,7 @@ func (l *Ledger) forecastOf(next []*act, marks map[op.Mark]Pos, barred bars) *Fo
 		acts[i] = new(a.Act)
 		acts[i].Pos = l.log.Len() + 1 + Pos(i)
 	}
-	return &Forecast{authority.Assumption{Acts: acts, Marks: marks}, barred}
+	return &Forecast{assumed: authority.Assumption{Acts: acts, Marks: marks}, bars: barred}
 }
 
 // foresee is the view that there would be if a forecast came true, unless that is more work

@@ -74,6 +74,7 @@ type Ledger struct {
 	offered   *Speculation     // see Offer
 	replaced  *authority.State // whose place a Speculation has taken since the last Commit, or nil
 	adoptions uint64
+	findings  *findings // of the Speculation that is offered, or nil
 
 	// These are scratch space, which no call leaves anything in.
 	briefs []oplog.Brief
@@ -366,7 +367,7 @@ func (l *Ledger) settle() {
 	l.adoptOffer()
 	before := l.now
 	next := before
-	next.setVerdicts(l.authority.Verdicts(), l.policy.settle(&l.source))
+	next.setVerdicts(l.authority.Verdicts(), l.policy.settle(&l.source, l.findings))
 	next.changes = l.authority.Changes()
 	next.Len, next.Catalog = l.source.length, l.catalog()
 	revised := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"math/bits"
 	"slices"
@@ -28,9 +29,16 @@ type span struct {
 // comes. The version's ancestors are also followed ahead of that, a little at a time: if
 // they are few they run out, and then all the rest are outside without being read.
 func (s span) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
+	return s.outsideWithin(ctx, version, math.MaxUint64)
+}
+
+var errLongWalk = errors.New("the walk would read too much")
+
+// outsideWithin is outside, but returns errLongWalk rather than read operations that cost more than a budget.
+func (s span) outsideWithin(ctx context.Context, version []Pos, budget uint64) (bitmap.Set, error) {
 	last := s.last
 	const aheadEvery = 8
-	w := walk{ctx: ctx, log: s.log, inside: newDenseSet(last), reached: newDenseSet(last), from: last + 1}
+	w := walk{ctx: ctx, log: s.log, inside: newDenseSet(last), reached: newDenseSet(last), from: last + 1, budget: budget}
 	w.reach(s.heads)
 	w.include(version)
 	w.ancestor = w.inside.before(last + 1)
@@ -67,9 +75,10 @@ func (s span) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
 }
 
 type walk struct {
-	ctx context.Context
-	log *oplog.Reader
-	err error
+	ctx    context.Context
+	log    *oplog.Reader
+	err    error
+	budget uint64 // what the operations that it has yet to read may cost, or math.MaxUint64
 
 	inside   denseSet
 	ancestor Pos      // the latest inside whose parents have not been included, or zero
@@ -112,15 +121,36 @@ func (w *walk) slide(p Pos) {
 		return
 	}
 	w.from, w.window = max(p, size)-size+1, w.window[:0]
+	if !w.mayRead(w.from, p) {
+		return
+	}
 	for _, r := range w.log.Scan(w.from, p) {
 		w.window = append(w.window, r.Parents)
 	}
 	w.err = cmp.Or(w.err, w.log.Err(), w.ctx.Err())
 }
 
+// mayRead takes a range of operations off the budget, and reports whether that was enough.
+func (w *walk) mayRead(from, to Pos) bool {
+	if w.budget == math.MaxUint64 {
+		return true
+	}
+	for _, e := range w.log.Entries(from, to) {
+		if uint64(e.Mark.Cost) > w.budget {
+			w.budget, w.err = 0, cmp.Or(w.err, errLongWalk)
+			return false
+		}
+		w.budget -= uint64(e.Mark.Cost)
+	}
+	return true
+}
+
 func (w *walk) parents(p Pos) []Pos {
 	if p >= w.from && int(p-w.from) < len(w.window) {
 		return w.window[p-w.from]
+	}
+	if !w.mayRead(p, p) {
+		return nil
 	}
 	r, err := w.log.Read(p)
 	w.err = cmp.Or(w.err, err)

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -88,7 +90,14 @@ type policyState struct {
 type activation struct {
 	number     int
 	partitions []string
-	missed     bitmap.Set
+	pasts      []knownPast
+	missed     bitmap.Set // what those leave out
+}
+
+// A knownPast is what a policy change has seen in some partitions: some operations and their ancestors.
+type knownPast struct {
+	seen    []Pos
+	matters func(partition string) bool
 }
 
 func newPolicyState(b bars, s *schemas) policyState {
@@ -113,6 +122,18 @@ func (ps *policyState) await(s *schemas) {
 // prepare finds the policy changes that an operation brings into force, by being one or by
 // fitting a mark. It must be called before the operation is in the log's heads.
 func (l *Ledger) prepare(e *entrant) {
+	l.findActivations(e)
+	for i := range e.activations {
+		a := &e.activations[i]
+		for _, past := range a.pasts {
+			missed, _ := l.missedWithin(past, math.MaxUint64)
+			a.missed = a.missed.Union(missed)
+		}
+	}
+}
+
+// findActivations is prepare, but does not look for what the changes have missed.
+func (l *Ledger) findActivations(e *entrant) {
 	if e.version != nil && e.version.IsBarrier() {
 		l.prepareChange(e)
 	}
@@ -124,15 +145,15 @@ func (l *Ledger) prepare(e *entrant) {
 		marks := l.source.schemas.all[number].marks[group]
 		others := slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return m == e.mark })
 		if seen, come := l.locateAll(others); come && len(others) < len(marks) && bar.since[group] == 0 {
-			missed := l.missedBy(append(seen, e.parents...), func(partition string) bool { return partition == group })
-			e.activations = append(e.activations, activation{number, []string{group}, missed})
+			past := knownPast{append(seen, e.parents...), func(partition string) bool { return partition == group }}
+			e.activations = append(e.activations, activation{number: number, partitions: []string{group}, pasts: []knownPast{past}})
 		}
 	}
 }
 
 func (l *Ledger) prepareChange(e *entrant) {
 	a := activation{number: len(l.source.schemas.all), partitions: []string{schema.Root}}
-	a.missed = l.missedBy(e.parents, func(partition string) bool { return partition == schema.Root })
+	a.pasts = []knownPast{{e.parents, func(partition string) bool { return partition == schema.Root }}}
 	seen, waiting := slices.Clone(e.parents), map[string]bool{}
 	for group, marks := range byGroup(e.act.Marks) {
 		at, come := l.locateAll(marks)
@@ -144,7 +165,7 @@ func (l *Ledger) prepareChange(e *entrant) {
 	}
 	if l.source.schemas.partitioned() {
 		inForce := func(partition string) bool { return partition != schema.Root && !waiting[partition] }
-		a.missed = a.missed.Union(l.missedBy(seen, inForce))
+		a.pasts = append(a.pasts, knownPast{seen, inForce})
 	}
 	e.activations = append(e.activations, a)
 }
@@ -168,12 +189,26 @@ func (l *Ledger) locateAll(marks []op.Mark) (at []Pos, come bool) {
 	return at, true
 }
 
-// missedBy is the operations of some partitions that are neither in seen nor its ancestors.
-func (l *Ledger) missedBy(seen []Pos, matters func(partition string) bool) bitmap.Set {
+// missedWithin is the operations that a past leaves out, in the partitions that matter.
+// It gives up if that would read operations that cost more than a budget.
+func (l *Ledger) missedWithin(past knownPast, budget uint64) (_ bitmap.Set, done bool) {
+	l.settle()
 	s := &l.source
-	heads := slices.DeleteFunc(l.Heads(), func(p Pos) bool { return !matters(s.partitionAt(p)) })
-	missed, err := span{s.log, s.length, heads, l.now.Leftover}.outside(context.Background(), seen)
-	s.fail(s.length, err)
+	missed, known := l.findings.recallOutside(past.seen, s.length)
+	if !known {
+		heads := slices.DeleteFunc(l.Heads(), func(p Pos) bool { return !past.matters(s.partitionAt(p)) })
+		var err error
+		missed, err = span{s.log, s.length, heads, l.now.Leftover}.outsideWithin(context.Background(), past.seen, budget)
+		if errors.Is(err, errLongWalk) {
+			return bitmap.Set{}, false
+		}
+		s.fail(s.length, err)
+	}
+	return s.inPartitions(missed, past.matters), true
+}
+
+// inPartitions is those of some operations whose partitions matter.
+func (s *source) inPartitions(missed bitmap.Set, matters func(partition string) bool) bitmap.Set {
 	if !s.schemas.partitioned() {
 		return missed
 	}
@@ -231,12 +266,12 @@ func (ps *policyState) take(e *entrant, s *schemas) {
 	ps.await(s)
 }
 
-// settle judges the late writes, and those that the fresh activations had missed.
-func (ps *policyState) settle(s *source) bars {
+// settle judges the late writes, and those that the fresh activations had missed. Known may be nil.
+func (ps *policyState) settle(s *source, known *findings) bars {
 	if len(ps.late) == 0 && len(ps.fresh) == 0 {
 		return ps.bars
 	}
-	j := policyJudge{source: s, bars: ps.bars}
+	j := policyJudge{source: s, bars: ps.bars, known: known.fitting(&s.schemas)}
 	late := bitmap.Set{}.With(ps.late, nil)
 	suspects := j.affectedAmong(late, versionSet{first: len(s.schemas.all)})
 	j.affected = j.affected.Union(suspects)
@@ -256,6 +291,7 @@ func (ps *policyState) settle(s *source) bars {
 // A policyJudge works out bars, on any goroutine.
 type policyJudge struct {
 	source *source
+	known  *findings // may be nil
 	bars
 	// counts, in a past view, reports whether a change counts in a partition. Nil means that all do.
 	counts func(change *schemaOp, partition string) bool
@@ -290,18 +326,18 @@ func (j *policyJudge) writes(ps iter.Seq[Pos]) iter.Seq[write] {
 				}
 				w.held = append(w.held, held[id])
 			}
-			if s.failure() != nil || !yield(w) {
+			if s.failure() != nil || j.known.isStopped() || !yield(w) {
 				return
 			}
 		}
 	}
 }
 
-// affectedAmong is the writes among ps that one of some changes, which they had not seen, affects.
-func (j *policyJudge) affectedAmong(ps bitmap.Set, changes versionSet) bitmap.Set {
+// mayAffect returns a function that lists those of some changes which narrow a policy in a write's past.
+func (j *policyJudge) mayAffect(changes versionSet) func(past versionSet) []*schema.Version {
 	s := j.source
 	narrowing := map[versionSet][]*schema.Version{}
-	mayAffect := func(past versionSet) []*schema.Version {
+	return func(past versionSet) []*schema.Version {
 		found, known := narrowing[past]
 		if known {
 			return found
@@ -315,16 +351,26 @@ func (j *policyJudge) affectedAmong(ps bitmap.Set, changes versionSet) bitmap.Se
 		narrowing[past] = found
 		return found
 	}
-	candidates := func(yield func(Pos) bool) {
+}
+
+// affectedAmong is the writes among ps that one of some changes, which they had not seen, affects.
+func (j *policyJudge) affectedAmong(ps bitmap.Set, changes versionSet) bitmap.Set {
+	s, mayAffect, q := j.source, j.mayAffect(changes), question{isAffected, changes}
+	var affected bitmap.Editor
+	unread := func(yield func(Pos) bool) {
 		for p, e := range s.entries(ps.All()) {
-			if e.Kind == op.KindRows && len(mayAffect(s.versions(e.Mark))) > 0 && !yield(p) {
+			if e.Kind != op.KindRows || len(mayAffect(s.versions(e.Mark))) == 0 {
+				continue
+			}
+			if yes, known := j.known.recall(q, p); known {
+				affected.Put(p, yes)
+			} else if !yield(p) {
 				return
 			}
 		}
 	}
-	var affected bitmap.Editor
-	for w := range j.writes(candidates) {
-		affected.Put(w.pos, w.isAffectedBy(mayAffect(w.past)))
+	for w := range j.writes(unread) {
+		affected.Put(w.pos, j.known.note(q, w.pos, w.isAffectedBy(mayAffect(w.past))))
 	}
 	return affected.Set()
 }
@@ -361,21 +407,55 @@ func (j *policyJudge) concurrent(p Pos, partition string, past versionSet) (chan
 // judge revises the verdicts on some writes. IsNew reports whether a write has yet to be
 // compared with a change by itself.
 func (j *policyJudge) judge(suspects bitmap.Set, isNew func(Pos, *schemaOp) bool) {
+	s := j.source
 	barred, jointly := map[int][]Pos{}, j.jointly.Edit()
-	for w := range j.writes(suspects.All()) {
-		changes, together := j.concurrent(w.pos, w.partition, w.past), w.past
+	// Decide judges one write, unless it has not been read and some answer is not known.
+	decide := func(p Pos, partition string, past versionSet, read *write) (done bool) {
+		done = true
+		forbids := func(q question, permits permission) bool {
+			if read != nil {
+				return j.known.note(q, p, !read.isPermitted(permits))
+			}
+			yes, known := j.known.recall(q, p)
+			done = done && known
+			return yes
+		}
+		changes, together := j.concurrent(p, partition, past), past
+		var barring []int
 		for _, c := range changes {
 			together = together.union(c.past)
-			if isNew(w.pos, c) && !w.isPermitted(c.version.Permits) {
-				barred[c.number] = append(barred[c.number], w.pos)
+			if isNew(p, c) && forbids(question{isForbiddenAlone, c.past}, c.version.Permits) {
+				barring = append(barring, c.number)
 			}
 		}
 		// Changes that follow one another are together what the last is alone.
-		mayDiffer := len(changes) > 1 && j.source.schemas.concurrentPolicies
-		jointly.Put(w.pos, mayDiffer && !w.isPermitted(j.source.schemas.under(together).Permits))
+		mayDiffer := len(changes) > 1 && s.schemas.concurrentPolicies
+		isJoint := mayDiffer && forbids(question{isForbiddenByMany, together}, s.schemas.under(together).Permits)
+		if !done {
+			return false
+		}
+		for _, number := range barring {
+			barred[number] = append(barred[number], p)
+		}
+		jointly.Put(p, isJoint)
+		return true
+	}
+	unread := suspects.All()
+	if j.known != nil {
+		var undecided []Pos
+		for p, e := range s.entries(suspects.All()) {
+			if !decide(p, s.log.PartitionOf(e.Author), s.versions(e.Mark), nil) {
+				undecided = append(undecided, p)
+			}
+		}
+		unread = slices.Values(undecided)
+	}
+	for w := range j.writes(unread) {
+		decide(w.pos, w.partition, w.past, &w)
 	}
 	j.by = maps.Clone(j.by)
 	for number, ps := range barred {
+		slices.Sort(ps)
 		bar := j.by[number]
 		bar.barred = bar.barred.With(ps, nil)
 		j.by[number] = bar
@@ -384,7 +464,10 @@ func (j *policyJudge) judge(suspects bitmap.Set, isNew func(Pos, *schemaOp) bool
 	j.sum()
 }
 
-func (w *write) isPermitted(permits func(*schema.Catalog, *op.Change, op.Key, []schema.Held) bool) bool {
+// A permission is the Permits of a version or of a catalog.
+type permission func(*schema.Catalog, *op.Change, op.Key, []schema.Held) bool
+
+func (w *write) isPermitted(permits permission) bool {
 	for i := range w.rows {
 		if !permits(w.catalog, &w.rows[i], w.author, w.held) {
 			return false

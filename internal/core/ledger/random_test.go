@@ -156,7 +156,11 @@ func (t *trial) speculate(todo []op.Verified) {
 	var next []ledger.Valid
 	for _, v := range todo[:min(len(todo), 12)] {
 		parents, missing := t.r.Resolve(v.Op())
-		if len(missing) > 0 || t.held.Len() == 0 || t.held.Has(v.Op().ID) || v.Op().Body.Kind() == op.KindSchema {
+		if len(missing) > 0 || t.held.Len() == 0 || t.held.Has(v.Op().ID) {
+			continue
+		}
+		isSchema := v.Op().Body.Kind() == op.KindSchema
+		if isSchema && len(next) > 0 {
 			continue
 		}
 		if valid, err := t.r.CheckFully(v, parents); err == nil && valid.Revises() && len(next) < 2 {

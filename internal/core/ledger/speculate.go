@@ -17,6 +17,10 @@ import (
 type Forecast struct {
 	assumed authority.Assumption
 	bars    bars
+
+	// unjudged has the policy changes and marks that bars leaves out, since they have many row changes read.
+	unjudged []Valid
+	versions []*schemaOp // those that the log had when they were checked
 }
 
 // A Speculation is the effect of a Forecast, on a copy.
@@ -24,6 +28,9 @@ type Speculation struct {
 	Forecast
 	source *source
 	state  *authority.State
+
+	policies *policyTrial // nil unless the forecast left some unjudged
+	findings *findings    // what Run has learned for those
 
 	before, after View // the ledger's when the copy was made, and that with the verdicts that Run has found
 
@@ -38,6 +45,10 @@ func (l *Ledger) Speculate(f *Forecast) *Speculation {
 	s := &Speculation{Forecast: Forecast{bars: f.bars}, source: new(l.view.source), before: l.view}
 	s.source.chains = freezeChains(l.log)
 	s.state = l.authority.Clone(s.source)
+	if len(f.unjudged) > 0 && l.source.schemas.beginsWith(f.versions) {
+		s.policies = l.tryPolicies(*s.source, f.unjudged)
+		s.policies.whole = span{s.source.log, l.view.Len, l.Heads(), l.view.Leftover}
+	}
 	s.assumed.Marks = map[op.Mark]Pos{}
 	for m, prev := range f.assumed.Marks {
 		if prev <= l.view.Len && l.source.Locate(m) == 0 && l.isPrevOf(prev, m) {
@@ -82,6 +93,13 @@ func (l *Ledger) fitsLog(a *authority.Act) bool {
 
 // Run does the work, on any goroutine. Call it once. It returns what would be cancelled.
 func (s *Speculation) Run(ctx context.Context) (bitmap.Set, error) {
+	if s.policies != nil {
+		barred, found, err := s.policies.run(ctx)
+		if err != nil {
+			return bitmap.Set{}, err
+		}
+		s.bars, s.findings = barred, found
+	}
 	verdicts, done := s.state.Assume(s.assumed, func() bool { return ctx.Err() != nil })
 	if !done {
 		return bitmap.Set{}, ctx.Err()
@@ -103,9 +121,13 @@ func (s *Speculation) Effect() (Effect, error) {
 // Offer has the ledger use a Speculation that has run, as soon as all that it expects has been staged.
 // Nil takes an offer back.
 func (l *Ledger) Offer(s *Speculation) {
-	l.offered = s
-	if s != nil {
-		s.unstaged = slices.Clone(s.assumed.Acts)
+	l.offered, l.findings = nil, nil
+	if s == nil {
+		return
+	}
+	l.findings = s.findings
+	if len(s.assumed.Acts) > 0 || len(s.assumed.Marks) > 0 {
+		l.offered, s.unstaged = s, slices.Clone(s.assumed.Acts)
 	}
 }
 

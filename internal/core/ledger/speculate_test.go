@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -94,4 +95,71 @@ func TestAMarkThatIsWorkedOutOnACopyLeavesTheSameHistory(t *testing.T) {
 	if got, want := r.Heads(), plain.Heads(); !slices.Equal(got, want) {
 		t.Errorf("the heads are %v, and %v at a replica that made no copy", got, want)
 	}
+}
+
+// No write is saved during the steps that foresee a policy change and that save it, so neither may judge every
+// row change that it bars. The work is counted in allocated bytes. More writes come during the speculation.
+func TestTheRowsThatAPolicyChangeBarsAreNotJudgedUnderTheLock(t *testing.T) {
+	for _, isProposal := range []bool{false, true} {
+		allocated := func(rowsInEach int) (foreseeing, saving, revoking uint64) {
+			g := newGroup()
+			var barred []op.Verified
+			for range 20 {
+				barred = append(barred, g.add(g.coordinator.Next(slices.Repeat(shelter("a", "1"), rowsInEach))))
+			}
+			r := g.replica(t)
+			change := g.founder.Next(op.Schema{Text: "DROP POLICY manage ON shelters"})
+			parents, _ := r.Resolve(change.Op())
+			valid := must(r.Check(change, parents))
+			var forecast *ledger.Forecast
+			foreseeing = allocatedBy(func() {
+				if isProposal {
+					forecast = r.ForecastPolicy(limit.CostlyGrants, change)
+				} else {
+					_, forecast = r.ForeseeWithin(limit.CostlyGrants, valid)
+				}
+			})
+			if forecast != nil {
+				speculation := r.Speculate(forecast)
+				if foreseen := must(speculation.Run(t.Context())); foreseen.Len() != len(barred) {
+					t.Errorf("%d writes are foreseen to be barred, want %d", foreseen.Len(), len(barred))
+				}
+				r.Offer(speculation)
+			}
+			late := g.coordinator.Next(shelter("a", "2"))
+			r.Add(late)
+			saving = allocatedBy(func() { r.Add(change) })
+			wantCancelled(t, r, append(barred, late)...)
+
+			// Whatever cancels an operation reads its record, to find its parents.
+			other, revocation := g.replica(t), g.lead.Next(op.Revocation{Grants: g.coordinator.Uses})
+			return foreseeing, saving, allocatedBy(func() { other.Add(revocation) })
+		}
+		few, _, _ := allocated(100)
+		many, saving, revoking := allocated(1000)
+		if many > 3*few {
+			t.Errorf("foreseeing it allocates %d bytes with 2,000 rows, and %d with ten times as many", few, many)
+		}
+		if saving > 2*revoking {
+			t.Errorf("saving it allocates %d bytes, and a revocation of the same writes %d", saving, revoking)
+		}
+	}
+}
+
+// What was found for one policy change says nothing of another that arrives first, and takes its number.
+func TestWhatWasReadForOnePolicyChangeIsNotUsedForAnother(t *testing.T) {
+	genesis := ledgertest.Genesis(examples.Flood+overlapping("x"), 1, signer("founder"))
+	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
+	write := g.add(g.enrol(g.founder, "volunteer", "volunteer", "a").Next(report("b", "s", 1)))
+	r := g.replica(t)
+	expected := with(g.founder).Next(op.Schema{Text: "DROP POLICY x ON shelters"})
+	speculation := r.Speculate(r.ForecastPolicy(-1, expected))
+	if !must(speculation.Run(t.Context())).Has(r.Pos(write)) {
+		t.Fatal("the write is not foreseen to be barred")
+	}
+	r.Offer(speculation)
+	r.Add(with(g.founder).Next(op.Schema{Text: "DROP POLICY manage ON shelters"}))
+	wantCancelled(t, r)
+	r.Add(expected)
+	wantCancelled(t, r, write)
 }

@@ -215,7 +215,7 @@ const (
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
 	CostlyRows         = 8192                   // rows that new verdicts or a cascade visit, and that call for a speculation
 	CostlyVerdicts     = 4096                   // verdicts that change at once and call for every core, and a speculation
-	CostlyGrants       = 16384                  // grants that a barrier makes or unmakes, beyond which that is done on a copy
+	CostlyGrants       = 16384                  // grants that a barrier makes or unmakes, or row changes that it reads, beyond which that is done on a copy
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle

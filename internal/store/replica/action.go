@@ -276,12 +276,12 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	return result, nil
 }
 
-// A PostponedError means that nothing was staged, since it would make or unmake too many grants.
+// A PostponedError means that nothing was staged, since it would make or unmake too many grants, or read too many rows.
 // The caller should work that out aside, and try again. See Replica.Postpones.
 type PostponedError struct{ Forecast *ledger.Forecast }
 
 func (*PostponedError) Error() string {
-	return "the change of grants must be worked out on a copy first"
+	return "the change of verdicts must be worked out on a copy first"
 }
 
 func (r *Replica) postponeCostly(bodies ...op.Body) error {
@@ -289,6 +289,16 @@ func (r *Replica) postponeCostly(bodies ...op.Body) error {
 		return nil
 	}
 	if forecast := r.Ledger.ForecastBeyond(limit.CostlyGrants, bodies...); forecast != nil {
+		return &PostponedError{forecast}
+	}
+	return nil
+}
+
+func (r *Replica) postponePolicy(proposal op.Verified) error {
+	if !r.Postpones {
+		return nil
+	}
+	if forecast := r.Ledger.ForecastPolicy(limit.CostlyGrants, proposal); forecast != nil {
 		return &PostponedError{forecast}
 	}
 	return nil

@@ -108,6 +108,9 @@ func describeProposal(v op.Verified) Proposal {
 
 // ReviewProposal says what a proposal would do here, whoever has signed it. Nothing may be staged.
 func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
+	if err := r.postponePolicy(v); err != nil {
+		return Effect{}, err
+	}
 	review, err := r.Ledger.ReviewProposal(v)
 	effect := r.EffectOf(review.Effect)
 	effect.Warning = review.Warning
@@ -126,6 +129,9 @@ func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
 		return Result{}, fmt.Errorf("%w: %d of the founders have signed, and it takes %d", schema.ErrForbidden, have, need)
 	}
 	if err := r.postponeCostly(v.Op().Body); err != nil {
+		return Result{}, err
+	}
+	if err := r.postponePolicy(v); err != nil {
 		return Result{}, err
 	}
 	p, warning, err := r.Ledger.SubmitProposal(v, force)
