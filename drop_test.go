@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // onlyNorth starts a device again so that it no longer follows south, linked to some peers.
@@ -254,4 +255,47 @@ func TestKeepingThroughAWriteKeepsEarlierWorkInAGroupThatWasDropped(t *testing.T
 	if cancelled := must(c.hub.Status()).Cancelled; cancelled != 0 {
 		t.Errorf("%d earlier operations are cancelled", cancelled)
 	}
+}
+
+// An insert in the north has a cause that names a write in the root, or one in the south, which is never live for it.
+func TestACauseThatNamesAnotherGroupSplitsNoReplicas(t *testing.T) {
+	c := newCounty(t)
+	w := &floodTown{t: t, id: c.id, hq: c.hub}
+	laptop, dir := c.enrol("lead", "*")
+	phone, _ := c.enrol("volunteer", "north")
+	southern := *must(addTask(t, c.hub, "south", "evacuate")).Op
+	inRoot := *must(c.hub.Exec(t.Context(), `UPDATE shelters SET capacity = 90`)).Op
+	liar := w.forger("volunteer", "north")
+	liar.Partition, liar.Time = "north", liar.Time+60_000
+	for item, term := range map[string]op.Term{"cots": {Op: southern}, "rice": {Op: southern, Cancelled: true}, "soap": {Op: inRoot}} {
+		stocked := *must(c.hub.Exec(t.Context(), `INSERT INTO supplies VALUES ('north', 'north', 'gym', ?, 7, '')`, item)).Op
+		again := forgedSupplies("north", item)
+		again[0].Table, again[0].Entry = 2, op.Again
+		again[0].Ends, again[0].Cause = op.MakeSeen(op.Dot{Tag: stocked.Word()}), op.Cause{{term}}
+		w.send(liar.Next(again))
+	}
+	last := must(addTask(t, c.hub, "north", "last"))
+	agrees := func(db *tidewatch.DB, partitions int) {
+		t.Helper()
+		await(t, db, last)
+		eventually(t, "its partitions have the hub's hashes", func() bool {
+			own, hubs := must(db.Status()).Partitions, must(c.hub.Status()).Partitions
+			differs := func(p tidewatch.Partition) bool {
+				return !slices.ContainsFunc(hubs, func(q tidewatch.Partition) bool { return q.StateHash == p.StateHash })
+			}
+			return len(own) == partitions && !slices.ContainsFunc(own, differs)
+		})
+		const query = `SELECT item, quantity FROM supplies WHERE item IN ('cots', 'rice', 'soap') ORDER BY item`
+		wantRows(t, `[["cots" 7] ["rice" 0] ["soap" 0]]`, must(db.Query(t.Context(), query)))
+	}
+	agrees(phone, 2)
+	agrees(laptop, 3)
+
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	agrees(laptop, 2)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	agrees(laptop, 2)
+
+	must(0, laptop.Close())
+	agrees(c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs}), 3)
 }

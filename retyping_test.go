@@ -283,10 +283,13 @@ func TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
 	w.want(`[["water" 507]]`, selectSupplies)
 	position := must(w.hq.Status()).Position
 	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	withdrawn := must(w.hq.Status()).Position
 	w.send(awaited)
 	w.want(`[["water" 0]]`, selectSupplies)
-	if told := overwrites(t, w.hq, position); len(told) != 1 {
-		t.Errorf("the founder is told of %d deliveries, and has lost 1 that the retyper had not seen", len(told))
+	for _, after := range []int64{position, withdrawn} {
+		if told := overwrites(t, w.hq, after); len(told) != 1 {
+			t.Errorf("after %d the founder is told of %d deliveries, and has lost 1 that the retyper had not seen", after, len(told))
+		}
 	}
 }
 
@@ -397,4 +400,85 @@ func TestARetypedRowInheritsNothingThoughItsCascadeFollowedAThiefsClock(t *testi
 	w.exec(w.hq, addWater, 5)
 	w.revoke(thief.Key())
 	w.want(`[["water" 5]]`, selectSupplies)
+}
+
+// The founder's delete follows a thief's clock, and so beats an insert that follows an honest clock which is a minute fast.
+func TestARowThatOnlyAThiefsClockRemovedComesBackThoughAnotherClockIsFast(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	fast, thief := w.forger("volunteer", "north"), w.forger("volunteer", "north")
+	carla := w.enrol("coordinator")
+	w.exec(carla, closeShelters)
+	fast.Time += time.Minute.Milliseconds()
+	thief.Time += time.Hour.Milliseconds()
+	carlas := floodTown{t: t, id: w.id, hq: carla}
+	carlas.send(fast.Next(ledgertest.Report("north", "gym", 0)))
+	w.exec(carla, enterGym)
+	w.exec(carla, addWater, 400)
+	w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
+	w.exec(w.hq, closeShelters)
+	w.carry(carla, w.hq)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 5)
+	w.want(`[["water" 5]]`, selectSupplies)
+	w.revoke(thief.Key())
+	w.want(`[["water" 405]]`, selectSupplies)
+}
+
+// The task is moved by a key that stays live. It has closed the shelter under another grant, which a thief gave it.
+func TestACauseRestsOnEachGrantThatAKeyHasUsed(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, strings.Replace(enterGym, "gym", "hall", 1))
+	w.exec(w.hq, strings.Replace(enterTask, "gym", "hall", 1))
+	w.exec(w.hq, assignVera)
+	thief, carla := w.enrol("lead"), w.forger("coordinator", "north")
+	second := must(thief.Grant(t.Context(), tidewatch.Grant{Key: carla.Key(), Role: "coordinator", Scope: "north"}))
+	w.carry(thief, w.hq)
+	other := w.forger("volunteer", "north")
+	var padding []op.Verified
+	again := ledgertest.Shelter("north", "gym")
+	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{nil}
+	for i := range 20 {
+		padding = append(padding, other.Next(op.Merge{}))
+		again[0].Cause[0] = append(again[0].Cause[0], op.Term{Op: padding[i].Op().ID})
+	}
+	first := carla.Uses
+	carla.Uses, carla.Time = []op.GrantRef{{Op: *second.Op}}, carla.Time+500
+	w.send(carla.Next(again))
+	w.send(padding...)
+	move := forgedMove("gym")
+	move[0].References = []op.Seen{everything}
+	carla.Uses = first
+	w.send(carla.Next(move))
+	w.exec(w.hq, enterTask)
+	w.want(`[]`, selectAssignments)
+	w.revoke(thief.Key())
+	w.want(`[["t" "vera"]]`, selectAssignments)
+}
+
+// retypedUnderADeepTree enters a step again that had 400 hours, once a coordinator has deleted its 10,002nd ancestor.
+func retypedUnderADeepTree(t *testing.T) (w *floodTown, coordinator tidewatch.Key) {
+	w = newFloodTown(t, examples.Flood+`
+		CREATE TABLE steps (id INTEGER PRIMARY KEY, up INTEGER REFERENCES steps ON DELETE CASCADE, hours COUNTER NOT NULL DEFAULT 0);
+		CREATE POLICY plan ON steps USING (has_role('coordinator'));`)
+	const chain = `WITH RECURSIVE n(i) AS (SELECT ?1 UNION ALL SELECT i + 1 FROM n WHERE i < ?2) INSERT INTO steps SELECT i, i - 1, 0 FROM n`
+	w.exec(w.hq, `INSERT INTO steps VALUES (0, NULL, 0)`)
+	w.exec(w.hq, chain, 1, 6000)
+	w.exec(w.hq, chain, 6001, 10_001)
+	w.exec(w.hq, `INSERT INTO steps VALUES (-1, 10001, 400)`)
+	deleter := w.forger("coordinator", "north")
+	deleter.Time += 500
+	w.send(deleter.Next(op.Rows{{Table: 4, Verb: op.Delete, Key: []op.Value{op.Int(0)}}}))
+	w.want(`[[0]]`, `SELECT count(*) FROM steps`)
+	w.exec(w.hq, `INSERT INTO steps VALUES (-1, NULL, 5)`)
+	return w, deleter.Key()
+}
+
+const selectRetypedStep = `SELECT hours FROM steps WHERE id = -1`
+
+func TestNoDepthOfATreeMakesAThiefsCascadeFinal(t *testing.T) {
+	w, thief := retypedUnderADeepTree(t)
+	w.revoke(thief)
+	w.want(`[[405]]`, selectRetypedStep)
 }

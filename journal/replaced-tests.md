@@ -483,3 +483,18 @@ A reviewer who did not make the change compared `TestCutsWithinCutsArrive` with 
 | Yes, now. From its third level on, a branch had five of its own key's in its past, which [is invalid](bugs/revocation-ladder.md) | Yes. It has the same 320 levels, 1,280 branches of one key and 30 s, and one more write in each level. The nesting no longer runs through the forked key, but no valid history's can. It fails if no loan is excused, and also if only the excuse for a cut is taken away |
 
 The fixes that came with that rule, and those of copies, traces and the index of barriers, changed no other existing test.
+## Endings and anchors: the rest
+
+A second reviewer, who made none of these changes, read their diffs.
+
+| change | verdict |
+| --- | --- |
+| The judge of thefts gains `isReused` | Wider, and within the promise that honest updates to a row which only a thief inserted go with it. It needs an honest insert by someone who had heard of a thief's use of the key, and excuses only work done before its writer had heard of an honest insert. But a row under such a parent was then not judged at all. The reviewer added that its count may not exceed the honest sum, and 200 seeds from 810000 pass |
+| `TestTheftAndItsUndoing` lists the cancelled write first | As strict. The same four lines and verdicts, in the order that the honest writes' own times give |
+| `own-writes` no longer passes over a cancelled ancestor | Stricter |
+| `TestARewordedCheckDoesNotVouchForJSON` brings the hidden row back first | As strict. It demands the same refusal, and also that the row comes back under an index |
+| `TestAFailingExpressionDoesNotStopTheExport` demands `by_depth`; the search of contents compares the hidden rows of more tables | Stricter |
+| The speculative cascade is set off by moving a room | As strict. The counts of speculations and of beds are the same, and the last step is still a delete. No step of it now shows the beds by an insert |
+| The generators of `TestAgreesWithReplay` and of the scenarios craft dots, entries and anchors | Sound. Causes may now name operations outside the past too. The replay works out anchors by itself. It shares `Seen.Covers` with the fold, and has one author and no groups, so [a search with groups](stamps-and-theft.md#groups) was added |
+
+The other generators, the vectors and the outside check's liars were not read.

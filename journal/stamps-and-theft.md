@@ -51,6 +51,7 @@ With generations it needed three more excuses, which are gone. To search further
 
 - [many-keys-clock-lasts](bugs/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [many-keys-row-inherits](bugs/many-keys-row-inherits.md).
+- [deep-tree-row-inherits](bugs/deep-tree-row-inherits.md).
 - [stale-insert-adds-up](bugs/stale-insert-adds-up.md).
 - [retyped-total-adds-up](bugs/retyped-total-adds-up.md), which has no cure.
 
@@ -65,5 +66,25 @@ Honest work on a row that only a thief had inserted goes with that row, as docs/
 | the judge | fc8614ea | 2,000 from 150000 | none |
 | the slow model, with crafted stamps, random orders, batches and restarts | 62cbae58 | 1,250 from 120000 | none |
 | SQLite | just before 62cbae58 | 300 schemas from 110000, of 100 transactions each | none |
+| a hub and a phone, with [groups](#groups) | 8292ab41 | 600 from 1000 | none |
+| the same, with tags cut to two bits | 8292ab41 | 400 from 5000 | none |
 
 The commands are those above, `-run RandomHistories` in the same package, and `go test ./internal/testing/differential -run OneDevice -seed 110000 -transactions 30000`.
+
+## Groups
+
+A reviewer who did not write the rule looked for splits between replicas that hold different groups, and found none.
+
+`TestAGroupShowsTheSameWhateverElseIsHeld`, in internal/store/tables, crafts causes, anchors and dots that name operations of any partition, and ids that differ from real ones in the last byte.
+A hub holds two groups, and a phone one. Both keep changing what they follow, change verdicts, crash, and adopt or discard speculations. After each step the rows must be those of a plain replay
+of each partition with the root alone, and at the end the two state hashes must be equal. A fold that let another group's operation count for a cause failed 1 of 20 seeds. To search further:
+
+    go test ./internal/store/tables -run GroupShowsTheSame -first 1000 -seeds 600
+
+Keys whose tags collide are too costly to make. So the search was also run with `OriginOf` changed to keep two bits of each tag, which makes authors, ids and the tag for anyone collide all the time.
+That shows that replicas still agree. It does not show that a key with another's tag could do no harm.
+
+`TestACauseThatNamesAnotherGroupSplitsNoReplicas`, in drop_test.go, takes linked replicas through narrowing, a drop and regaining the group, and compares each partition's hash with the hub's.
+
+Two further suspicions came to nothing. No thief can hide a row by rewording a `CHECK` and then be revoked, since only founders change the schema.
+And a deferred child cannot be signed before its parent, since a schema change is refused while a deferred key is broken.

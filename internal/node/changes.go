@@ -152,7 +152,7 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 	}
 	if err == nil {
 		var recaused []overwrite
-		c.watch, recaused, err = c.watch.takeAwaited(from, c.ownTips, min(c.told, c.to.Position()))
+		c.watch, recaused, err = c.watch.takeAwaited(from, c.to.LastCause(), c.ownTips, min(c.told, c.to.Position()))
 		for _, o := range recaused {
 			c.batch = append(c.batch, c.lineOf(o, c.told))
 		}

@@ -61,18 +61,16 @@ func (w *overwriteWatch) mayBeCauses(ops []oplog.Pos) bool {
 	return (w.unread || slices.ContainsFunc(ops, isMentioned)) && w.watchesCounts()
 }
 
-// noteArrival is told of each operation that is taken. A watch that was resumed does not know what is
-// awaited, and finds out at the first barrier, since an operation that was held back comes only after one.
+// noteArrival is told of each operation that is taken.
 func (w *overwriteWatch) noteArrival(p oplog.Pos) {
-	e := w.log.Entry(p)
-	isBarrier := e.Kind == op.KindRevocation || e.Kind == op.KindWithdrawal
-	w.isStale = w.isStale || w.awaited[e.ID] || w.unread && isBarrier
+	w.isStale = w.isStale || w.awaited[w.log.Entry(p).ID]
 }
 
 // takeAwaited follows a scan of the operations from one position up to another. It returns what earlier inserts
-// overwrite because their causes mention one of those, and the watch to go on with.
-func (w *overwriteWatch) takeAwaited(from oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
-	isStale := w.isStale
+// overwrite because their causes mention one of those, and the watch to go on with. A watch that was
+// resumed does not know what is awaited, and goes by the last operation that any cause mentions.
+func (w *overwriteWatch) takeAwaited(from, lastCause oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
+	isStale := w.isStale || w.unread && from <= min(lastCause, upto)
 	w.isStale = false
 	if !isStale || !w.watchesCounts() {
 		return w, nil, nil

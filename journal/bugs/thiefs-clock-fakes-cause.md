@@ -7,11 +7,12 @@ The founder's delete wins by the thief's time, so the shelter and 5 bottles are 
 
 **Cause.** The fixes of [lifted-clock-lasts](lifted-clock-lasts.md) and [retyped-row-inherits](retyped-row-inherits.md) together. Anchors let a verdict change the order of writes, and the writer of a cause took that order as final.
 
-**Fix.** Where a cause rests on a write that follows another only by an anchor on a third author's write, it also says that this one is live.
+**Fix.** Where a cause rests on a write that follows another only by an anchor on a third author's write, it also says that this one is live. The other write is weighed with its own anchors.
 
 **Test.** `TestARowThatOnlyAThiefsClockRemovedComesBackWhenRetyped` in retyping_test.go. It fails without the fix with 5 bottles, and with no assignment.
 `TestARetypedRowInheritsNothingThoughItsCascadeFollowedAThiefsClock` holds that no other cause rests on the thief.
+`TestARowThatOnlyAThiefsClockRemovedComesBackThoughAnotherClockIsFast` fails with 5 bottles if the other write is weighed by its signed time.
 
-**Cost.** Working out a cause reads the whole history of each row in it that has anchors. The other write is weighed by its signed time, so the fix does not cover one that keeps a later time by a second, honest fast clock.
+**Cost.** Working out a cause reads the whole history of each row in it that has anchors.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix gave the other write an anchor on an honest clock that was a minute fast, and lost the 400 bottles again, since that write was weighed by its signed time. The reviewer mended that, and [anchors-stall-writer](anchors-stall-writer.md), which the fix had caused. Nobody has attacked those changes.

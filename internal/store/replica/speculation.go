@@ -80,6 +80,9 @@ func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
 // Awaits reports whether any operation could, because a cause may mention it.
 func (s *Snapshot) Awaits() bool { return s.state.Awaits() }
 
+// LastCause is the position of the last operation that any cause mentions, or 0.
+func (s *Snapshot) LastCause() Pos { return s.state.LastCause() }
+
 // Cascade counts those rows, as s has them.
 func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, o *op.Op, most int) int {
 	return e.tables.Cascade(s.state, c, o, most)

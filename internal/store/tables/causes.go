@@ -21,6 +21,7 @@ const (
 	addCause  literal = `INSERT OR IGNORE INTO _tw_causes VALUES (?, ?)`
 	getCaused literal = `SELECT key FROM _tw_causes CROSS JOIN _tw_retyped USING (number) WHERE cause = ?`
 	nextCause literal = `SELECT cause FROM _tw_causes WHERE cause > ? LIMIT 1`
+	lastCause literal = `SELECT cause FROM _tw_causes WHERE cause < ? ORDER BY cause DESC LIMIT 1`
 
 	addAwaited  literal = `INSERT OR IGNORE INTO _tw_awaited VALUES (?, ?)`
 	getAwaiting literal = `SELECT key, partition, number FROM _tw_awaited CROSS JOIN _tw_retyped USING (number) WHERE id = ?`
@@ -58,7 +59,7 @@ func (f *fold) watchCause(o *rowsOp, cause op.Cause, row []byte) merge.Cause {
 			switch {
 			case isWatched[term.Op]:
 			case p != 0:
-				f.db.exec(addCause, op.Int(int64(p)), number)
+				f.addCause(p, number)
 			default:
 				f.db.exec(addAwaited, op.Blob(term.Op[:]), number)
 				f.awaits = true
@@ -68,6 +69,21 @@ func (f *fold) watchCause(o *rowsOp, cause op.Cause, row []byte) merge.Cause {
 	}
 	return merge.MakeCause(alternatives)
 }
+
+// addCause notes that the row with that number has a cause which mentions the operation at p.
+func (f *fold) addCause(p Pos, number op.Value) {
+	f.db.exec(addCause, op.Int(int64(p)), number)
+	if p < firstProvisional {
+		f.lastCause = max(f.lastCause, p)
+	}
+}
+
+func (f *fold) loadLastCause() {
+	f.db.each(lastCause, func(s *sqlite3.Stmt) { f.lastCause = Pos(s.ColumnInt64(0)) }, op.Int(int64(firstProvisional)))
+}
+
+// LastCause is the position of the last operation that any cause mentions, or 0.
+func (s *State) LastCause() Pos { return s.lastCause }
 
 func (f *fold) partitionOfOp(p Pos) string {
 	if p >= firstProvisional {
@@ -98,7 +114,7 @@ func (f *fold) arrive(p Pos) {
 		row.NoteArrival(p)
 		f.rows.put(cached, row.Append(nil))
 		f.rows.trim(2 * f.options.CacheBytes)
-		f.db.exec(addCause, op.Int(int64(p)), op.Int(r.number))
+		f.addCause(p, op.Int(r.number))
 		f.reconsider(r.key)
 	}
 	if wasAwaited && p < firstProvisional {

@@ -153,3 +153,33 @@ func TestAnEstimateCountsTheChildrenOfARowThatACheckMayHide(t *testing.T) {
 		t.Errorf("the update is said to visit %d rows", got)
 	}
 }
+
+// Each key moves one row many times, with anchors. The work of entering that row again is measured in allocations.
+func TestWorkingOutACauseIsNotQuadraticInAnchoredWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under an emulator")
+	}
+	work := func(keys int) float64 {
+		r, granter := forged(t, `CREATE ROLE clerk GRANTED BY founder;
+			CREATE TABLE p (id INTEGER PRIMARY KEY);
+			CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE);
+			CREATE POLICY anything ON c USING (has_role('clerk'))`)
+		orphan := op.Change{Table: 1, Verb: op.Insert, Key: []op.Value{op.Int(1)}, Sets: []op.Set{{Column: 1, Value: op.Int(1)}}}
+		for key := range keys {
+			liar, grant := granter.Enrol(ledgertest.Signer("anchors", fmt.Sprint(key)), "clerk", "*")
+			r.admit(grant)
+			first := liar.Next(op.Rows{orphan})
+			r.admit(first)
+			for i := range 2 * chainEnds {
+				moved := orphan
+				moved.Anchors = []op.Anchor{{Time: first.Op().Time, Op: first.Op().ID, To: first.Op().Time + int64(1e9+100*key+i)}}
+				r.admit(liar.Next(op.Rows{moved}))
+			}
+		}
+		r.commit()
+		return testing.AllocsPerRun(1, func() { r.stamp(op.Rows{orphan}, 1) })
+	}
+	if few, many := work(25), work(100); many > 8*few {
+		t.Errorf("four times as many keys take %.0f times the work", many/few)
+	}
+}

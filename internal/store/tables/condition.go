@@ -19,7 +19,6 @@ type term struct {
 	merge.Term
 	isTrue bool   // under the present verdicts
 	author uint32 // of its operation, or 0 if that has not come
-	branch int    // see removals.branchOf
 }
 
 func compareTerms(a, b term) int {
@@ -145,12 +144,6 @@ func (c condition) and(other condition) (both condition) {
 	return both
 }
 
-// mostLiveTerms is how many operations an alternative says are live, of those that are, before it leaves
-// out those that others imply. So the depth of a tree does not lengthen the causes of its rows.
-const mostLiveTerms = 16
-
-func (t term) saysLiveTruly() bool { return t.isTrue && !t.Cancelled }
-
 func (a alternative) and(b alternative) (both alternative, possible bool) {
 	both = slices.Clone(a)
 	for _, t := range b {
@@ -162,37 +155,7 @@ func (a alternative) and(b alternative) (both alternative, possible bool) {
 			return nil, false
 		}
 	}
-	both = both.shortened()
 	return both, len(both) <= limit.CauseTerms
-}
-
-// shortened works in place. Of too many live operations, it leaves out the first that have a later one on
-// their branch. A revocation that keeps that one keeps them too, so no thief's is taken as final.
-func (a alternative) shortened() alternative {
-	excess := -mostLiveTerms
-	for _, t := range a {
-		if t.saysLiveTruly() {
-			excess++
-		}
-	}
-	if excess <= 0 {
-		return a
-	}
-	latest := map[int]Pos{}
-	for _, t := range a {
-		if t.saysLiveTruly() {
-			latest[t.branch] = t.Pos
-		}
-	}
-	kept := a[:0]
-	for _, t := range a {
-		if excess > 0 && t.saysLiveTruly() && t.Pos != latest[t.branch] {
-			excess--
-			continue
-		}
-		kept = append(kept, t)
-	}
-	return kept
 }
 
 // choose is ifTrue while a term is true, and otherwise ifFalse.

@@ -58,6 +58,7 @@ type fold struct {
 
 	provisional *provisionalOp // or nil
 	awaits      bool           // _tw_awaited is not empty
+	lastCause   Pos            // the greatest in _tw_causes that is not provisional
 
 	// The current step: see settle.go.
 	edits     []edit

@@ -158,5 +158,6 @@ func (f *fold) load(log *oplog.Reader) error {
 	f.referenced.salt, f.following = h.Salt, h.Following
 	f.referenced.decode(meta("referenced"))
 	f.loadAwaits()
+	f.loadLastCause()
 	return f.loadSums()
 }

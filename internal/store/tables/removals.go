@@ -8,7 +8,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // An insert of a key that was used before must inherit neither the old row's children nor its
@@ -24,8 +23,10 @@ import (
 
 // These bound what is weighed, however much a liar has written.
 const (
-	chainEnds     = 4      // of one author's writes to a slot, so many first and last ones are weighed singly
-	mostAncestors = 10_000 // hidden rows above one row
+	chainEnds     = 4       // of one author's writes to a slot, so many first and last ones are weighed singly
+	mostAncestors = 10_000  // hidden rows above one row
+	mostLifts     = 4       // anchors by which one write could overtake another
+	mostWeighings = 1 << 15 // of a write, or one of its anchors, against another write to its row
 	mostOpBytes   = 8 << 20
 )
 
@@ -44,10 +45,6 @@ type removals struct {
 	heights   map[string]int // of those, in stack
 	lowest    int            // the least height that the present row is known to reach
 
-	// These belong to branchOf.
-	branches map[Pos]int
-	tips     map[oplog.Author][]Pos // the last operation of each of those
-
 	ops     map[Pos]rowsOp
 	opBytes int
 }
@@ -58,6 +55,8 @@ type loadedRow struct {
 	table *table
 	key   string
 	moves map[merge.Stamp]merge.Move // nil until staysAfter needs it
+
+	weighings int // by staysAfter
 }
 
 // A reference is what a row points at under one foreign key. Its parent is empty if that is nothing.
@@ -99,30 +98,7 @@ func (r *removals) termOf(t merge.Term) term {
 		return term{Term: t, isTrue: t.Cancelled}
 	}
 	t.Awaited = op.ID{}
-	return term{t, t.IsTrue(r.fold.own), r.fold.own.Author(t.Pos), r.branchOf(t.Pos)}
-}
-
-// branchOf gives live operations the same number only if one leads to the other by prev links. It gives others 0.
-func (r *removals) branchOf(p Pos) int {
-	if number, found := r.branches[p]; found || !r.fold.own.Live(p) {
-		return number
-	}
-	if r.branches == nil {
-		r.branches, r.tips = map[Pos]int{}, map[oplog.Author][]Pos{}
-	}
-	log := r.fold.log
-	author := log.Entry(p).Author
-	tips := r.tips[author]
-	i := slices.IndexFunc(tips, func(tip Pos) bool {
-		first := min(p, tip)
-		return log.Ancestor(max(p, tip), log.Entry(first).Seq) == first
-	})
-	if i < 0 {
-		r.branches[p], r.tips[author] = len(r.branches)+1, append(tips, p)
-	} else {
-		r.branches[p], tips[i] = r.branches[tips[i]], max(p, tips[i])
-	}
-	return r.branches[p]
+	return term{t, t.IsTrue(r.fold.own), r.fold.own.Author(t.Pos)}
 }
 
 // live holds while the operation at p is live.
@@ -131,6 +107,15 @@ func (r *removals) live(p Pos) condition { return condition{{r.termOf(merge.Term
 // cancelled holds while the operation at p is not live.
 func (r *removals) cancelled(p Pos) condition {
 	return condition{{r.termOf(merge.Term{Pos: p, Cancelled: true})}}
+}
+
+// allCancelled holds while none of some operations is live.
+func (r *removals) allCancelled(ops []Pos) condition {
+	c := always
+	for _, p := range ops {
+		c = c.and(r.cancelled(p))
+	}
+	return c
 }
 
 // stretches sums up some writes, and gives the result in the order of writes.
@@ -257,7 +242,11 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, earlier ...merg
 	if !isMoved {
 		return always
 	}
+	if row.weighings > mostWeighings {
+		return never
+	}
 	follows := func(rival merge.Stamp, time int64) bool {
+		row.weighings++
 		write.Time = time
 		return write.After(rival, log)
 	}
@@ -266,17 +255,36 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, earlier ...merg
 		author := log.Author(hold.Pos)
 		reach[author] = max(reach[author], hold.To)
 	}
-	holds, rivalsAreCancelled := slices.Clone(move.Holds), always
+	holds, rivalsAreBehind := slices.Clone(move.Holds), always
 	for _, rival := range earlier {
-		rival = cmp.Or(row.moves[rival].Signed, rival)
+		if !log.Live(rival.Pos) {
+			continue
+		}
+		rivalsMove := row.moves[rival]
+		rival = cmp.Or(rivalsMove.Signed, rival)
 		// An anchor on the rival's own author is there to follow the rival, and lasts as long as that.
-		if !log.Live(rival.Pos) || follows(rival, max(move.Signed.Time, reach[log.Author(rival.Pos)])) {
+		least := max(move.Signed.Time, reach[log.Author(rival.Pos)])
+		followsSigned := follows(rival, least)
+		var lifts []Pos // the writes by which the rival's own anchors could put it ahead
+		for _, hold := range rivalsMove.Holds {
+			lifted := rival
+			lifted.Time = hold.To
+			if !follows(lifted, least) && !follows(lifted, reach[log.Author(hold.Pos)]) {
+				lifts = append(lifts, hold.Pos)
+				rival.Time = max(rival.Time, hold.To)
+			}
+		}
+		if followsSigned && len(lifts) == 0 {
 			continue
 		}
 		holds = slices.DeleteFunc(holds, func(hold merge.Hold) bool { return !follows(rival, hold.To) })
-		rivalsAreCancelled = rivalsAreCancelled.and(r.cancelled(rival.Pos))
+		isBehind := r.cancelled(rival.Pos)
+		if followsSigned && len(lifts) <= mostLifts {
+			isBehind = isBehind.or(r.allCancelled(lifts))
+		}
+		rivalsAreBehind = rivalsAreBehind.and(isBehind)
 	}
-	c := rivalsAreCancelled
+	c := rivalsAreBehind
 	for i := 0; i < len(holds) && !c.isCertain(); i++ {
 		c = c.or(r.live(holds[i].Pos))
 	}
@@ -485,7 +493,7 @@ func (r *removals) hiddenAncestor(row *loadedRow) condition {
 	}
 	height, outer := len(r.stack), r.lowest
 	if height == mostAncestors {
-		return always
+		return never
 	}
 	if r.ancestors == nil {
 		r.ancestors, r.heights = map[string]condition{}, map[string]int{}

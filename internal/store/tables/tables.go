@@ -99,6 +99,7 @@ type State struct {
 	numbered   map[uint16]*table
 	parents    map[schema.TableID]*table
 	awaits     bool
+	lastCause  Pos
 
 	partitions []string // those that have had rows, in the order of sums
 	sums       func() sums
@@ -329,7 +330,8 @@ func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
 	return &State{
 		Position: f.position, Catalog: f.catalog, Snapshot: snap,
-		view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents, awaits: f.awaits,
+		view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents,
+		awaits: f.awaits, lastCause: f.lastCause,
 		partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
 	}
 }

@@ -362,6 +362,8 @@ func (b book) shows(r rowName) (shows, isDoubtful bool) {
 func (b book) judge(r rowName, rows [][]op.Value) {
 	shows, isDoubtful := b.shows(r)
 	switch e := b.of(r); {
+	case shows && isDoubtful && len(rows) > 0 && rows[0][0].Int() > e.sum:
+		panic(fmt.Sprintf("%v has the count %v, and should have at most %d", r, rows[0][0], e.sum))
 	case shows && isDoubtful, !shows && e.mayLinger:
 	case shows != (len(rows) > 0):
 		panic(fmt.Sprintf("%v should show: %v", r, shows))
