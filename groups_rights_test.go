@@ -310,3 +310,50 @@ func TestADeviceThatWasRevokedBeforeHearsOfItsNextRevocation(t *testing.T) {
 		t.Error("the phone has read beyond the revocation")
 	}
 }
+
+// Two volunteers of north are each enrolled in the same many groups, by coordinators who have not met since.
+func TestTwoMembersOfManyGroupsTradeThemAll(t *testing.T) {
+	t.Run("on one link", func(t *testing.T) { tradeManyGroups(t, 64, 0) })
+	t.Run("after many that are not shared", func(t *testing.T) { tradeManyGroups(t, 4, 70) })
+	t.Run("more than one link has room for", func(t *testing.T) { tradeManyGroups(t, 270, 0) })
+}
+
+// tradeManyGroups also gives each volunteer some groups of its own, whose names sort first.
+func tradeManyGroups(t *testing.T, groups, unshared int) {
+	c := newCounty(t)
+	dirs := []string{t.TempDir(), t.TempDir()}
+	for _, dir := range dirs {
+		c.grant(must(tidewatch.DeviceKey(dir)), "volunteer", "north")
+	}
+	for g := range groups {
+		c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", fmt.Sprint(g))
+	}
+	own := func(phone, g int) string { return fmt.Sprintf("0-%d-%d", phone, g) }
+	for g := range 2 * unshared {
+		c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", own(g%2, g/2))
+	}
+	first, _ := c.enrol("coordinator", "*")
+	other, _ := c.enrol("coordinator", "*")
+	eventually(t, "the coordinators are level", func() bool { return must(first.Status()).Position == must(other.Status()).Position })
+	must(0, c.hub.Close())
+
+	tasks := func(db *tidewatch.DB) int { return len(must(db.Query(t.Context(), `SELECT id FROM tasks`)).Rows) }
+	var phones []*tidewatch.DB
+	for i, coordinator := range []*tidewatch.DB{first, other} {
+		for g := range groups {
+			must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: fmt.Sprint(g)}))
+			must(addTask(t, coordinator, fmt.Sprint(g), fmt.Sprint(i)))
+		}
+		for g := range unshared {
+			must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: own(i, g)}))
+		}
+		phone := c.open(dirs[i], tidewatch.Options{Peers: must(coordinator.Status()).Addrs})
+		must(0, phone.Ready(t.Context()))
+		eventually(t, "the phone has its groups", func() bool { return tasks(phone) == 1+groups })
+		must(0, coordinator.Close())
+		phones = append(phones, phone)
+	}
+
+	must(0, phones[0].AddPeer(must(phones[1].Status()).Addrs[0]))
+	within(t, convergence, "two linked members converge", func() bool { return tasks(phones[0]) == 1+2*groups && tasks(phones[1]) == 1+2*groups })
+}

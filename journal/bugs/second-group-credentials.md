@@ -15,4 +15,4 @@ south converge". The first reproduction now passes.
 first.
 
 **Attempts to break it.** A reviewer who did not write the fix read the bounds on what a link keeps and shows, and found nothing that lets a key read without a grant. A device with more than 16 groups
-shows only the first 16 on a link. Only the first reproduction and the tests were run.
+showed only the first 16 on a link, which is [many-groups-not-traded](many-groups-not-traded.md). Only the first reproduction and the tests were run.

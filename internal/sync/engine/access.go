@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -102,15 +103,27 @@ func (l *link) judge() {
 		e.news = true
 	}
 	l.tellDropped()
+	l.reviewReliance()
 }
 
 // onCredentials keeps what shows that the peer is a member, or once was, for as long as there is room.
-func (l *link) onCredentials(m *wire.Credentials) error {
-	l.credentialsSeen++
-	if l.credentialsSeen > wire.MaxGranted {
+//
+// A reader that has been sent a list may show a grant for each of its groups, so its credentials
+// are bounded by what its key may waste, and not by their number. Empty ones would cost it nothing.
+func (l *link) onCredentials(now time.Time, m *wire.Credentials) error {
+	if !l.listed || len(m.Ops) == 0 {
+		l.credentialsCounted++
+	}
+	if l.credentialsCounted > wire.MaxGranted {
 		return errors.New("too many credentials")
 	}
 	e := l.engine
+	l.credentialsSeen++
+	l.charge(now)
+	if l.credentialsSeen > wire.MaxGranted && l.account.Waste.PaidAt(limit.WastedOps).After(now) {
+		l.turnAway(now.Add(wasteRefill))
+		return nil
+	}
 	l.source.Waste += len(m.Ops)
 	verified, err := e.verifyCredentials(m.Ops)
 	if err != nil {
@@ -122,23 +135,93 @@ func (l *link) onCredentials(m *wire.Credentials) error {
 			all = append(all, v)
 		}
 	}
-	if len(all) == len(l.credentials) || !canKeep(all) {
+	fits, claimed := commonRoom.holds(all), l.claimedGroups(verified)
+	if len(all) == len(l.credentials) || !fits && len(claimed) == 0 {
 		return nil
 	}
-	if access := e.history.Access(l.peer.Key, l.hello.Rules, all); access.Member || access.Until != 0 || access.Noticed {
+	if !sharedRoom.holds(all) {
+		l.turnAway(now)
+		return nil
+	}
+	access := e.history.Access(l.peer.Key, l.hello.Rules, all)
+	showsGrant := access.Member || access.Until != 0 || access.Noticed
+	opensGroup := access.Member && slices.ContainsFunc(claimed, e.permitFor(access).scope.Has)
+	if fits && showsGrant || opensGroup {
 		l.credentials = all
 		l.judge()
+	} else {
+		l.source.Waste += len(l.credentials) // They were looked at again in vain.
 	}
 	return nil
 }
 
-// canKeep bounds a link's credentials in all to what one message may have.
-func canKeep(credentials []op.Verified) bool {
+// claimedGroups lists this device's groups that the peer may not read yet, and in which some credentials give it a grant.
+func (l *link) claimedGroups(credentials []op.Verified) (groups []string) {
+	for _, v := range credentials {
+		grants, _ := v.Op().Body.(op.Grants)
+		for _, g := range grants {
+			mayRead := l.permit.member && l.permit.scope.Has(g.Scope)
+			if g.Key == l.peer.Key && l.engine.own.scope.Has(g.Scope) && !mayRead {
+				groups = append(groups, g.Scope)
+			}
+		}
+	}
+	return groups
+}
+
+// A room bounds the credentials that a link keeps, in all.
+type room struct{ ops, bytes int }
+
+var (
+	// commonRoom is for any credentials, and is what one message may have.
+	commonRoom = room{wire.MaxCredentials, limit.OpBytes}
+	// sharedRoom includes that. The rest of it is only for those that let a member read another of
+	// this device's groups. It has space for one whole message at least, so every link gets further.
+	sharedRoom = room{4 * wire.MaxCredentials, 2 * limit.OpBytes}
+)
+
+func (r room) holds(credentials []op.Verified) bool {
 	size := 0
 	for _, v := range credentials {
 		size += v.Op().Size()
 	}
-	return len(credentials) <= wire.MaxCredentials && size <= limit.OpBytes
+	return len(credentials) <= r.ops && size <= r.bytes
+}
+
+// wasteRefill is about how long a key takes to regain all that limit.WastedOps allows it.
+const wasteRefill = time.Minute
+
+// errRenewal closes a link on which neither side is at fault.
+var errRenewal = errors.New("the peer has more credentials than one link takes, and may show the rest on the next")
+
+// turnAway notes that credentials were not taken, and from when another link could take them.
+func (l *link) turnAway(until time.Time) {
+	if l.renewAt.IsZero() {
+		l.renewAt = until
+		l.reviewReliance()
+	}
+}
+
+// reviewReliance works out whether some group of this device's is open to the peer only by its credentials.
+func (l *link) reviewReliance() {
+	if l.renewAt.IsZero() {
+		return
+	}
+	e := l.engine
+	byLog := e.permitFor(e.history.Access(l.peer.Key, l.hello.Rules, nil))
+	l.reliesOnCredentials = !covers(byLog.scope, l.permit.scope.Intersect(e.own.scope))
+}
+
+// reviewRenewal closes a link that has turned credentials away, since a reader shows each only once
+// on a link. It waits until the log has the grants that were taken, so the next link needs no room for them.
+func (l *link) reviewRenewal(now time.Time) {
+	switch {
+	case l.renewAt.IsZero() || l.reliesOnCredentials:
+	case l.renewAt.After(now):
+		l.engine.wakeBy(l.renewAt)
+	default:
+		l.close(errRenewal)
+	}
 }
 
 func (e *Engine) verifyCredentials(fullForms [][]byte) ([]op.Verified, error) {
@@ -204,9 +287,11 @@ type credential struct {
 
 // credentialFor is for this device's grant in a group, or for its earliest grant if that is the
 // root. It has no operations if there is none that can be shown.
+//
+// Groups may be many, so only the digests of theirs are remembered.
 func (e *Engine) credentialFor(partition string) credential {
 	c, known := e.credentials[partition]
-	if known {
+	if known && (partition == schema.Root || c.digest == [32]byte{}) {
 		return c
 	}
 	if partition == schema.Root {
@@ -219,14 +304,18 @@ func (e *Engine) credentialFor(partition string) credential {
 	} else {
 		c.ops = nil
 	}
-	e.credentials[partition] = c
+	if partition == schema.Root {
+		e.credentials[partition] = c
+	} else {
+		e.credentials[partition] = credential{digest: c.digest}
+	}
 	return c
 }
 
 // showCredentials shows this device's grants to a peer that lets it read less than they allow.
 // The peer may not have heard of them, or may know that they have ended, and will then say how.
 // They are part of the database, so a peer must first show that it has been let in.
-func (l *link) showCredentials() {
+func (l *link) showCredentials(now time.Time, queued int) {
 	e := l.engine
 	if !l.credentialsDue {
 		return
@@ -246,17 +335,31 @@ func (l *link) showCredentials() {
 	}
 	for _, group := range e.own.scope.Groups {
 		isLeftOut := l.asked.Has(group) && !view.Scope().Has(group)
-		if isLeftOut && len(l.shown) < wire.MaxGranted {
-			l.show(e.credentialFor(group))
+		if !isLeftOut || l.shown[e.credentials[group].digest] {
+			continue
 		}
+		if queued+l.out.size() > credentialsWindow {
+			l.credentialsDue = true
+			e.wakeBy(now.Add(tick))
+			return
+		}
+		l.show(e.credentialFor(group))
 	}
 }
 
+// credentialsWindow is how many bytes may wait to be sent on a link before further credentials are put off.
+const credentialsWindow = 1 << 20
+
 func (l *link) show(c credential) {
-	if c.ops != nil && len(l.shown) < wire.MaxGranted && !slices.Contains(l.shown, c.digest) {
-		l.shown = append(l.shown, c.digest)
-		l.out.add(&wire.Credentials{Ops: c.ops})
+	isAllowed := l.started || len(l.shown) < wire.MaxGranted
+	if c.ops == nil || !isAllowed || l.shown[c.digest] {
+		return
 	}
+	if l.shown == nil {
+		l.shown = map[[32]byte]bool{}
+	}
+	l.shown[c.digest] = true
+	l.out.add(&wire.Credentials{Ops: c.ops})
 }
 
 // insiderProof shows that sender has read the genesis, and is good only between these two keys.

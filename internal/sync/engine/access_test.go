@@ -233,3 +233,40 @@ func TestAFormerMemberAsksForItsLostGroupThoughItsListIsOpenedAgain(t *testing.T
 		}
 	}
 }
+
+func TestAStrangerMayShowOnlyAFewCredentials(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	member, stranger := net.Add(), net.Add()
+	member.Allow(stranger.Author.Key(), history.Access{Reason: "who are you?"})
+	stranger.Tamper = unchanged
+	line(net, member, stranger)
+	shown := &wire.Credentials{Ops: [][]byte{stranger.Author.Next().Op().Encode()}}
+	stranger.Inject(member, slices.Repeat([]wire.Message{shown}, wire.MaxGranted+1)...)
+	net.Run(time.Second)
+	if !blamed(member) {
+		t.Error("it went unpunished")
+	}
+}
+
+func TestCredentialsAreNotCheckedBeyondWhatAKeyMayWaste(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	member, flooder := net.Add(), net.Add()
+	flooder.Tamper = unchanged
+	line(net, member, flooder)
+	encoded := flooder.Author.Next().Op().Encode()
+	full := &wire.Credentials{Ops: slices.Repeat([][]byte{encoded}, wire.MaxCredentials)}
+	for range int(limit.WastedOps.Burst) / wire.MaxCredentials * 5 / 4 {
+		flooder.Inject(member, full)
+		net.Run(5 * time.Millisecond) // or the flooder's own engine would close a link with so much unsent
+	}
+	// This one would be blamed if it were looked at.
+	flooder.Inject(member, full, full, full, &wire.Credentials{Ops: [][]byte{{0}}})
+	net.Run(30 * time.Second)
+	if len(member.Dropped)+len(flooder.Dropped) > 0 {
+		t.Fatal("the last credential was checked, or the link was closed before the key had paid")
+	}
+	net.Until(2*time.Minute, "the link is renewed", func() bool { return len(member.Dropped) > 0 })
+	if blamed(member) {
+		t.Error("the renewal blamed the peer")
+	}
+}

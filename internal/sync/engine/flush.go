@@ -94,6 +94,7 @@ func (l *link) review(now time.Time) {
 	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
 	l.reviewList(now)
 	l.reviewMemory(now)
+	l.reviewRenewal(now)
 }
 
 // reviewMemory closes a link that has long kept memory which it earned before it stalled. Otherwise
@@ -130,7 +131,7 @@ func (l *link) fill(now time.Time, queued int) {
 		l.pong = nil
 	}
 	asReader, asSender := l.inDebt(now)
-	l.sendRequests(now, asSender)
+	l.sendRequests(now, queued, asSender)
 	if l.greeted() && !asReader {
 		l.sendNotices(now, queued)
 		l.serve(now, queued)

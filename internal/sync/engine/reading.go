@@ -38,8 +38,8 @@ type reading struct {
 	provedInsider bool   // it has shown that it has read the genesis
 	showedOurs    bool   // we have answered a refusal with our credentials
 
-	credentialsDue bool       // its list or our grants have changed since we last looked for any to show
-	shown          [][32]byte // the digests of those that it has been shown
+	credentialsDue bool              // its list or our grants have changed since we last looked for any to show
+	shown          map[[32]byte]bool // the digests of those that it has been shown
 
 	resuming bool      // it has been unchoked, and is being opened afresh
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
@@ -278,9 +278,9 @@ func (l *link) compareHeads(now time.Time) {
 const tipsBytesPerWaste = 32
 
 // sendRequests sends all that we ask of the peer, but credit.
-func (l *link) sendRequests(now time.Time, inDebt bool) {
+func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 	out := &l.out
-	l.showCredentials()
+	l.showCredentials(now, queued)
 	l.askForNotices(now)
 	l.sendProbe()
 	out.set(l.list.AppendPulls(out.bytes))

@@ -22,9 +22,16 @@ type sending struct {
 	// wantsChanged is set until the peer's permit has been worked out for that.
 	wantsChanged bool
 
-	credentials     []op.Verified // that show the peer to be a member, or a former one
-	credentialsSeen int           // the number of Credentials messages
-	grantsShown     []string      // the groups for which the peer has been sent a Granted
+	credentials        []op.Verified // that show the peer to be a member, or a former one
+	credentialsSeen    int           // the number of Credentials messages
+	credentialsCounted int           // and of those that were empty, or came before any list
+	grantsShown        []string      // the groups for which the peer has been sent a Granted
+
+	// renewAt is zero unless credentials have been turned away: see reviewRenewal.
+	renewAt             time.Time
+	reliesOnCredentials bool
+
+	listed bool // the peer has been sent a Start
 
 	stating
 
@@ -62,7 +69,7 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 	case *wire.Tips:
 		l.onTips(now, m)
 	case *wire.Credentials:
-		return l.onCredentials(m)
+		return l.onCredentials(now, m)
 	case *wire.Credit:
 		return l.feed.OnCredit(m)
 	case *wire.Pull:
@@ -178,6 +185,7 @@ func (l *link) answerOpening(now time.Time) {
 		terms.From, terms.Held = tips.First(sampler), tips
 	}
 	l.showGrants(terms)
+	l.listed = true
 	start := wire.Start{First: l.feed.Start(terms), Scope: sampler.View.Scope()}
 	if terms.Until != 0 {
 		// The reader may have a later grant than those known here, which it shows only to an insider.

@@ -23,7 +23,7 @@ const (
 	MaxSamples         = 256                    // in a Locate or a Checkpoints
 	MaxTips            = 4096                   // in one part of Tips
 	MaxCredentials     = 64                     // operations in a Credentials or a Granted
-	MaxGranted         = 16                     // Granted messages on one link, and likewise Credentials
+	MaxGranted         = 16                     // Granted messages on one link, and likewise Credentials that are empty or precede any Start
 	MaxRounds          = 8                      // in a Standing
 	MaxDoubt           = 16                     // in a Standing
 	MaxRuns            = 4096                   // in a Pull
