@@ -255,11 +255,10 @@ func (e *epoch) judgeState(m *model.Model, ev *record.Event) {
 		for _, head := range m.Heads() {
 			want = append(want, short(head))
 		}
-		// Whether the heads should have those of other groups is for a story to say.
-		followed := func(heads []string) []string {
-			return slices.DeleteFunc(slices.Sorted(slices.Values(heads)), func(id string) bool { return e.j.isForeign(id, e.replica) })
-		}
-		e.hold(record.SameHash, ev.Name == hash && slices.Equal(followed(ev.Heads), followed(want)), ev,
+		// The heads are only those of what the replica follows.
+		want = slices.DeleteFunc(want, func(id string) bool { return e.j.isForeign(id, e.replica) })
+		slices.Sort(want)
+		e.hold(record.SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
 		e.hold(record.Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
 	case record.Final:
