@@ -498,3 +498,24 @@ A second reviewer, who made none of these changes, read their diffs.
 | The generators of `TestAgreesWithReplay` and of the scenarios craft dots, entries and anchors | Sound. Causes may now name operations outside the past too. The replay works out anchors by itself. It shares `Seen.Covers` with the fold, and has one author and no groups, so [a search with groups](stamps-and-theft.md#groups) was added |
 
 The other generators, the vectors and the outside check's liars were not read.
+
+## The remaining changes, and the outside check's own
+
+A reviewer who made none of these changes read their diffs. The changed tests were not run again for this, except as said.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/node/repair_test.go | `TestAValueInATornWriteCannotKeepAReplicaUnsynced` shares `tearImitation` | As strict. It has the same frame, guesses, tear and assertion |
+| internal/cli/testdata/copy.txtar, own-files.txtar | More cases | Only additions |
+| internal/node/disaster_test.go, groups_random_test.go | Split up for two wider searches | As strict. The old tests have the same steps in the same order, and the same draws. The new hooks do nothing in them |
+| internal/core/ledger/random_test.go, internal/history/history_test.go | A mode that speculates, and a fixture that takes a schema | As strict. Without that mode nothing more is drawn, and the old fixture has the old schema |
+| internal/testing/sim/twins_test.go, internal/transport/peering/groups_test.go | A name and a seed became parameters | As strict. The old callers pass the old values |
+| internal/testing/sim/bug_both_seem_revoked_test.go | A second marked test | The first is as it was |
+| internal/store/tables/wild_test.go | The new argument of `Naming` | No assertion changed |
+| e2e/field/liars_test.go | The reproduction of planted-grant-arrives-first moved here | Word for word |
+| internal/core/ledger/bug_broken_trace_cancels_work_test.go, drop_test.go | The case of a drop has a real drop, in place of an empty replica | Right, and as strict for a drop: nothing may be cancelled. The other case is unchanged. But the empty replica also stood for a restored device, which still cancels, and **no marked test shows that now** |
+| check/judge/start.go | `catches-up` excuses an early unsynced read only after the loss of every peer | Stricter in whom it excuses. It is wider in one way: a peer that lied or lost its log used to forbid the excuse. The read must still have all that the others had shown |
+| check/model/model.go | `own-writes` tries the worst verdicts | It no longer depends on the verdicts of the moment. It tries one anchor at a time, and not their combinations |
+| check/liar/groups.go, check/judge/epoch.go, end.go, check/local/local.go | "An operation of another group" goes in a file again | Wider in what is tried. But the judge **was less strict:** it passed over such an operation among a status's heads, also after [that bug](bugs/heads-of-unfollowed-groups.md) was fixed. It now demands the exact heads again. That change is this reviewer's own, and passed a run of that attack by every delivery |
+| check/replica/replica.go, check/agent/disk.go, check/judge/epoch.go | A disk that refuses an export is read after accepting the loss | Sound. It needs damage, and a write of the replica's own that was there before and is gone. What is read is judged as before |
+| check/liar/liar.go, eavesdropper.go, groups.go, check/local/authority.go, check/model/policy.go | Inserts set the added columns; `Heard`; more attacks; rounds with spares | Only additions. The old attacks keep their places, and the old rounds draw nothing more |
