@@ -513,7 +513,7 @@ A reviewer who made none of these changes read their diffs. The changed tests we
 | internal/testing/sim/bug_both_seem_revoked_test.go | A second marked test | The first is as it was |
 | internal/store/tables/wild_test.go | The new argument of `Naming` | No assertion changed |
 | e2e/field/liars_test.go | The reproduction of planted-grant-arrives-first moved here | Word for word |
-| internal/core/ledger/bug_broken_trace_cancels_work_test.go, drop_test.go | The case of a drop has a real drop, in place of an empty replica | Right, and as strict for a drop: nothing may be cancelled. The other case is unchanged. But the empty replica also stood for a restored device, which still cancels, and **no marked test shows that now** |
+| internal/core/ledger/bug_broken_trace_cancels_work_test.go, drop_test.go | The case of a drop has a real drop, in place of an empty replica | Right, and as strict for a drop: nothing may be cancelled. The other case is unchanged. But the empty replica also stood for a restored device, which still cancels. **That case was lost,** and this reviewer has put it back in the marked test, under its true name |
 | check/judge/start.go | `catches-up` excuses an early unsynced read only after the loss of every peer | Stricter in whom it excuses. It is wider in one way: a peer that lied or lost its log used to forbid the excuse. The read must still have all that the others had shown |
 | check/model/model.go | `own-writes` tries the worst verdicts | It no longer depends on the verdicts of the moment. It tries one anchor at a time, and not their combinations |
 | check/liar/groups.go, check/judge/epoch.go, end.go, check/local/local.go | "An operation of another group" goes in a file again | Wider in what is tried. But the judge **was less strict:** it passed over such an operation among a status's heads, also after [that bug](bugs/heads-of-unfollowed-groups.md) was fixed. It now demands the exact heads again. That change is this reviewer's own, and passed a run of that attack by every delivery |

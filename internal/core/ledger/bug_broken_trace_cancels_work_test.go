@@ -19,11 +19,15 @@ func TestBugKeepingThroughAnOperationKeepsEarlierWorkBeyondABrokenTrace(t *testi
 	device := g.replica(t)
 	north := device.Do(steward.Signer, grant("newcomer", "volunteer", "north"))
 	device.Do(steward.Signer, grant("newcomer", "volunteer", "south"))
-	last := device.Do(steward.Signer, op.Merge{})
 
-	r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{north, last})...)
-	revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
-	if r.Cancelled().Has(r.Pos(north)) {
-		t.Error("the revoker lacks a write that lies between: the earlier work is cancelled")
+	for name, last := range map[string]op.Verified{
+		"the revoker lacks a write that lies between": device.Do(steward.Signer, op.Merge{}),
+		"the device was restored without the north":   g.replica(t).Do(steward.Signer, op.Merge{}),
+	} {
+		r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{north, last})...)
+		revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+		if r.Cancelled().Has(r.Pos(north)) {
+			t.Errorf("%s: the earlier work is cancelled", name)
+		}
 	}
 }
