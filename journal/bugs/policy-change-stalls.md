@@ -8,7 +8,7 @@
 
 **Fix.** If a policy change, or the mark that brings one into force, would have more than 512 KB of allowance's worth of operations read, that is done in the speculation, on another goroutine. So it is for a proposal that is submitted or reviewed. No verdict is carried over from there, since verdicts depend on what else has come. The ledger is handed only facts that never change: which saved operations are no ancestors of the change, and whether some versions affect or forbid a saved write (`ledger/findings.go`). It then judges as before, and reads only the writes that have no answer. The answers are ignored if another version has taken the change's number.
 
-**Test.** `TestTheRowsThatAPolicyChangeBarsAreNotJudgedUnderTheLock` in internal/core/ledger/speculate_test.go has the first reproduction, and also measures the save. If the answers are not handed over, it fails with "saving it allocates 26595152 bytes, and a revocation of the same writes 565736". `TestWhatWasReadForOnePolicyChangeIsNotUsedForAnother` holds the numbering, and `TestRandomHistories` now speculates on policy changes too, and compares with the model.
+**Test.** `TestTheRowsThatAPolicyChangeBarsAreNotJudgedUnderTheLock` in internal/core/ledger/speculate_test.go has the first reproduction, and also measures the save. If the answers are not handed over, it fails with "saving it allocates 26595152 bytes, and a revocation of the same writes 565736". `TestWhatWasReadForOnePolicyChangeIsNotUsedForAnother` holds the numbering, and `TestRandomHistories` now speculates on policy changes too, and compares with the model. The benchmark above now gave 0.15 s, in one run on a less busy machine.
 
 **Cost.** Such a change is saved later, even if it bars nothing. The save still reads the record of each operation that it cancels, for its parents, as a revocation's does. The rows are still judged under the lock if another schema change overtakes the speculation, or if the change passes unexamined in a backlog of barriers.
 
