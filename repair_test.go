@@ -377,13 +377,14 @@ func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
 			if strings.HasPrefix(damage, "two bits") {
 				decay(dir, "spoilt")
 			}
+			zeroFile(dir, "ops.times")
 
 			hq = openOffline(t, dir)
 			carry(t, phone, hq)
 			eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
 			if damage == "the kept times" {
-				path := filepath.Join(dir, "first-received")
-				must(0, os.WriteFile(path, make([]byte, len(must(os.ReadFile(path)))), 0o600))
+				zeroFile(dir, "first-received")
+				zeroFile(dir, "first-received.copy")
 			}
 			since := func(when time.Time) tidewatch.Effect {
 				return must(hq.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), Since: when}}))
@@ -422,4 +423,38 @@ func TestARepairFetchesLostParentsOverASlowLink(t *testing.T) {
 	must(0, phone.Resume())
 	must(0, phone.AddPeer(slowLink(t, must(founder.Status()).Addrs[0], 25_000)))
 	awaitOp(t, founder, unsent)
+}
+
+func zeroFile(dir, name string) {
+	path := filepath.Join(dir, name)
+	must(0, os.WriteFile(path, make([]byte, len(must(os.ReadFile(path)))), 0o600))
+}
+
+// A revocation by a time keeps what the replica had received by then. Two bad bits hit the last such write.
+func TestARevocationByTimeKeepsAWriteWhoseFrameIsDestroyed(t *testing.T) {
+	hq, dir := foundNotes(t)
+	phone, _ := enrolClerk(t, hq)
+	addNote(t, phone, 1, "spoilt, "+decaying)
+	carry(t, phone, hq)
+	time.Sleep(20 * time.Millisecond)
+	theft := time.Now()
+	time.Sleep(20 * time.Millisecond)
+	addNote(t, phone, 2, "stolen")
+	carry(t, phone, hq)
+	must(0, hq.Close())
+	decay(dir, decaying)
+	decay(dir, "spoilt")
+
+	hq = openOffline(t, dir)
+	carry(t, phone, hq)
+	eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
+	for _, damaged := range []string{"", "first-received"} {
+		if damaged != "" {
+			zeroFile(dir, damaged)
+		}
+		effect := must(hq.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), Since: theft}}))
+		if effect.Cancelled != 1 || effect.Warning != "" {
+			t.Errorf("one operation came after that time, and the revocation would cancel %d, with the warning %q", effect.Cancelled, effect.Warning)
+		}
+	}
 }

@@ -1,11 +1,15 @@
 # destroyed-time-cuts-early: if damage has destroyed the time at which a write was received, revoking by a later time cancels it
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Two bad bits hit the last write before a theft. After the repair, a revocation by the time of the theft would cancel that write too. It warned that it might.
 
 **Cause.** The damaged frame had the only copy of that time, and no peer knows it. The write gets the time of the next sound frame.
 
-**What was tried.** [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md) works the time out after one bad bit, and warns otherwise. To take the earlier neighbour's time would keep a thief's write instead. A second copy of every time would mend it, and was not built. `keep_through` gives the right cut.
+**Fix.** Each save also writes its operations' ids and times to `ops.times`, where a repair finds those of the frames that are destroyed. A start fills in what a crash took from that file's end. `first-received`, which keeps the times after a repair, has a second copy too.
 
-**Test.** `TestBugARevocationByTimeCancelsAWriteWhoseTimeIsDestroyed` in bug_destroyed_time_cuts_early_test.go is expected to fail.
+**Test.** `TestARevocationByTimeKeepsAWriteWhoseFrameIsDestroyed` in repair_test.go, which is the reproduction, and also damages `first-received`. Without the fix the reproduction fails with "the revocation would cancel 2".
+
+**Cost.** 24 bytes an operation, and one write for each save, which is not fsynced. If both copies of a time are lost, as when a power cut takes one and damage the other before the next start, nothing has that time. The revocation then warns, as before.
+
+**Attempts to break it.** None yet.

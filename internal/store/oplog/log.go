@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // A Pos is an operation's place in the log, from 1. Zero means none.
@@ -48,6 +49,7 @@ type Log struct {
 	stamps           stamps
 	controlOps       []Pos
 	ownTips          tipBook
+	timeCopies       disk.File // see timesFile
 
 	undo      []chainUndo
 	refusal   error // why the next Sync must fail
@@ -314,5 +316,5 @@ func (l *Log) release() error {
 	l.err.CompareAndSwap(nil, new(fmt.Errorf("use the log: %w", fs.ErrClosed)))
 	l.ids.runs.close()
 	l.ownTips.close()
-	return errors.Join(l.log.Close(), l.index.Close())
+	return errors.Join(l.log.Close(), l.index.Close(), l.timeCopies.Close())
 }

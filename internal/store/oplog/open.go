@@ -120,11 +120,12 @@ func open(folder disk.FS, o Options) (*Log, error) {
 // A recovery is a Log being opened.
 type recovery struct {
 	*Log
-	file     frameReader
-	sectors  *sectorReader // what file reads through
-	old      *checkpoint   // may be nil, or another log's
-	resumed  bool          // from old; otherwise the caches are being rebuilt
-	lastSync int64         // the offset of the last Sync that was replayed, if any
+	file      frameReader
+	sectors   *sectorReader // what file reads through
+	old       *checkpoint   // may be nil, or another log's
+	resumed   bool          // from old; otherwise the caches are being rebuilt
+	lastSync  int64         // the offset of the last Sync that was replayed, if any
+	timesSize int64         // the length of timesFile before the replay
 
 	endsAtBadBit bool  // the frame at which the replay stopped has one
 	mended       frame // the header of that frame, as it was
@@ -160,11 +161,18 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 		log.Close()
 		return nil, err
 	}
+	times, err := openSeries(folder, timesFile, o.partBytes)
+	if err != nil {
+		log.Close()
+		index.Close()
+		return nil, err
+	}
 	s := &store{fs: folder, log: log, index: index, ids: &idIndex{runs: &runSet{}}, cacheLimit: o.CachedEntries}
 	l := &Log{
 		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
 		files:            s,
 		opts:             o,
+		timeCopies:       times,
 		ownTips:          tipBook{folder: folder, slots: map[Author]int{}},
 		partitionNumbers: map[string]Context{},
 		contextNumbers:   map[context]Context{},
@@ -176,6 +184,9 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 func (r *recovery) run() error {
 	size, err := r.log.Size()
 	if err != nil {
+		return err
+	}
+	if r.timesSize, err = r.timeCopies.Size(); err != nil {
 		return err
 	}
 	r.sectors = &sectorReader{file: r.log, size: size, bad: map[int64]bool{}}
@@ -403,6 +414,7 @@ func (r *recovery) replay() error {
 		}
 		if f.isLast() {
 			r.lastSync = r.end
+			r.restoreTimes(f.received())
 			r.ownTips.commit(r.len)
 			r.commit(frameID{offset, f.sum()}, offset+f.size())
 		}
@@ -514,6 +526,9 @@ func (r *recovery) settle() error {
 		sweepRuns(r.fs, r.ids.runs.runs)
 	}
 	if err := r.cutIndex(); err != nil {
+		return err
+	}
+	if err := r.cutTimes(); err != nil && !disk.IsFull(err) { // The next Syncs write over what stays.
 		return err
 	}
 	if err := r.settleOwnTips(); err != nil {

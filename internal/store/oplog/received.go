@@ -20,7 +20,7 @@ import (
 //	checksum  4
 //
 // Where times are lost, a record gives the interval that they lay in. It has the end in place of the
-// id, the start in place of the time, and a checksum with another seed.
+// id, the start in place of the time, and a checksum with another seed. The file is mirrored.
 const (
 	receivedFile  = "first-received"
 	receivedBytes = 24
@@ -38,7 +38,7 @@ type receivedWriter struct {
 }
 
 func appendToReceived(folder disk.FS, earliest int64) (*receivedWriter, error) {
-	file, err := folder.Open(receivedFile)
+	file, err := disk.OpenMirrored(folder, receivedFile)
 	if err != nil {
 		return nil, err
 	}
@@ -52,8 +52,13 @@ func appendToReceived(folder disk.FS, earliest int64) (*receivedWriter, error) {
 }
 
 func (w *receivedWriter) add(author op.Key, id op.ID, received int64) {
-	b := append(append(w.out.AvailableBuffer(), author[:4]...), id[:8]...)
-	w.out.Write(appendChecksum(le.AppendUint64(b, uint64(max(received, w.earliest))), 0, 0))
+	w.out.Write(appendTime(w.out.AvailableBuffer(), author, id, max(received, w.earliest)))
+}
+
+func appendTime(b []byte, author op.Key, id op.ID, received int64) []byte {
+	start := len(b)
+	b = append(append(b, author[:4]...), id[:8]...)
+	return appendChecksum(le.AppendUint64(b, uint64(received)), start, 0)
 }
 
 // addGap records that some operations were received between two times, and that it is not known when.
@@ -120,35 +125,57 @@ func (f *FirstReceived) Of(id op.ID, received int64) int64 {
 // FirstReceived reads the times for one key. They are empty unless the log has been cut.
 func (l *Log) FirstReceived(author op.Key) (*FirstReceived, error) {
 	times := &FirstReceived{byID: map[uint64]int64{}}
-	if found, err := disk.Exists(l.fs, receivedFile); !found {
-		return times, err
+	var copies []io.Reader
+	for _, name := range []string{receivedFile, receivedFile + disk.CopySuffix} {
+		found, err := disk.Exists(l.fs, name)
+		if err != nil {
+			return times, err
+		}
+		if !found {
+			continue
+		}
+		file, err := l.fs.Open(name)
+		if err != nil {
+			return times, err
+		}
+		defer file.Close()
+		sectors, err := disk.NewSectorReader(file)
+		if err != nil {
+			return times, err
+		}
+		copies = append(copies, bufio.NewReaderSize(sectors, 1<<20))
 	}
-	file, err := l.fs.Open(receivedFile)
-	if err != nil {
-		return times, err
-	}
-	defer file.Close()
-	sectors, err := disk.NewSectorReader(file)
-	if err != nil {
-		return times, err
-	}
-	in, record := bufio.NewReaderSize(sectors, 1<<20), make([]byte, receivedBytes)
+	record := make([]byte, receivedBytes)
 	for isSpoilt := false; ; {
-		if _, err := io.ReadFull(in, record); err != nil { // That is the end, which a crash may have torn.
+		isRead, isSound := false, false
+		for _, in := range copies {
+			if _, err := io.ReadFull(in, record); err == nil {
+				isRead = true
+				isSound = isSound || times.take(record, author)
+			}
+		}
+		if !isRead { // That is the end, which a crash may have torn.
 			return times, nil
 		}
-		received := int64(le.Uint64(record[12:]))
-		if _, isTime := checked(record, 0); isTime {
-			if [4]byte(record) == [4]byte(author[:]) {
-				var id op.ID
-				copy(id[:], record[4:12])
-				times.byID[le.Uint64(id[:])] = times.Of(id, received)
-			}
-		} else if _, isGap := checked(record, gapSeed); isGap {
-			times.gaps = append(times.gaps, interval{received, int64(le.Uint64(record[4:]))})
-		} else if !isSpoilt {
+		if !isSound && !isSpoilt {
 			isSpoilt = true
 			times.gaps = append(times.gaps, interval{0, math.MaxInt64})
 		}
 	}
+}
+
+// take adds what a record says of a key, and reports whether the record is sound.
+func (f *FirstReceived) take(record []byte, author op.Key) bool {
+	received := int64(le.Uint64(record[12:]))
+	if _, isGap := checked(record, gapSeed); isGap {
+		f.gaps = append(f.gaps, interval{received, int64(le.Uint64(record[4:]))})
+		return true
+	}
+	_, isTime := checked(record, 0)
+	if isTime && [4]byte(record) == [4]byte(author[:]) {
+		var id op.ID
+		copy(id[:], record[4:12])
+		f.byID[le.Uint64(id[:])] = f.Of(id, received)
+	}
+	return isTime
 }

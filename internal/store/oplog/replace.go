@@ -20,7 +20,7 @@ const (
 
 // ownName matches the names of the files of a log and of its indexes. The folder may hold the
 // user's files too, so nothing is removed or renamed for the mere beginning of its name.
-var ownName = regexp.MustCompile(`^ops\.((log|index)(\.part-\d{6,})?|ids\.\d+-\d+|checkpoint(\.tmp)?|latest|damaged)$`)
+var ownName = regexp.MustCompile(`^ops\.((log|index|times)(\.part-\d{6,})?|ids\.\d+-\d+|checkpoint(\.tmp)?|latest|damaged)$`)
 
 // Replace puts a new log in place of the folder's, which must be closed. Fill is given
 // the old one, and the new one empty. A crash or a failure leaves one or the other, whole.

@@ -232,6 +232,11 @@ func (s *salvager) noteTime(e Entry, by int64) bool {
 	if s.times == nil {
 		return true
 	}
+	record, isCopied := s.copiedTime(s.next)
+	if isCopied && (e.ID == op.ID{} || [8]byte(record[4:]) == [8]byte(e.ID[:])) {
+		s.times.out.Write(record)
+		return true
+	}
 	isExact := by == s.lastTime
 	if f := s.mended; f != nil && f.first() <= s.next && s.next < f.first()+f.count() {
 		by, isExact = f.received(), true

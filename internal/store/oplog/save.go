@@ -22,6 +22,7 @@ type Flush struct {
 	log        *Log
 	frames     []byte  // the staged frames, which belong at log.end
 	last       frameID // the last of those
+	times      []byte  // the staged operations' records for timesFile
 	checkpoint bool    // a checkpoint is due once the frames are saved
 	err        error
 }
@@ -36,6 +37,7 @@ func (l *Log) Seal(nowMs int64) *Flush {
 		return f
 	}
 	f.frames = l.recent[l.end-l.recentAt:]
+	f.times = l.stagedTimes(nowMs)
 	for at := int64(0); at < int64(len(f.frames)); {
 		next := frame(f.frames[at:])
 		next.seal(l.end+at, nowMs, next.size() == int64(len(next)))
@@ -57,6 +59,7 @@ func (f *Flush) Save() {
 		return
 	}
 	l.writeReceipt(l.len, l.end+int64(len(f.frames)))
+	l.writeTimes(f.times)
 	l.ownTips.commit(l.len)
 	_ = l.ownTips.save() // The operations are durable even if this fails, and the next Sync tries again.
 	f.checkpoint = l.checkpointer.due(l.len, l.end+int64(len(f.frames)))
