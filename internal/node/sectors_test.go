@@ -102,7 +102,9 @@ func TestARetryDoesNotWriteTwiceAfterDamageToTheRequestIDs(t *testing.T) {
 	a.Close()
 	flipped := a.fs.Kill()
 	flipped.Flip("requests", 100, 0)
-	for damage, fs := range map[string]disk.FS{"a bad bit": flipped, "a bad sector": spoilSector(a.fs.Kill(), "requests", 1)} {
+	flipped.Flip("requests.copy", 100, 0)
+	unreadable := spoilSector(a.fs.Kill(), "requests", 1) // The copy has the same bytes there, and so fails too.
+	for damage, fs := range map[string]disk.FS{"a bad bit": flipped, "a bad sector": unreadable} {
 		r, snapshot, err := replica.Open(fs, a.config.Signer, replica.Options{RequestLag: 8})
 		must(0, err)
 		for i, want := range first {

@@ -1,11 +1,15 @@
 # damaged-slot-forgets-answer: after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A `DELETE` with a request id found no row. A row was inserted, one bit of `requests` went bad, and after a restart the retry deleted the row.
 
 **Cause.** The file is the only copy of an answer that has no note in the log: that of a grant or another action, of a write that changed nothing, or of one that came back through a repair.
 
-**What was tried.** [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md) recovers all other answers. A second copy of each slot, in another sector, would mend these. It was not built.
+**Fix.** Every slot is written and fsynced in `requests.copy` too. A start takes each slot from the copy in which it is sound, and writes it to both again.
 
-**Test.** `TestBugARetryOfAWriteThatChangedNothingActsAfterDamage` in internal/store/replica/bug_damaged_slot_forgets_answer_test.go is expected to fail.
+**Test.** `TestARetryOfAWriteThatChangedNothingOutlastsDamage` in internal/store/replica/replica_test.go, which is the reproduction, and then damages the other copy. Without the fix the retry deletes the row. The tests of [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md) now damage both copies.
+
+**Cost.** One more fsync for each save that has a request id, and twice the space. An answer with no note in the log is still lost if its slot is damaged in both files between two starts.
+
+**Attempts to break it.** None yet.

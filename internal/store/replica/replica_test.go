@@ -196,7 +196,7 @@ func TestRequestIDsAreBounded(t *testing.T) {
 				known += id
 			}
 		}
-		if known != "aefg" || fs.Used() != 4*answerBytes {
+		if known != "aefg" || fs.Used() != 2*4*answerBytes {
 			t.Errorf("remembers %q in %d bytes", known, fs.Used())
 		}
 	}
@@ -521,6 +521,7 @@ func TestAnswersThatAreRecoveredKeepTheirAgeInTheRing(t *testing.T) {
 	d.exec(`DELETE FROM stock`)
 	for _, i := range []int64{requests - 2, requests - 1} {
 		d.fs.Flip(requestsFile, i%capacity*answerBytes, 0)
+		d.fs.Flip(requestsFile+disk.CopySuffix, i%capacity*answerBytes, 0)
 	}
 	d.requests = must(openRequests(d.fs, capacity, 1))
 	must(0, d.requests.recover(d.Ledger))
@@ -544,4 +545,23 @@ func TestACommitLetsNobodyInOnceItHasPublished(t *testing.T) {
 		wait()
 	}
 	b.pull(a)
+}
+
+// The first try finds no row, and so leaves no note in the log. Its retry must not delete a row that has come since.
+func TestARetryOfAWriteThatChangedNothingOutlastsDamage(t *testing.T) {
+	d := foundDevice(t)
+	try := func() {
+		x := &txn{id: "once", sql: `DELETE FROM stock`}
+		must(0, errors.Join(d.group(x), x.err))
+	}
+	try()
+	d.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
+	// The first start mends the first copy, so that it can stand in for the second.
+	for _, name := range []string{requestsFile, requestsFile + disk.CopySuffix} {
+		fs := d.fs.Kill()
+		fs.Flip(name, 0, 0)
+		d = openDevice(t, fs, founder)
+		try()
+		d.wantStock(`[["a" 1]]`)
+	}
 }

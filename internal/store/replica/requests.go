@@ -77,7 +77,8 @@ func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 	return a, a.serial > 0 && binary.LittleEndian.Uint32(b[60:]) == crc32.ChecksumIEEE(b[:60])
 }
 
-// requests remembers the latest answers, in a file used as a ring.
+// requests remembers the latest answers, in a file used as a ring. The file is mirrored,
+// since many answers are nowhere else.
 //
 // No operation may be durable without its answer, or a retry would write twice.
 // So the ring is fsynced before the log is. Row changes also carry theirs into the log
@@ -93,7 +94,8 @@ type requests struct {
 	unsynced []answer // in the log, and perhaps not in the ring; oldest first
 	byKey    map[requestKey]answer
 	bySlot   map[uint64]requestKey
-	spoilt   []uint64 // the slots of the file that held no sound answer when it was opened
+	spoilt   []uint64 // the slots that held no sound answer in either copy when the file was opened
+	single   []answer // the answers that only one copy held then
 }
 
 func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
@@ -102,17 +104,38 @@ func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading request ids: %w", err)
 	}
-	for slot := range uint64(len(b) / answerBytes) {
-		if a, ok := decodeAnswer([answerBytes]byte(b[slot*answerBytes:])); ok {
-			r.remember(a)
-		} else {
+	second, err := readSectors(folder, requestsFile+disk.CopySuffix)
+	if err != nil {
+		return nil, fmt.Errorf("reading request ids: %w", err)
+	}
+	for slot := range uint64(max(len(b), len(second)) / answerBytes) {
+		a, isSound := answerAt(b, slot)
+		copied, isCopySound := answerAt(second, slot)
+		if !isSound && !isCopySound {
 			r.spoilt = append(r.spoilt, slot)
+			continue
+		}
+		isMirrored := isSound && isCopySound && a == copied
+		if !isSound {
+			a = copied
+		}
+		r.remember(a)
+		if !isMirrored {
+			r.single = append(r.single, a)
 		}
 	}
 	if err := r.loadWarnings(); err != nil {
 		return nil, fmt.Errorf("reading request ids: %w", err)
 	}
 	return r, nil
+}
+
+// answerAt decodes one slot of a copy of the ring, which may end before it.
+func answerAt(ring []byte, slot uint64) (a answer, ok bool) {
+	if slot >= uint64(len(ring)/answerBytes) {
+		return answer{}, false
+	}
+	return decodeAnswer([answerBytes]byte(ring[slot*answerBytes:]))
 }
 
 // readSectors returns a file's contents, with zeros for each sector that keeps failing,
@@ -183,6 +206,7 @@ func (r *requests) add(a answer) answer {
 
 // recover reads the answers at the log's end.
 func (r *requests) recover(l *ledger.Ledger) error {
+	r.mendCopies()
 	log := l.Log()
 	after := log.Len() - min(log.Len(), r.lag)
 	// Spoilt slots may have held the latest answers, which must again be the last to leave the ring.
@@ -198,6 +222,16 @@ func (r *requests) recover(l *ledger.Ledger) error {
 		r.recall(l.Memo(p, record), log.ID(p), p)
 	}
 	return cmp.Or(log.Err(), r.refill(l))
+}
+
+// mendCopies gives each answer that has lost a copy its second again. If that fails, the next start tries.
+func (r *requests) mendCopies() {
+	isReplaced := func(a answer) bool { return r.bySlot[r.slot(a)] != a.key || a.serial+r.capacity <= r.serial }
+	answers := slices.DeleteFunc(r.single, isReplaced)
+	r.single = nil
+	if len(answers) > 0 && r.write(answers) == nil {
+		_ = r.file.Sync()
+	}
 }
 
 // refill puts in the ring's spoilt slots the latest answers that the log has and the ring lacks.
@@ -364,7 +398,7 @@ func (r *requests) open() error {
 	if r.file != nil {
 		return nil
 	}
-	file, err := r.folder.Open(requestsFile)
+	file, err := disk.OpenMirrored(r.folder, requestsFile)
 	if err != nil {
 		return err
 	}
