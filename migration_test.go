@@ -420,6 +420,39 @@ func TestRespellingFollowsTheScopeOfEachName(t *testing.T) {
 	}
 }
 
+// Both founders add one.line, and each joins its own to log.line.
+func TestAJoinByNameKeepsItsColumnInAMerge(t *testing.T) {
+	for _, query := range []string{
+		`SELECT log.line FROM one NATURAL JOIN log`,
+		`SELECT log.line FROM one JOIN log USING (line)`,
+		`SELECT line FROM log JOIN main.one USING (line) WHERE one.line = line AND one.id = 1`,
+		`SELECT line FROM log FULL JOIN one AS x USING (line) WHERE x.id = 1`,
+		`SELECT line FROM (SELECT * FROM one NATURAL JOIN log)`,
+		`SELECT log.line FROM (SELECT * FROM one) NATURAL JOIN log`,
+		`SELECT line FROM (SELECT line FROM one) x JOIN log USING (line)`,
+		`SELECT log.line FROM all_@ JOIN log USING (line)`,
+		`WITH x AS (SELECT * FROM one) SELECT x.line FROM x NATURAL JOIN log`,
+		`SELECT line FROM one x NATURAL JOIN one y`,
+	} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+				CREATE VIEW all_@ AS SELECT * FROM one
+				CREATE VIEW of_@ AS `+query)
+			play(t, db, `INSERT INTO one (id) VALUES (1)
+				INSERT INTO log VALUES ('a'), ('b')
+				SELECT * FROM of_a UNION ALL SELECT * FROM of_b => [["a"] ["b"]]`)
+		})
+	}
+	t.Run("the text does not name the column", func(t *testing.T) {
+		db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+			CREATE VIEW of_@ AS SELECT count(*) FROM one NATURAL JOIN log`)
+		play(t, db, `INSERT INTO one (id) VALUES (1)
+			INSERT INTO log VALUES ('a'), ('b'), ('b')
+			SELECT * FROM of_a UNION ALL SELECT * FROM of_b => [[1] [2]]`)
+	})
+}
+
 func TestAViewKeepsWhatALaterChangeGivesItsNames(t *testing.T) {
 	for name, transcript := range map[string]string{
 		"a table": `CREATE VIEW of_@ AS SELECT line FROM due

@@ -39,7 +39,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [timeless-restore-unnoticed](timeless-restore-unnoticed.md): a restore that skips unchanged files and keeps no times is not noticed, if the backup was made in a run that was then killed
-- [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails
 
 ## Fixed: saved writes, repair and backups
 
@@ -419,6 +418,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
+- [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails †
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other

@@ -10,6 +10,6 @@
 
 **Test.** `TestRespellingFollowsTheScopeOfEachName` in migration_test.go. 14 of its 17 cases fail without the fix, five with wrong rows. 200,000 random strings of keywords did not make the new code panic.
 
-**Cost.** Compiling a view or a trigger that names a view looks at every table's columns. Joins by a column's name are still wrong: see [using-join-not-respelt](using-join-not-respelt.md).
+**Cost.** Compiling a view or a trigger that names a view looks at every table's columns. Joins by a column's name were still wrong: see [using-join-not-respelt](using-join-not-respelt.md).
 
 **Attempts to break it.** None yet.

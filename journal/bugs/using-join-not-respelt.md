@@ -1,11 +1,15 @@
 # using-join-not-respelt: after two founders add one column, a view that joins by its name compares the other's, or fails
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Each added `one.line`, and a view of `one NATURAL JOIN log`. Both views then joined by the column that kept the name. With `USING (line)`, one view failed with "cannot join using column".
 
 **Cause.** Such a join needs one name in both tables, and one of the columns now has a suffix.
 
-**What was tried.** [respelling-ignores-scope](respelling-ignores-scope.md) mends the names in a text, and sees that `USING` fails and does not compare another column. The join itself would have to be rewritten with `ON`, which changes what `*` gives. That was not built. Replacing the view mends it.
+**Fix.** The merge puts the table, view or subquery in a subquery that gives the column its old name, and leaves the join as it was written (internal/core/schema/join.go). So outer joins keep their meaning. A text with `NATURAL` counts as naming every column of its tables.
 
-**Test.** `TestBugAJoinByColumnNameLosesItsColumnInAMerge` in bug_using_join_not_respelt_test.go is expected to fail.
+**Test.** `TestAJoinByNameKeepsItsColumnInAMerge` in migration_test.go. Its first two cases are the reproduction, which fails without the fix.
+
+**Cost.** The subquery lists the columns that a table has at the merge. The view must be replaced to see a later column or the `rowid` of that table, or to do without a column. Around a view or a subquery it gives the joined column first, which changes the order of `*`; if both sides of a `NATURAL` join are of that kind and pass on both founders' columns, the other founder's are compared too. These limits were reasoned about, and have no test.
+
+**Attempts to break it.** None yet.

@@ -27,10 +27,12 @@ func (r referent) table() [16]byte {
 // referents lists the tables, views and full-text indexes that some texts may name, and the columns that they may name. Target is a trigger's, or "".
 func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	names := []string{fold(target)}
+	isNatural := false // A NATURAL join uses columns that it does not name.
 	for _, text := range texts {
 		tokens := tokenize(text)
 		isTable := tablePlaces(tokens)
 		for i, t := range tokens {
+			isNatural = isNatural || t.is("NATURAL")
 			if isName(t) || isTable[i] && t.kind == tokenString {
 				names = append(names, fold(t.text))
 			}
@@ -59,7 +61,7 @@ func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	}
 	for _, t := range tables {
 		for _, col := range t.all {
-			if _, isNamed := slices.BinarySearch(names, fold(col.Name)); isNamed {
+			if _, isNamed := slices.BinarySearch(names, fold(col.Name)); isNamed || isNatural {
 				all = append(all, referent{fold(col.Name), t.ID, col.ID})
 			}
 		}
@@ -189,6 +191,13 @@ func (r respelling) apply(text, target string) string {
 		return text
 	}
 	o, views, searches := outline(text, target), map[*View]*outlinedText{}, map[string]*columnSearch{}
+	search := func(name string) *columnSearch {
+		if searches[name] == nil {
+			searches[name] = &columnSearch{r, name, views, map[*scope]string{}}
+		}
+		return searches[name]
+	}
+	before, after := r.joinWrappers(o, search)
 	var b strings.Builder
 	copied := 0
 	for i, t := range o.tokens {
@@ -197,13 +206,18 @@ func (r respelling) apply(text, target string) string {
 		case o.isTable[i]:
 			now = r.ofTableName(o, i)
 		case o.isColumn[i] && (r.columns[name] != nil || r.objects[name] != ""):
-			if searches[name] == nil {
-				searches[name] = &columnSearch{r, name, views, map[*scope]string{}}
-			}
-			now = searches[name].ofToken(o, i)
+			now = search(name).ofToken(o, i)
+		}
+		if before[i] != "" {
+			b.WriteString(text[copied:t.at] + before[i])
+			copied = t.at
 		}
 		if now != "" && !sameName(now, name) {
 			b.WriteString(text[copied:t.at] + quote(now, `"`))
+			copied = t.end
+		}
+		if after[i] != "" && t.kind != tokenEnd {
+			b.WriteString(text[copied:t.end] + after[i])
 			copied = t.end
 		}
 	}

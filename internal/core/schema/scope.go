@@ -28,6 +28,9 @@ type scope struct {
 	outer   *scope
 	sources []source
 	results []int // the last token of each result column
+
+	isNatural bool     // It has a NATURAL join.
+	using     []string // the folded names in its USING clauses
 }
 
 // A source is a table, a view or a subquery whose columns are in scope.
@@ -36,6 +39,7 @@ type source struct {
 	at        int
 	qualifier string
 	isAliased bool
+	end       int // its last token before any alias
 }
 
 var endsResults = strings.Fields(`FROM WHERE GROUP HAVING ORDER LIMIT UNION INTERSECT EXCEPT ON )`)
@@ -47,7 +51,7 @@ func outline(text, target string) *outlinedText {
 		closers: closersOf(tokens), queries: map[int]*scope{}, common: map[string]int{}, isDeclared: map[int]bool{}, isOrdering: map[int]bool{}}
 	trigger := &scope{}
 	if target != "" {
-		trigger.sources = []source{{fold(target), wholeText, "new", true}, {fold(target), wholeText, "old", true}}
+		trigger.sources = []source{{fold(target), wholeText, "new", true, wholeText}, {fold(target), wholeText, "old", true, wholeText}}
 	} else {
 		o.declareColumns(0)
 	}
@@ -87,6 +91,7 @@ func (o *outlinedText) findScopes(statement *scope) {
 		l := &levels[len(levels)-1]
 		o.scopes[i], o.isOrdering[i] = l.inner, l.isOrdering
 		o.noteSource(l.inner, i)
+		o.noteJoin(l.inner, i)
 		o.noteCommonTable(i)
 		switch {
 		case t.is("(") && o.isTable[i]: // A subquery in FROM does not see the tables beside it.
@@ -126,6 +131,7 @@ func (o *outlinedText) noteSource(s *scope, i int) {
 	default:
 		return
 	}
+	found.end = after - 1
 	if o.at(after).is("AS") {
 		after++
 	}
@@ -134,7 +140,7 @@ func (o *outlinedText) noteSource(s *scope, i int) {
 	}
 	s.sources = append(s.sources, found)
 	if before.is("INTO") {
-		s.sources = append(s.sources, source{found.name, i, "excluded", true})
+		s.sources = append(s.sources, source{found.name, i, "excluded", true, found.end})
 	}
 }
 
@@ -235,7 +241,7 @@ func (c *columnSearch) ofToken(o *outlinedText, i int) string {
 		return c.name
 	}
 	for s := o.scopes[i]; s != nil; s = s.outer {
-		if now := c.ofSources(o, s.sources, o.isInUsing(i)); now != "" {
+		if now := c.ofSources(o, s.sources); now != "" {
 			return now
 		}
 		if o.isPastResults(s, i) && c.isAliasIn(o, s) {
@@ -249,32 +255,30 @@ func (o *outlinedText) isPastResults(s *scope, i int) bool {
 	return len(s.results) > 0 && i > s.results[len(s.results)-1]
 }
 
-func (o *outlinedText) isInUsing(i int) bool {
-	for o.at(i - 1).is(",") {
-		i -= 2
-	}
-	return o.at(i-1).is("(") && o.at(i-2).is("USING")
-}
-
 func (c *columnSearch) isAliasIn(o *outlinedText, s *scope) bool {
 	return slices.ContainsFunc(s.results, func(i int) bool { return sameName(o.at(i).text, c.name) && o.isAlias(i) })
 }
 
-// ofSources asks the first source that has the column. If all are meant, as in USING, it prefers a new name,
-// so that the join fails and does not compare another column.
-func (c *columnSearch) ofSources(o *outlinedText, sources []source, meansAll bool) (now string) {
+// ofSources asks the first source that has the column.
+func (c *columnSearch) ofSources(o *outlinedText, sources []source) string {
 	for _, from := range sources {
-		if each := c.ofSource(o, from); each != "" {
-			now = each
+		if now := c.ofSource(o, from); now != "" {
+			return now
 		}
-		if now != "" && (!meansAll || now != c.name) {
-			break
-		}
+	}
+	return ""
+}
+
+// ofSource allows for the subquery in which a source keeps a name that it is joined by: see join.go.
+func (c *columnSearch) ofSource(o *outlinedText, from source) string {
+	now := c.ofBareSource(o, from)
+	if now != "" && now != c.name && c.isJoinedBy(o, from) {
+		return c.name
 	}
 	return now
 }
 
-func (c *columnSearch) ofSource(o *outlinedText, from source) string {
+func (c *columnSearch) ofBareSource(o *outlinedText, from source) string {
 	if from.name == "" {
 		return c.ofQuery(o, o.queries[from.at])
 	}
@@ -354,7 +358,7 @@ func (c *columnSearch) ofResult(o *outlinedText, s *scope, i int) string {
 	t := o.at(i)
 	switch {
 	case t.is("*") && !o.at(i-1).is("."):
-		return c.ofSources(o, s.sources, false)
+		return c.ofSources(o, s.sources)
 	case t.is("*"), sameName(t.text, c.name) && (o.isAlias(i) || o.isWholeResult(i)):
 		return c.ofToken(o, i)
 	}
