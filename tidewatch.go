@@ -144,6 +144,9 @@ type Options struct {
 	Copied bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
 	AcceptOldDisk bool
+	// AfterOwnSave, if set, is called when operations of this device's own have been saved, before anybody
+	// learns of them. It is for keeping a record by which to set Copied, and must not use the DB.
+	AfterOwnSave func()
 	// Logger hears what the replica does. Nil discards it.
 	Logger *slog.Logger
 }
@@ -195,7 +198,7 @@ func Open(dir string, o Options) (*DB, error) {
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
-		NoDialling: o.NoDialling, Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk,
+		NoDialling: o.NoDialling, Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: o.AfterOwnSave,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

@@ -149,6 +149,7 @@ func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
 	client.NoteRestore(g.dir)
 	o.Copied = client.IsCopy(g.dir)
+	o.AfterOwnSave = func() { client.Pulse(g.dir) }
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
 	switch {
 	case err != nil || c.Local == nil:

@@ -177,6 +177,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 
 	client.NoteRestore(g.dir)
 	f.options.Copied = client.IsCopy(g.dir)
+	f.options.AfterOwnSave = func() { client.Pulse(g.dir) }
 	db, err := g.open(ctx, f.options)
 	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {
 		return errors.New("--db: the folder holds no database, and to fetch one takes its whole id, as status shows it on a member")

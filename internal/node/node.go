@@ -83,8 +83,9 @@ type Config struct {
 	Congestion string
 	Follow     []string // if not empty, the only groups to follow
 
-	Copied        bool // the folder may be an old copy
-	AcceptOldDisk bool // give up waiting for peers in the usual time, even so, or if the log was cut
+	Copied        bool   // the folder may be an old copy
+	AfterOwnSave  func() // see oplog.Options
+	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
 	rebuildTables bool
 	leaf          bool // as SetLeaf last said
@@ -164,6 +165,7 @@ type Node struct {
 func Start(c Config) (*Node, error) {
 	c.recallJoin()
 	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow}
+	o.Log.AfterOwnSave = c.AfterOwnSave
 	o.Log.NowMs = time.Now().UnixMilli()
 	r, snapshot, err := replica.Open(c.Folder, c.Signer, o)
 	if err != nil {

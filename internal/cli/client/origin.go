@@ -50,7 +50,8 @@ func NoteRestore(dir string) {
 			lastPart = name
 		}
 	}
-	if lastPart != "" && wasPutBack(filepath.Join(dir, lastPart), filepath.Join(dir, stampFile)) {
+	isLogPutBack := lastPart != "" && wasPutBack(filepath.Join(dir, lastPart), filepath.Join(dir, stampFile))
+	if isLogPutBack || isPulseRewritten(dir) {
 		_ = os.Chmod(filepath.Join(dir, stampFile), 0o600) // This changes its identity, even on a full disk.
 	}
 }
@@ -64,6 +65,10 @@ func MarkOrigin(dir string) {
 	}
 	if err := os.Remove(filepath.Join(dir, originFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return
+	}
+	// A backup must have the file, or its restore would leave a later one alone.
+	if _, err := os.Stat(filepath.Join(dir, pulseFile)); err != nil || isPulseRewritten(dir) {
+		Pulse(dir)
 	}
 	if disk.WriteFile(folder, stampFile, []byte(rand.Text())) == nil {
 		disk.WriteFile(folder, originFile, []byte(origin(dir)))

@@ -49,6 +49,9 @@ type Options struct {
 	// remove, since salvage keeps no notes. If it fails, nothing is cut.
 	BeforeCut func(had Pos, own iter.Seq[CutRecord]) error
 
+	// AfterOwnSave, if set, is called by each Sync that has made operations of the device's own durable.
+	AfterOwnSave func()
+
 	// NowMs is the time, if the caller knows it. Whatever damage has destroyed was received before that.
 	NowMs int64
 

@@ -60,6 +60,9 @@ func (f *Flush) Save() {
 	}
 	l.writeReceipt(l.len, l.end+int64(len(f.frames)))
 	l.writeTimes(f.times)
+	if len(l.ownTips.staged) > 0 && l.opts.AfterOwnSave != nil {
+		l.opts.AfterOwnSave()
+	}
 	l.ownTips.commit(l.len)
 	_ = l.ownTips.save() // The operations are durable even if this fails, and the next Sync tries again.
 	f.checkpoint = l.checkpointer.due(l.len, l.end+int64(len(f.frames)))
