@@ -134,7 +134,9 @@ func (l *link) fill(now time.Time, queued int) {
 	l.sendRequests(now, queued, asSender)
 	if l.greeted() && !asReader {
 		l.sendNotices(now, queued)
-		l.serve(now, queued)
+		if !l.yieldsToNotices(now) {
+			l.serve(now, queued)
+		}
 	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
 	l.count(false)

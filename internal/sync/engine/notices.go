@@ -20,6 +20,7 @@ type noticing struct {
 	// These are the sender's.
 	heard     map[uint64]toldChain // by tag; nil until the peer has asked
 	noticedAt uint64               // the list's count of changes when the peer had been sent all, plus one
+	yieldedAt time.Time            // when the list last began to wait for notices
 
 	// These are the reader's.
 	askedAt  time.Time     // when it last sent Heard
@@ -40,6 +41,8 @@ const (
 	firstAskGap, lastAskGap = 250 * time.Millisecond, 30 * time.Second
 	// noticeQueueBytes is how much may be queued on a link before notices wait.
 	noticeQueueBytes = 32 << 10
+	// A list waits for notices during at most noticeLead of each noticeLeadGap, so that a liar cannot stall it with them.
+	noticeLead, noticeLeadGap = 2 * time.Second, 10 * time.Second
 	// strangersChains is how much of a Heard is kept for a peer that is not known to be a member.
 	strangersChains = 2048
 )
@@ -89,11 +92,29 @@ func (l *link) onHeard(now time.Time, m *wire.Heard) {
 	}
 }
 
+// owesNotices reports whether the peer is a member that has asked for notices, and may lack some.
+func (l *link) owesNotices() bool {
+	notices := l.engine.notices
+	return notices != nil && l.heard != nil && l.permit.member && l.noticedAt != notices.Changes()+1
+}
+
+// yieldsToNotices reports whether entries and records must wait for notices that the link has had no room for.
+// One of those operations may end an issuer's grant, and what is said in place of its notices has to be there first.
+func (l *link) yieldsToNotices(now time.Time) bool {
+	if !l.owesNotices() {
+		return false
+	}
+	if now.Sub(l.yieldedAt) >= noticeLeadGap {
+		l.yieldedAt = now
+	}
+	return now.Sub(l.yieldedAt) < noticeLead
+}
+
 // sendNotices sends a member the notices that it may lack, as far as its link has room.
 func (l *link) sendNotices(now time.Time, queued int) {
 	const bytesPerRead = 16
 	e := l.engine
-	if e.notices == nil || l.heard == nil || !l.permit.member || l.noticedAt == e.notices.Changes()+1 {
+	if !l.owesNotices() {
 		return
 	}
 	for _, chain := range e.notices.Chains() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -46,4 +47,70 @@ func TestANoticeThatAThiefForgedFallsWithIt(t *testing.T) {
 	if w.err != nil || !isLetIn() {
 		t.Errorf("the victim is still locked out: %v", w.err)
 	}
+}
+
+// Coordinators who have revoked many volunteers are retired, with a cut that keeps all that. Their notices fall with them,
+// so the hub's must be there first: at a device that is linked to the hub, and at one that links to that device later.
+func TestNewNoticesComeAheadOfTheirFirstIssuersRetirement(t *testing.T) {
+	w := newWorldOf(examples.FloodGroups, 1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
+	defer w.close()
+	enrol := func(name, role, scope string) *ledgertest.Author {
+		a, grant := w.founder.Enrol(ledgertest.Signer(name), role, scope)
+		w.base = append(w.base, grant)
+		return a
+	}
+	lead := enrol("lead", "lead", "*")
+	hub, near, far := w.newNode(lead), w.newNode(enrol("near", "coordinator", "north")), w.newNode(enrol("far", "coordinator", "north"))
+	groupOf := func(i int) string { return fmt.Sprint("group", i%5) }
+	var revokers []*ledgertest.Author
+	for i := range 40 {
+		revokers = append(revokers, enrol(fmt.Sprint("revoker", i), "coordinator", groupOf(i)))
+	}
+	for _, n := range []*node{hub, near, far} {
+		n.start(w.base...)
+	}
+	w.join(near, hub)
+
+	var retirement op.Revocation
+	lastRevoked := map[op.Key]op.Verified{} // each coordinator's, with its grant
+	for i, revoker := range revokers {
+		author := &ledgertest.Author{Signer: revoker.Signer, DB: revoker.DB, Uses: revoker.Uses, Partition: groupOf(i)}
+		var history []op.Verified
+		var volunteer *ledgertest.Author
+		var grant op.Verified
+		for j := range 60 {
+			volunteer, grant = author.Enrol(ledgertest.Signer(fmt.Sprint("volunteer", i, j)), "volunteer", groupOf(i))
+			history = append(history, grant, author.Revoke(volunteer))
+		}
+		lastRevoked[volunteer.Key()] = grant
+		retirement.Grants = append(retirement.Grants, revoker.Uses...)
+		retirement.Marks = append(retirement.Marks, history[len(history)-1].Op().Mark())
+
+		issuer := w.newNode(revoker)
+		issuer.start(slices.Concat(w.base, history)...)
+		w.join(hub, issuer)
+		w.join(far, issuer)
+		w.Run(3 * time.Second)
+		issuer.stop(nil, 0)
+	}
+	slices.SortFunc(retirement.Grants, op.GrantRef.Compare)
+	slices.SortFunc(retirement.Marks, op.Mark.Compare)
+
+	watch := func(name string, n *node) {
+		for step := range 250 {
+			for key, grant := range lastRevoked {
+				if _, isNoticed := n.history.Notices().AccessBy(key, []op.Verified{grant}); !isNoticed || w.err != nil {
+					t.Fatalf("after %d ms the %s device has no notice of a revocation: %v", 20*step, name, w.err)
+				}
+			}
+			w.Run(20 * time.Millisecond)
+		}
+		if n.history.Access(revokers[0].Key(), limit.Rules, nil).Member {
+			t.Fatalf("the %s device has not heard of the retirement", name)
+		}
+	}
+	hub.importOps([]op.Verified{lead.Next(retirement)})
+	watch("near", near)
+	w.join(far, near)
+	watch("far", far)
 }
