@@ -6,7 +6,11 @@
 
 **Cause.** This is what is left of [neighbour-fills-lobby](neighbour-fills-lobby.md). A knock proves only that the caller has read the genesis, which a revoked device has too, and credentials come only after the handshake.
 
-**What was tried.** That entry's random choice and knock, which turned a certain refusal into a chance. Nothing more was built. Credentials in the first packet would go to a listener that has proved nothing yet.
+**What was tried.** That entry's random choice and knock, which turned a certain refusal into a chance. Credentials in the first packet would go to a listener that has proved nothing yet.
 A handshake for which the listener keeps no state until the caller's last message would need no lobby, and is another protocol.
+
+A prototype of the lobby alone ranked guests by a proof of work, as Tor's onion services do, with the work given as a number and not computed. The member outlasted 2,000 cheap calls in 10 tries of 10.
+It did so in none against a caller who went round 4,097 dearer knocks, since only 4,096 are remembered and so the work is paid once. The work would have to answer a fresh challenge from the listener,
+which changes the handshake and was not built. The prototype was not kept.
 
 **Test.** `TestBugAFormerMembersFloodKeepsAnUnknownMemberOut` in internal/transport is expected to fail, with "none of the member's handshakes was left to finish".
