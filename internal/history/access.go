@@ -19,7 +19,7 @@ func (h *History) Nonce() [16]byte { return h.ledger.Nonce() }
 
 // Generation changes whenever Follows or Access may have.
 func (h *History) Generation() uint64 {
-	return h.ledger.Generation() + h.lingerings + h.notices.Changes()
+	return h.ledger.Generation() + h.ledger.Undoings() + h.lingerings + h.notices.Changes()
 }
 
 // Notices is what is known of the revocations in groups, which Access heeds. The sync engine keeps it up to date.

@@ -151,7 +151,7 @@ var mechanisms = []mechanism{
 	{"records are searched thoroughly once one has lost a parent", "../testing/sim", "TestWritesUnderManyLeftOutGrantsCostNoRoundTripEach",
 		"pending/assemble.go", " || f.source.latelyLostParent()", ""},
 	{"stray proofs count in the reader's sum of heads", "../testing/sim", "TestStrayProofsAreNotFetchedAgainAfterEachWrite",
-		"engine/reading.go", " + l.list.StraySum()", ""},
+		"engine/reading.go", ".HeadsSum() + strays}", ".HeadsSum() + 0*strays}"},
 	{"a list that had a stray proof is opened again for a new group", "../testing/sim", "TestAProofThatWasStrayIsTakenOnceItsGroupHasWork",
 		"engine/reading.go", "if l.source.MayLackProof() &&", "if false &&"},
 

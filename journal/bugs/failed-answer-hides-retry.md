@@ -12,4 +12,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran 150 random histories of 14 steps: batches of up to three of five request ids, failed writes of the log, failed fsyncs of `requests`, restarts, and more operations than a start reads back.
+No request that had been answered wrote again. A ring that is full, and power cuts, were not run.

@@ -12,4 +12,4 @@
 
 **Cost.** After those ten minutes the copy may lack what only the absent peer has: see [absent-peer-outweighed](absent-peer-outweighed.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix only read it. Two members count after ten minutes even if neither follows the copy's groups, as two who are sure do already. That is the gap of [absent-peer-outweighed](absent-peer-outweighed.md).

@@ -51,6 +51,7 @@ type Ledger struct {
 	staged    []Applied
 	revising  bool                 // an operation that Revises is staged
 	aborts    uint64               // how many times staged operations have been forgotten
+	undoings  uint64               // see Undoings
 	reviving  bool                 // what is staged brings a leftover back into the history
 	revivals  uint64               // how many Commits have done so
 	carried   map[oplog.Author]int // see Carriers
@@ -375,14 +376,17 @@ func (l *Ledger) settle() {
 	next.Leftover = next.history.leftover
 	next.forks = l.listForks(&before, &next)
 
-	anyActs := slices.ContainsFunc(l.unsettled, func(n newcomer) bool { return n.isAct })
-	if anyActs || next.changes != before.changes || !bitmap.Same(next.bars.all, before.bars.all) {
+	if l.anyUnsettledActs() || next.changes != before.changes || !bitmap.Same(next.bars.all, before.bars.all) {
 		next.Generation = l.view.Generation + 1
 	}
 	next.source, next.controlOps = l.source, l.log.ControlOps()
 	l.now = next
 	clear(l.unsettled)
 	l.unsettled = l.unsettled[:0]
+}
+
+func (l *Ledger) anyUnsettledActs() bool {
+	return slices.ContainsFunc(l.unsettled, func(n newcomer) bool { return n.isAct })
 }
 
 // Commit saves what is staged, and judges all its barriers together. If it
@@ -453,6 +457,9 @@ func (l *Ledger) Abort() {
 	if len(l.staged) == 0 {
 		return
 	}
+	if l.now.Generation != l.view.Generation || l.anyUnsettledActs() {
+		l.undoings++
+	}
 	l.log.Rollback()
 	saved := l.view
 	s := &l.source
@@ -475,6 +482,10 @@ func (l *Ledger) Abort() {
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
 	l.cachedOps, l.ancestry = nil, nil
 }
+
+// Undoings counts the Aborts that forgot what would have begun a new Generation. Access heeds
+// what is staged, so an answer that it gave before one of those may no longer hold.
+func (l *Ledger) Undoings() uint64 { return l.undoings }
 
 // through is the part of an ascending list that is at or before p.
 func through(list []Pos, p Pos) []Pos {

@@ -264,8 +264,16 @@ func (l *link) compareHeads(now time.Time) {
 		l.engine.wakeBy(due)
 		return
 	}
-	// Stray proofs are heads at the sender, and another list would only bring them again.
-	sums := [2]uint64{l.quiet.Sum, l.readerSampler(l.shared).HeadsSum() + l.list.StraySum()}
+	// Stray proofs are heads at the sender, and another list would only bring them again, unless
+	// a grant has since opened their group or a barrier has marked them. That is known once it is saved.
+	h, strays := l.engine.history, l.list.StraySum()
+	if strays != 0 && h.Saved() != h.Len() {
+		return
+	}
+	if h.Generation() != l.judgedIn {
+		strays = 0
+	}
+	sums := [2]uint64{l.quiet.Sum, l.readerSampler(l.shared).HeadsSum() + strays}
 	l.quiet = nil
 	l.spendReads(now, openingReads/4)
 	if sums[0] != sums[1] && sums != l.unequal {

@@ -195,3 +195,21 @@ func TestAProofThatWasStrayIsFoundAgainByAGuess(t *testing.T) {
 		t.Errorf("the suspended key's work is not cancelled: %v", w.err)
 	}
 }
+
+// A grant in the root opens the group, so the reader comes to know of it without holding anything there.
+func TestAProofThatWasStrayIsTakenOnceItsGroupIsOpened(t *testing.T) {
+	w := newHubWorld(t)
+	proof := w.proofIn(t, "north")
+	sender, reader := w.startHub(0, proof), w.startHub(1)
+	w.join(reader, sender)
+	w.Run(10 * time.Second)
+	if reader.history.Find(proof.Op().ID) != 0 {
+		t.Error("the proof was taken while it was stray")
+	}
+	_, opening := w.founder.Enrol(ledgertest.Signer("coordinator"), "coordinator", "north")
+	sender.change(change{stage: func() { sender.submit([]op.Verified{opening}) }})
+	w.Run(convergeWithin)
+	if reader.history.Find(proof.Op().ID) == 0 || w.err != nil {
+		t.Errorf("the reader lacks the proof: %v", w.err)
+	}
+}

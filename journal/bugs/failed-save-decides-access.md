@@ -1,0 +1,16 @@
+# failed-save-decides-access: a grant or a revocation that was never saved decided what a peer could read
+
+**Status:** fixed.
+
+**How it showed.** A peer linked while a hub was saving a grant to its key, and the save failed. The peer, which held no grant, went on to read the hub's later writes.
+With a revocation in place of the grant, a member got no later write. Either lasted as long as the link, or until some other grant changed.
+
+**Cause.** The engine runs while a save waits for the disk, and the ledger then says who may read by what is staged. Links are judged again when the generation changes, which only a save that succeeded did.
+
+**Fix.** The ledger counts each time that it forgets more than row changes and merges, and the history's generation includes that count.
+
+**Test.** `TestALinkIsJudgedAgainAfterAFailedSave` in internal/testing/sim/failed_save_test.go. Without the fix both of its cases fail, one with "the peer is a member: false; it has read a later write: true".
+
+**Cost.** Every link is judged again after such a failure, and after the dry run of an action. A key to which a grant is being saved may still read until that save has failed.
+
+**Attempts to break it.** None yet.
