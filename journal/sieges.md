@@ -23,3 +23,6 @@ The suite runs 21 fixed seeds. A run fails if honest writes take over 30 s to cr
   `control-starves-lists`. The other ten are too small here to do their old harm, or cost processor time and reads that the simulator does not charge. Their own tests hold them.
 - No run lasts the two minutes after which a quota is raised, and no branch makes a grant. So [liars-quota-grows](bugs/liars-quota-grows.md) does not show.
 - There are no groups, and no liar sends large operations. Those are in `sim chaos`, which does take over 30 s in some runs: see [slow-seeds](bugs/slow-seeds.md).
+
+**Fresh keys.** Each has its own burst of `WastedOps`, so strangers who change keys can keep one core checking signatures. In one run apart from these, eight strangers offered 40,000 cancelled operations each.
+The victim checked about 22,000 a second for all of the 12 s, and had an honest peer's backlog of 5,000 within 2 s.
