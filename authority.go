@@ -24,9 +24,11 @@ type Grant struct {
 // which is right for someone who is leaving and wrong for a thief.
 type Revocation struct {
 	Key         Key
-	KeepThrough []ID      // keep these, and what precedes them on the key's chain
-	KeepNone    bool      // keep nothing
-	Since       time.Time // keep what this replica had received by then
+	KeepThrough []ID // keep these, and what precedes them on the key's chain
+	// KeepNone cancels all that a thief did, with no need to know when the theft was. It is off because the owner's
+	// work goes too. Set it for a key that never did honest work. The gain was not measured. See journal/authority.md.
+	KeepNone bool      // keep nothing
+	Since    time.Time // keep what this replica had received by then
 }
 
 // A Rename gives a device a name, under each of its grants that this device outranks.

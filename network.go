@@ -35,6 +35,9 @@ func (db *DB) DropPeer(k Key) error { return db.wrap(db.node.Load().DropPeer(k))
 
 // Pause closes every socket until Resume, as when an app goes into the
 // background. Reads and writes go on.
+//
+// The device then uses no network. A replica is not paused unless asked, since its writes reach nobody meanwhile.
+// The gain was not measured. See journal/apps.md.
 func (db *DB) Pause() error { return db.wrap(db.node.Load().Pause()) }
 
 // Resume rejoins the network.
@@ -45,11 +48,17 @@ func (db *DB) Resume() error { return db.wrap(db.node.Load().Resume()) }
 // While it is, or the battery is low, the device leaves relaying to its peers as far as
 // it can. Its own writes go out at once, and it receives everything as before. Peers that
 // have no other source still get other devices' writes from it, a moment later.
+//
+// In a simulated mesh of 20 replicas, one relayed 37 operations in this mode and 1,236 without. It is off because
+// the others must then do the relaying. Turn it on while the system reports a metered link. See journal/apps.md.
 func (db *DB) SetMetered(metered bool) error {
 	return db.changeConditions(func(c *conditions) { c.metered = metered })
 }
 
 // SetBatteryLow says whether the device's battery is low. See [DB.SetMetered] for the effect.
+//
+// It is off for the same reason. Turn it on while the system reports a low battery. The energy saved was not
+// measured. See journal/apps.md.
 func (db *DB) SetBatteryLow(low bool) error {
 	return db.changeConditions(func(c *conditions) { c.batteryLow = low })
 }

@@ -16,6 +16,9 @@ import (
 type CSVOptions struct {
 	Table string
 	// DryRun only tries the rows.
+	//
+	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
+	// it to preview a change. The gain was not measured. See journal/apps.md.
 	DryRun bool
 	// Progress, if set, is called now and then. Its Ops counts rows.
 	Progress func(Progress)

@@ -8,4 +8,8 @@ import "tidewatch.example/tidewatch/internal/node/tuning"
 //
 // A replica works without them. They save about a third of its memory, and some delay on a
 // busy machine, so they suit an app that does little else. Call it once, at the start.
+//
+// At 12 million operations a replica took 188 MB with them, and 240 without. They are off unless asked for, since
+// they also govern the app's own goroutines and garbage. See journal/what-is-left-of-the-cost.md and
+// journal/step-and-threads.md.
 func TuneRuntime() { tuning.Apply() }

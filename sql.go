@@ -101,6 +101,10 @@ type Transaction struct {
 	// RequestID makes a retry safe: it gets the first answer, and writes nothing.
 	RequestID string
 	// Stale writes even while the replica is catching up, once that cannot fork its chain.
+	//
+	// A restarted device can then write sooner. It is off because the statements read rows that may be out of date.
+	// Set it for a write that does not depend on recent rows. The gain was not measured. See
+	// journal/catching-up-and-repair.md.
 	Stale bool
 }
 
@@ -111,6 +115,10 @@ type Query struct {
 	// After makes it wait, for up to 10 seconds, until these are visible here.
 	After []ID
 	// Stale reads what is here even while the replica is catching up.
+	//
+	// A restarted device can then answer at once. It is off because a restored one may lack even its own writes. Set
+	// it where old rows, marked as such, are better than none. The gain was not measured. See
+	// journal/catching-up-and-repair.md.
 	Stale bool
 	// At and From ask for a past view: the operations up to At, judged by the
 	// revocations up to From. Each defaults to all that is visible.

@@ -125,24 +125,48 @@ type Options struct {
 	// Listen is where peers may connect: HOST:PORT or multiaddrs.
 	Listen []string
 	// AnyPort takes any port for the first of those if its own is taken. Port 0 implies it after a pause.
+	//
+	// The replica then starts where it would have failed. It is off because peers that were given the port would not
+	// find it. Set it when the port is only the one used last time. The gain was not measured. See
+	// journal/bugs/resume-needs-old-port.md.
 	AnyPort bool
 	// Peers is whom to connect to: HOST:PORT, KEY@HOST:PORT or multiaddrs.
 	Peers []string
 	// NoDiscovery dials only the addresses given, never one that was learnt.
+	//
+	// The operator then decides whom it dials. It is off because a replica that learns no addresses is cut off once
+	// its given peers fail or lie. Set it for a fixed topology, or a test. The gain was not measured. See
+	// journal/peer-selection.md.
 	NoDiscovery bool
 	// NoDialling dials none of the peers that were given or learnt before the replica joined the network. They are kept for a later run.
+	//
+	// A short job, such as waiting for an invited device, then starts no sync with them. It is off because a replica
+	// must dial to stay current. Set it only for such a job. The gain was not measured. See
+	// journal/bugs/invite-dials-peers.md.
 	NoDialling bool
 	// Congestion is TCP's congestion control: "bbr", "cubic" or "auto".
 	Congestion string
 	// Follow, if not empty, narrows a database with groups to those, beside the root.
 	Follow []string
 	// Offline opens the database as if paused, and does not wait for peers.
+	//
+	// Calls are then answered at once. It is off because nothing is sent or received until Resume. Set it for local
+	// work on a folder, or in an app that starts in the background. The gain was not measured. See
+	// journal/catching-up-and-repair.md.
 	Offline bool
 	// Copied says that the folder is a copy, or was restored, and so may lack what this device
 	// wrote later. If it knows of peers, it then waits for them however long that takes,
 	// as it waits for one when its log has been damaged.
+	//
+	// That keeps a restored device from forking its key. It is off because the device takes no write while it is cut
+	// off. Set it at the first Open after a restore. The gain was not measured. See
+	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
+	//
+	// It gains the use of a restored device that can reach no peer, and is off because of that fork. Set it when the
+	// peers are gone for good, or the work cannot wait. The gain was not measured. See
+	// journal/bugs/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
 	// AfterOwnSave, if set, is called when operations of this device's own have been saved, before anybody
 	// learns of them. It is for keeping a record by which to set Copied, and must not use the DB.

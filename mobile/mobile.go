@@ -42,16 +42,28 @@ type Options struct {
 	// is addresses with spaces between them.
 	Listen, Peers string
 	// NoDiscovery dials only the addresses given.
+	//
+	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
+	// journal/peer-selection.md.
 	NoDiscovery bool
 	// Follow narrows a * grant to some groups, one on each line.
 	Follow string
 	// Paused stays off the network until Resume.
+	//
+	// tidewatch.Options.Offline says what this gains, why it is off and when to turn it on. See
+	// journal/catching-up-and-repair.md.
 	Paused bool
 	// Copied says that the folder was restored from a backup. The replica then waits for a peer
 	// however long that takes, as it does when its log has been damaged, unless AcceptOldDisk is set.
+	//
+	// tidewatch.Options says what each gains, why it is off and when to turn it on. See
+	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied, AcceptOldDisk bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
 	// at once, and Execute waits only until a write cannot fork its chain.
+	//
+	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
+	// journal/catching-up-and-repair.md.
 	Stale bool
 }
 
@@ -116,9 +128,13 @@ func (r *Replica) Resume() error { return coded(r.db.Resume()) }
 
 // SetMetered says whether the link is paid for by the byte. While it is, or the battery is
 // low, the device leaves relaying to its peers as far as it can. Say it again after each Open.
+//
+// tidewatch.DB.SetMetered says what this gains, why it is off and when to turn it on. See journal/apps.md.
 func (r *Replica) SetMetered(metered bool) error { return coded(r.db.SetMetered(metered)) }
 
 // SetBatteryLow says whether the battery is low. It has the effect of SetMetered.
+//
+// tidewatch.DB.SetBatteryLow says what this gains, why it is off and when to turn it on. See journal/apps.md.
 func (r *Replica) SetBatteryLow(low bool) error { return coded(r.db.SetBatteryLow(low)) }
 
 // AwaitReady waits until the replica has stopped catching up.

@@ -98,8 +98,12 @@ func parseSource(source string) (dir string, o tidewatch.Options, err error) {
 			if o.DB, err = tidewatch.ParseID(last); err != nil {
 				return "", o, err
 			}
+		// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
+		// journal/peer-selection.md.
 		case name == "discovery" && (last == "on" || last == "off"):
 			o.NoDiscovery = last == "off"
+		// tidewatch.Options.Offline says what this gains, why it is off and when to turn it on. See
+		// journal/catching-up-and-repair.md.
 		case name == "offline" && (last == "on" || last == "off"):
 			o.Offline = last == "on"
 		default:

@@ -40,6 +40,9 @@ type Config struct {
 	// NoFsync has RunMachine turn every fsync into nothing, once the replica has its key and its grant.
 	NoFsync bool
 	// KeepRows records the rows of each read, and not just their digest.
+	//
+	// This lets a failure show the rows that differ. It is off because it enlarges the record. Set it for runs on one
+	// machine. It has no gain to measure. See journal/checking-from-outside.md.
 	KeepRows bool
 	// Latest, if set, is where the agents of one process share an operation to name in "after".
 	Latest *atomic.Pointer[string]

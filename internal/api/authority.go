@@ -10,6 +10,8 @@ import (
 
 // actionOptions is what every call that makes an Action also takes.
 type actionOptions struct {
+	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
+	// it to preview a change. The gain was not measured. See journal/authority.md.
 	DryRun    bool   `json:"dry_run"`
 	After     opList `json:"after"`
 	RequestID string `json:"request_id"`
@@ -129,10 +131,12 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 }
 
 type revocation struct {
-	Key         string     `json:"key"`
-	KeepThrough opList     `json:"keep_through"`
-	KeepNone    bool       `json:"keep_none"`
-	Since       *time.Time `json:"since"`
+	Key         string `json:"key"`
+	KeepThrough opList `json:"keep_through"`
+	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
+	// journal/authority.md.
+	KeepNone bool       `json:"keep_none"`
+	Since    *time.Time `json:"since"`
 }
 
 type revokeRequest struct {
@@ -171,6 +175,8 @@ func (s *server) revoke(r *http.Request, in revokeRequest) (any, error) {
 func inQuery(f func(*http.Request, actionOptions) (any, error)) handler {
 	return get(func(r *http.Request) (_ any, err error) {
 		o := actionOptions{RequestID: r.URL.Query().Get("request_id"), After: r.URL.Query()["after"]}
+		// The comment on actionOptions.DryRun says what this gains, why it is off and when to turn it on. See
+		// journal/authority.md.
 		if o.DryRun, err = flag(r, "dry_run"); err != nil {
 			return nil, err
 		}
@@ -237,9 +243,13 @@ func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) 
 }
 
 type submitRequest struct {
-	File   []byte `json:"file"`
-	DryRun bool   `json:"dry_run"`
-	Force  bool   `json:"force"`
+	File []byte `json:"file"`
+	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
+	// it to preview a change. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	DryRun bool `json:"dry_run"`
+	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
+	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	Force bool `json:"force"`
 }
 
 func (s *server) submit(r *http.Request, in submitRequest) (any, error) {

@@ -133,6 +133,7 @@ func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) importCSV(w http.ResponseWriter, r *http.Request) error {
+	// tidewatch.CSVOptions.DryRun says what this gains, why it is off and when to turn it on. See journal/apps.md.
 	dryRun, err := flag(r, "dry_run")
 	if err != nil {
 		return err

@@ -17,7 +17,9 @@ import (
 type ticketOptions struct {
 	Seconds uint32   `json:"seconds"`
 	Addrs   []string `json:"addrs"`
-	QR      bool     `json:"qr"`
+	// A phone can then scan the ticket. It is off because it lengthens the answer. Set it to show the ticket on a
+	// screen. The gain was not measured. See journal/invites.md.
+	QR bool `json:"qr"`
 }
 
 func (o ticketOptions) life() time.Duration { return time.Duration(o.Seconds) * time.Second }

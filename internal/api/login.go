@@ -62,6 +62,8 @@ type Login struct {
 }
 
 type loginRequest struct {
+	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
+	// report. The gain was not measured. No journal entry covers it.
 	ReadOnly bool `json:"read_only"`
 }
 

@@ -62,7 +62,9 @@ type executeRequest struct {
 	Statements []statement `json:"statements"`
 	After      opList      `json:"after"`
 	RequestID  string      `json:"request_id"`
-	Stale      bool        `json:"stale"`
+	// tidewatch.Transaction.Stale says what this gains, why it is off and when to turn it on. See
+	// journal/catching-up-and-repair.md.
+	Stale bool `json:"stale"`
 }
 
 func (in executeRequest) retryID() string { return in.RequestID }
@@ -87,6 +89,8 @@ func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
 type queryRequest struct {
 	statement
 	After opList `json:"after"`
+	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
+	// journal/catching-up-and-repair.md.
 	Stale bool   `json:"stale"`
 	At    opList `json:"at"`
 	From  opList `json:"from"`

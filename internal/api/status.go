@@ -22,6 +22,8 @@ func (s *server) readyz(w http.ResponseWriter, _ *http.Request) error {
 
 // A networkRequest changes only what it mentions.
 type networkRequest struct {
+	// tidewatch.DB.Pause, SetMetered and SetBatteryLow say what these gain, why they are off and when to turn them on.
+	// See journal/apps.md.
 	Paused     *bool `json:"paused"`
 	Metered    *bool `json:"metered"`
 	BatteryLow *bool `json:"battery_low"`

@@ -94,8 +94,12 @@ func (g *globals) complete(ctx context.Context, c *client.Client, a action, args
 func direct(g *globals, define func() action) *cobra.Command {
 	a := define()
 	var onlyShow, yes bool
+	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
+	// it to preview a change. The gain was not measured. See journal/authority.md.
 	a.cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change")
 	if a.caution != goAhead {
+		// This lets a script run unattended. It is off so that a person sees the effect first. Set it once that is known.
+		// The gain was not measured. See journal/command-line.md.
 		a.cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	}
 	a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {

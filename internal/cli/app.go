@@ -42,7 +42,11 @@ That app must list the API's address in signIn({ apis }).`,
 			return g.showLink(link, !noOpen)
 		}),
 	}
+	// This starts no browser. It is off because most people want the page. Set it in a script, or to choose the
+	// browser. The gain was not measured. See journal/console.md.
 	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the link")
+	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
+	// report. The gain was not measured. No journal entry covers it.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give the page a token that cannot write")
 	return cmd
 }
@@ -77,6 +81,8 @@ To end both, stop serve and delete the file api-token.`,
 			return g.showf(client.Object{"token": token, "read_only": readOnly}, "%s\n", token)
 		},
 	}
+	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
+	// report. The gain was not measured. No journal entry covers it.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "a token that cannot write, as for a wall display")
 	return cmd
 }

@@ -69,6 +69,8 @@ and a device by its name.`,
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.dir, "dir", cmp.Or(os.Getenv("TIDEWATCH_DIR"), "tidewatch-data"), "the replica's `folder`; TIDEWATCH_DIR sets the default")
+	// This gives output that a program can parse. It is off because people read text more easily. Set it in scripts.
+	// The gain was not measured. See journal/command-line.md.
 	flags.BoolVar(&g.json, "json", false, "print JSON")
 	flags.DurationVar(&g.wait, "wait", 15*time.Second, "how long to wait for a replica that is busy or catching up")
 	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))

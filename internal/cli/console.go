@@ -45,6 +45,8 @@ browser tab, once. If serve is not running, the replica is shown offline until C
 			return nil
 		}),
 	}
+	// This starts no browser. It is off because most people want the page. Set it in a script, or to choose the
+	// browser. The gain was not measured. See journal/console.md.
 	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the link")
 	return cmd
 }

@@ -36,7 +36,11 @@ With --groups they have a schema with groups instead, and each phone holds only 
 			return g.demo(ctx, groups, onTerminal && !once && !g.json)
 		}),
 	}
+	// The demo then needs nobody at the keyboard. It is off so that a viewer can follow. Set it in a test or a
+	// recording. The gain was not measured. See journal/console.md.
 	cmd.Flags().BoolVar(&once, "once", false, "do not pause, and stop at the end of the story")
+	// This tells the story of a partitioned database. It is off because the plain story is the simpler start. Set it
+	// to learn about groups. There is no gain to measure. See journal/changing-groups.md.
 	cmd.Flags().BoolVar(&groups, "groups", false, "show phones that hold only their own group's rows")
 	return cmd
 }

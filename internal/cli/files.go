@@ -210,6 +210,7 @@ first: if any fails, it lists their lines and saves nothing.`,
 	}
 	cmd.Flags().StringVar(&rows.file, "csv", "", "insert the rows in this `file`")
 	cmd.Flags().StringVar(&rows.table, "table", "", "the `table` for those rows")
+	// tidewatch.CSVOptions.DryRun says what this gains, why it is off and when to turn it on. See journal/apps.md.
 	cmd.Flags().BoolVar(&rows.dryRun, "dry-run", false, "only try the rows")
 	cmd.MarkFlagsRequiredTogether("csv", "table")
 	return cmd

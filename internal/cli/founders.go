@@ -187,8 +187,12 @@ groups, takes --force: run submit --dry-run on a device that you trust first.`,
 			return g.showf(p, "Signed. %s now has %s.\n", args[0], terminal.Count(len(p.Signers), "signature"))
 		}),
 	}
+	// This lets a script run unattended. It is off so that a person sees the effect first. Set it once that is known.
+	// The gain was not measured. See journal/command-line.md.
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	cmd.Flags().StringVar(&replica, "replica", "", "the `folder` of a replica to try the proposal out on")
+	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
+	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
 	cmd.Flags().BoolVar(&force, "force", false, "sign even if that replica warns of it, or there is none")
 	return cmd
 }
@@ -220,7 +224,11 @@ cancel writes which its drafter lacked, and a proposal that marks operations whi
 			})
 		}),
 	}
+	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
+	// it to preview a change. The gain was not measured. See journal/bugs/backdated-proposal.md.
 	cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change, whoever has signed so far")
+	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
+	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
 	cmd.Flags().BoolVar(&force, "force", false, "submit it in spite of the dry run's warning")
 	return cmd
 }

@@ -90,6 +90,8 @@ assignments. The cut is chosen as for revoke.`,
 		Args:    takes(1, 1),
 	}
 	cut, ticket := addCutFlags(cmd), addTicketFlags(cmd)
+	// This lets a script run unattended. It is off so that a person sees the effect first. Set it once that is known.
+	// The gain was not measured. See journal/command-line.md.
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	revoke := action{onDevice: true, ask: cut.ask, request: cut.request}
 	cmd.RunE = g.listening(func(ctx context.Context, c *client.Client, args []string) error {

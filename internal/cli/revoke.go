@@ -57,7 +57,11 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	flags := cmd.Flags()
 	flags.StringVar(&f.since, "since", "", "cancel what this device received after this `time`: 14:00, '2027-01-04 14:00', RFC 3339, or 4h for that long ago")
 	flags.StringSliceVar(&f.through, "keep-through", nil, "keep this `operation` of the device's, and those before it")
+	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
+	// journal/authority.md.
 	flags.BoolVar(&f.none, "keep-none", false, "keep nothing")
+	// This loses none of the key's work. It is off because it would keep a thief's too. Set it for someone who is
+	// leaving. The gain was not measured. See journal/authority.md.
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all")
 	return f

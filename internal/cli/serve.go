@@ -56,10 +56,16 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
 	flags.StringArrayVar(&f.options.Peers, "peer", nil, "a peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	flags.StringArrayVar(&f.options.Follow, "follow", nil, "follow only this `group` and the root, of those that the grants cover; may be repeated")
+	// tidewatch.Options.AcceptOldDisk says what this gains, why it is off and when to turn it on. See
+	// journal/bugs/old-disk-answers-when-cut-off.md.
 	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if its peers cannot be reached")
+	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
+	// journal/peer-selection.md.
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	// This leaves no orphan when a parent dies. It is off because a service has no standard input, and would stop at
+	// once. Set it when a program starts serve as its child. The gain was not measured. No journal entry covers it.
 	flags.BoolVar(&f.attended, "until-stdin-closes", false, "stop when standard input ends, so as not to outlive a parent process")
 	choices(cmd, "congestion", "auto", "bbr", "cubic")
 	choices(cmd, "log-level", "debug", "info", "warn", "error")

@@ -53,6 +53,8 @@ at its first failure. A sole founder may also CREATE, ALTER and DROP; migrate ta
 	flags := cmd.Flags()
 	flags.Var(&s.Format, "format", "how to print answers")
 	flags.StringSliceVar(&s.Version.After, "after", nil, "first wait until this `operation` is visible here")
+	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
+	// journal/catching-up-and-repair.md.
 	flags.BoolVar(&s.Version.Stale, "stale", false, "read at once, even while catching up")
 	flags.StringSliceVar(&s.Version.At, "at", nil, "read the tables as of this `operation`")
 	flags.StringSliceVar(&s.Version.From, "from", nil, "heed only the revocations up to this `operation`")

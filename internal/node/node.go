@@ -74,6 +74,8 @@ type Config struct {
 	DB      op.ID // needed if the folder holds no database, unless Offline
 	Logger  *slog.Logger
 
+	// tidewatch.Options says what each switch here gains, why it is off and when to turn it on, and names its journal
+	// entry.
 	Offline    bool // start paused, and wait for no peer
 	Listen     []string
 	NoDialling bool // leave Peers and Discovery unused

@@ -11,6 +11,8 @@ import (
 	"testing"
 )
 
+// This shows that some test needs each mechanism, and its first run found three empty tests. It is off because it
+// takes minutes. Set it after adding or changing a mechanism. See journal/lists-without-routes.md.
 var switchOff = flag.Bool("switch-off", false, "switch off each mechanism in turn, which takes some minutes")
 
 // A mechanism is one thing that the protocol does. It stays only while a test fails without it.

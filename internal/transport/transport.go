@@ -51,6 +51,9 @@ type Config struct {
 	Peers []string
 	// Discovery finds more peers through members and on the local network, and
 	// relays for members. Without it only Peers and those passed to Add are dialled.
+	//
+	// It is off here so that a test dials only what it names. A node sets it, unless tidewatch.Options.NoDiscovery is
+	// set. The gain was not measured by itself. See journal/peer-selection.md.
 	Discovery bool
 	// Known is what Mesh.Known returned in an earlier run.
 	Known []Addr
@@ -59,6 +62,9 @@ type Config struct {
 	// Congestion is "auto" (the default), "bbr" or "cubic".
 	Congestion string
 	// Metered limits reading to what links Earn, and an allowance that they share.
+	//
+	// That bounds what strangers can make a replica read. It is off here because the caller must then call Earn. A
+	// node always sets it. The gain was not measured. See journal/floods-and-forks.md.
 	Metered bool
 	Logger  *slog.Logger
 	// Group says whether a key is a member, and the scope of its grant. It is

@@ -41,6 +41,9 @@ type Params struct {
 	Seed   uint64
 	Schema flood.Schema
 	// Crowded enrols all of MostMembers, however short the history is.
+	//
+	// This gives a short history the cost of a full membership. It is off because so many grants take time to make.
+	// Set it to measure what members cost. It has no gain to measure. See journal/signatures-at-40000-keys.md.
 	Crowded bool
 }
 

@@ -107,7 +107,12 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
 	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
 	flags.StringVar(&c.Attacks, "attacks", "", "before the faults, make just the attacks whose names contain this")
+	// This also checks how replicas choose peers. It is off because it needs root. Set it after a change to peering.
+	// It has no gain to measure. See journal/checking-from-outside.md.
 	flags.BoolVar(&c.Discovery, "discovery", false, "give each replica a network namespace, lose 2% of packets, and let the replicas find each other; needs root")
+	// This also checks the promises about groups. It is off because the others are checked on a whole database. Set it
+	// for a second run, after any change to the engine. It has no gain to measure. See
+	// journal/checking-from-outside.md.
 	flags.BoolVar(&c.Groups, "groups", false, "partition the database, with half of the replicas in each of two groups")
 	flags.Func("faults", "only these, with commas between: none, "+strings.Join(local.FaultNames(), ", "), func(s string) error {
 		c.Faults = slices.DeleteFunc(strings.Split(s, ","), func(name string) bool { return name == "none" })
@@ -269,12 +274,18 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	var c agent.Config
 	hosts := flags.String("hosts", "", "every machine, as HOST or HOST:PORT, with commas between; the port is 7400 unless given")
 	seed := flags.Uint64("seed", 1, "the same on every machine")
+	// This also checks the promises about groups. It is off because the others are checked on a whole database. Set it
+	// for a second run, after any change to the engine. It has no gain to measure. See
+	// journal/checking-from-outside.md.
 	groups := flags.Bool("groups", false, "partition the database; the same on every machine")
 	start := flags.Int64("start", 0, "when the load begins, in Unix seconds; the same on every machine")
 	duration := flags.Duration("duration", 2*time.Minute, "how long the load lasts; the faults must end by then, and the check ends 35 s later")
 	flags.IntVar(&c.Index, "index", -1, "this machine's place in -hosts, from 0")
 	flags.Float64Var(&c.Rate, "rate", 50, "writes a second on this machine, at most")
 	flags.Float64Var(&c.Stock, "stock", 0, stockUsage)
+	// This shows that the check can see a lost write: with it a first power cut lost 885, and without it 40 cuts lost
+	// none. It is off because the run must then fail. Set it only for that control. See
+	// journal/checking-from-outside.md.
 	flags.BoolVar(&c.NoFsync, "no-fsync", false, "the control: have the kernel ignore the replica's fsyncs, so that a power cut must break a promise")
 	flags.StringVar(&c.Folder.Binary, "binary", "", "the tidewatch binary")
 	flags.StringVar(&c.Folder.Dir, "data", "", "the replica's folder, on the disk under test")

@@ -5,7 +5,11 @@ import { classify, type Connection, failure } from "./transport.js";
 export * from "./index.js";
 
 export interface SignInOptions extends Omit<Connection, "url" | "token"> {
-  /** Stays signed in after the tab is closed, for as long as the replica runs. */
+  /**
+   * Stays signed in after the tab is closed, for as long as the replica runs.
+   * A new tab then needs no new link. It is off because the browser keeps the token for whoever uses it next. Set it
+   * on a personal device. The gain was not measured. See journal/console.md.
+   */
   remember?: boolean;
   /**
    * The origins that a link may name as the API's, such as `http://192.0.2.7:7401`. A page that a replica

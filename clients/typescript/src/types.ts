@@ -26,15 +26,28 @@ export interface WriteOptions extends CallOptions {
 }
 
 export interface ExecuteOptions extends WriteOptions {
-  /** Writes even while the replica is catching up, once that is known to be safe. */
+  /**
+   * Writes even while the replica is catching up, once that is known to be safe.
+   * A restarted device can then write sooner. It is off because the statements read rows that may be out of date.
+   * Set it for a write that does not depend on recent rows. The gain was not measured. See
+   * journal/catching-up-and-repair.md.
+   */
   stale?: boolean;
 }
 
 export interface QueryOptions extends CallOptions {
   after?: Id | Id[];
-  /** Gives each row as a list of values, in the order of `columns`. */
+  /**
+   * Gives each row as a list of values, in the order of `columns`.
+   * That keeps columns of one name apart. It is off because objects are easier to use. Set it for SQL that the app
+   * did not write. The gain was not measured. See journal/typescript-client.md.
+   */
   arrays?: boolean;
-  /** Reads at once, even while the replica is catching up. */
+  /**
+   * Reads at once, even while the replica is catching up.
+   * It is off because a restored device may lack even its own writes. Set it where old rows, marked as such, are
+   * better than none. The gain was not measured. See journal/catching-up-and-repair.md.
+   */
   stale?: boolean;
   /** A past view: these operations and their ancestors, */
   at?: Id | Id[];
@@ -236,7 +249,15 @@ export interface Alert {
 
 /** What an app knows about its device. A field that is left out stays as it was. */
 export interface Conditions {
+  /**
+   * Leaves relaying to the peers: 37 operations in place of 1,236, in a simulated mesh of 20. It is off because they
+   * must then do that work. Set it while the link is paid for by the byte. See journal/apps.md.
+   */
   metered?: boolean;
+  /**
+   * Has the effect of `metered`, and is off for the same reason. Set it while the battery is low. The energy saved
+   * was not measured. See journal/apps.md.
+   */
   battery_low?: boolean;
 }
 
@@ -285,7 +306,11 @@ export interface TicketOptions {
   /** How long the ticket works: an hour by default. */
   seconds?: number;
   addrs?: string[];
-  /** Also gives the ticket as a QR code. */
+  /**
+   * Also gives the ticket as a QR code.
+   * A phone can then scan the ticket. It is off because it lengthens the answer. Set it to show the ticket on a
+   * screen. The gain was not measured. See journal/invites.md.
+   */
   qr?: boolean;
 }
 

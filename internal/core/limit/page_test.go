@@ -16,6 +16,8 @@ import (
 	"testing"
 )
 
+// This saves editing the file by hand. It is off because the test would then accept any change. Set it after a
+// deliberate change, and read the diff. It has no gain to measure. No journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the tables of limits in docs/protocol.md")
 
 const (

@@ -56,10 +56,16 @@ type Options struct {
 	NowMs int64
 
 	// Suspect has Open check the whole log, because an earlier Log has found damage in it.
+	//
+	// It is off because that makes a start slow. The replica sets it after damage. The gain was not measured. See
+	// journal/log-damage.md.
 	Suspect bool
 
 	// Inline has Sync write checkpoints itself instead of on a goroutine, so
 	// that calls reach the disk in a repeatable order.
+	//
+	// It is off because a save would wait for the checkpoint. Seeded tests set it. The gain was not measured. See
+	// journal/simulator.md.
 	Inline bool
 
 	partBytes int64 // Only tests set this, as the default is part of the format.

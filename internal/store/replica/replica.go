@@ -50,10 +50,16 @@ func IsDamage(err error) bool {
 
 // Options are a replica's settings. Sizes of zero mean the defaults.
 type Options struct {
-	DB            op.ID // zero to take the log's, or the first to be imported
+	DB op.ID // zero to take the log's, or the first to be imported
+	// RebuildTables folds the tables afresh from the log, which cures their damage. It is off because that takes as
+	// long as the whole history. The node sets it after damage. The gain was not measured. See
+	// journal/catching-up-and-repair.md.
 	RebuildTables bool
 	// Follower has the replica take and show only the groups that its grants cover, and of
 	// those only the ones in Follow, unless that is empty.
+	//
+	// A phone then holds only its share. It is off for tools and tests that must take every group, and a node always
+	// sets it. See journal/changing-groups.md, and journal/groups-under-load.md for what was measured.
 	Follower   bool
 	Follow     []string
 	RequestLag Pos // see limit.RequestLag

@@ -47,14 +47,17 @@ type Pos = bitmap.Pos
 // Options trade memory for speed, and never change a result. Zero means the
 // default in package limit.
 type Options struct {
-	CacheShare   int // if set, divides the default size of each cache
-	CacheBytes   int
-	StepChanges  int
-	TailBytes    int
-	StepBytes    int
-	BlockBytes   int // of the tree of merge states: see lsm.Options
-	ShardBytes   int
-	WarmBytes    int  // if set, see pages.Store.SetWarmBytes
+	CacheShare  int // if set, divides the default size of each cache
+	CacheBytes  int
+	StepChanges int
+	TailBytes   int
+	StepBytes   int
+	BlockBytes  int // of the tree of merge states: see lsm.Options
+	ShardBytes  int
+	WarmBytes   int // if set, see pages.Store.SetWarmBytes
+	// AlwaysPatch lets a test reach the patching code with a small database. It is off because the store turns to
+	// patches by itself as it grows. Only tests set it, and it has no gain to measure. See
+	// journal/tables-at-12-million.md.
 	AlwaysPatch  bool // see pages.Store.AlwaysPatch
 	ParallelRows int  // the fewest rows of a table that are merged on several goroutines
 }

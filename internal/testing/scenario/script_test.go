@@ -45,6 +45,8 @@ import (
 // An operation without a label is called after its device, as in carol.2, or else proof. Each
 // answer that speaks of all operations is also checked against the model.
 
+// This saves editing the answers by hand. It is off because the test would then accept any change. Set it after a
+// deliberate change, and read the diff. It has no gain to measure. No journal entry covers it.
 var rewrite = flag.Bool("rewrite", false, "regenerate the answers in testdata/*.txt")
 
 func TestScripts(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
+// This runs the largest surges. It is off because each takes 5 minutes and 8 GB. Set it after a change to heads or
+// merges. It has no gain to measure. See journal/bugs/peak-backlog.md.
 var peakBacklog = flag.Bool("peak-backlog", false, "run the two cases with 40,000 writers, which take 5 minutes and 8 GB each")
 
 // A peakBacklogRun is six replicas that 40,000 writers keep about 65% busy, at 2,000 writes a second.

@@ -36,6 +36,8 @@ func serve(args []string) error {
 	apiAddr := flags.String("api", "", "where the HTTP API listens")
 	flags.String("db", "", "ignored, since the folder must hold the database")
 	flags.StringVar(&options.Congestion, "congestion", "auto", "TCP's congestion control")
+	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
+	// journal/peer-selection.md.
 	flags.BoolVar(&options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
 	flags.Func("listen", "where peers connect", appendTo(&options.Listen))
 	flags.Func("peer", "a peer's address", appendTo(&options.Peers))

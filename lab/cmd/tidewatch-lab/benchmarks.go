@@ -132,6 +132,8 @@ func thiefCommand() *cobra.Command {
 	flags.StringVar(&t.Role, "role", "volunteer", "the stolen key's: observer, volunteer or coordinator")
 	flags.Float64Var(&t.MBPerSecond, "mb-per-s", 1, "how fast it writes; 0 is its link's rate")
 	flags.StringVar(&t.Style, "style", "hasty", "hasty writes at that rate; patient only as fast as replicas take it; small has puppets write many small operations")
+	// This has the thief fork as well. It is off because the usual run measures one chain. Set it after a change to
+	// the bounds on branches. It has no gain to measure. See journal/attacks-on-real-processes.md.
 	flags.BoolVar(&t.Forks, "forks", false, "give each replica four branches of its own, each of which spends the whole allowance")
 	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
 		t.Common = c
@@ -150,6 +152,8 @@ func crowdCommand() *cobra.Command {
 	flags.Var((*seconds)(&c.Length), "seconds", "how long to measure")
 	flags.Float64Var(&c.Lagging, "lagging", 0, fmt.Sprint("percent of authors that are ", bench.LeastLag, " to ", bench.MostLag, " behind"))
 	flags.StringVar(&c.Live, "live", "", "another query to keep open")
+	// This gives the figures that an app would see. It is off because the bars are for serve. Set it after a change to
+	// runtime tuning. It has no gain to measure. See journal/what-is-left-of-the-cost.md.
 	flags.BoolVar(&r.embedded, "embedded", false, "measure the Go library in an app, in place of tidewatch serve")
 	flags.StringSliceVar(&c.Beside, "beside", nil, "other tidewatch programs to measure at the same time")
 	return r.runs(func(ctx context.Context, common bench.Common) (*bench.Result, error) {

@@ -88,7 +88,12 @@ func (f *fieldFlags) register() {
 	f.schemaFlag()
 	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
 	flags.Float64Var(&s.Phones, "phones", 0, "percent of nodes on phone links")
+	// This includes the choice of peers in the run. It is off because a fixed topology makes runs comparable. Set it
+	// after a change to peering. It has no gain to measure. See journal/peer-selection.md.
 	flags.BoolVar(&s.Discovery, "discovery", false, "give each replica one address, and let it choose its peers")
+	// Without this, hubs on a crowded machine showed 547 of 2,000 operations a second. It is off because it needs
+	// privileges and flatters the result. Set it when each hub would have its own processor in the field. See
+	// journal/groups-under-load.md.
 	flags.BoolVar(&s.FavourHubs, "favour-hubs", false, "with --schema groups: give hubs nine times the usual share of a crowded machine, which needs privileges")
 	flags.Float64Var(&s.Rate, "rate", s.Rate, "writes a second, in all; 0 measures idling")
 	flags.Var((*seconds)(&s.Length), "seconds", "how long to measure")

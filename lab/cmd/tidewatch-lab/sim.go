@@ -31,6 +31,9 @@ func chaosCommand() *cobra.Command {
 	count := cmd.Flags().Uint64("seeds", 100, "how many seeds")
 	most := cmd.Flags().Int("failures", 10, "stop after this many")
 	var variant sim.Variant
+	// Each of these six searches a kind of fault that the plain simulation lacks. They are off so that a seed means
+	// one small, quick run. Set one after a change to what it covers, or --mixed for a wide search. They have no gain
+	// to measure. See journal/simulator.md.
 	cmd.Flags().BoolVar(&variant.Backlogs, "backlogs", false, "have 40,000 members, and backlogs of thousands of their operations")
 	cmd.Flags().BoolVar(&variant.Groups, "groups", false, "partition the database, and have liars fake parents and marks")
 	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's line")
@@ -109,10 +112,15 @@ func latencyCommand() *cobra.Command {
 	flags.IntVar(&load.Groups, "groups", 0, "partition the database into so many groups, of which each replica follows its own")
 	flags.IntVar(&load.Offline, "offline", 0, "further members, who never come")
 	phones := flags.Float64("phones", 0, "percent of replicas that are on a phone's line")
+	// This models a kernel without BBR, where a lossy link carried 0.13 MB/s in place of 10.4. It is off because BBR
+	// is the default. Set it to see what such devices get. See journal/link-cost.md.
 	flags.BoolVar(&load.Path.Cubic, "cubic", false, "take every loss for congestion")
 	flags.Float64Var(&load.Churn, "churn", 0, "replicas that restart in each second")
 	flags.DurationVar(&load.Warmup, "warmup", 3*time.Second, "simulated time for which writing goes on beforehand")
 	flags.DurationVar(&load.TroubleLasts, "trouble", 0, "how long a surge, a stall, a partition or starving lasts")
+	// These two show how the network recovers from a stall or a partition. They are off because the usual run measures
+	// a steady load. Set one, with --trouble, after a change to catching up. They have no gain to measure. See
+	// journal/too-many-heads.md.
 	flags.BoolVar(&load.Stall, "stall", false, "stop every replica meanwhile")
 	flags.BoolVar(&load.Partition, "partition", false, "cut the network in two meanwhile")
 	flags.Float64Var(&load.Surge, "surge", 0, "how many times as high the rate is meanwhile")
