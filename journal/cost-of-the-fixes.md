@@ -25,3 +25,22 @@ the fixes. The two ran alternately, three times each, on one otherwise idle mach
 
 `rejoin` takes about 5 MB more, and `storm`'s commits are a few milliseconds slower. The latency of `field` cannot be judged from these runs. It leaves the machine only 6 to 10% idle,
 and its three slow runs were the three in which the virtual machine waited longest for its host (over 40 s in all, against 1 to 22 s). Its median p99 was twice as high after the fixes, and its best run was the quickest of the six.
+
+## Under attack, with the fourth version's fixes
+
+These are b834b71 against 819616f5, in the same way. Every run was `ok`.
+
+    tidewatch-lab bench equivocate --calm 10 --seconds 20 --history 10000 --seed 1
+    tidewatch-lab bench hostile --calm 10 --seconds 30 --history 10000 --seed 1
+
+| run | figure | b834b71 | 819616f5 |
+| --- | --- | --- | --- |
+| `equivocate` | `p99_ms` | 580, 580, 577 | 586, 586, 583 |
+| | `commit_p99_ms` | 11.7, 11.4, 10.9 | 15.0, 14.7, 17.8 |
+| | `rss_mb` | 79, 75, 76 | 83, 82, 84 |
+| | `branches_stored` | 5, 5, 5 | 5, 5, 5 |
+| `hostile` | `p99_ms` | 489, 458, 454 | 525, 522, 644 |
+| | `commit_p99_ms` | 6.2, 6.7, 7.7 | 9.2, 8.4, 9.0 |
+| | `rss_mb` | 108, 105, 104 | 118, 113, 114 |
+
+The two together took 15% more of the processors. The slower commits fit the second fsync of each save, though that was not measured alone.
