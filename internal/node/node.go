@@ -115,8 +115,7 @@ type Node struct {
 	writers  writers       // local writes that hold it or wait for it
 	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
 	saverDue chan struct{} // holds a token if the saver has work
-	// unsavedLoans is what saveLoans has yet to write, or nil. It is guarded by saveMu.
-	unsavedLoans []byte
+	loans    loansLog      // guarded by saveMu
 
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
 	mu      sync.Mutex

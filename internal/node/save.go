@@ -11,8 +11,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// saveWhenDue wakes the saver if the window has operations that are due. Otherwise it
-// returns when it will have, or zero. The caller holds the step's lock.
+// saveWhenDue wakes the saver if the window has operations that are due, or the accounts of loans
+// are. Otherwise it returns when the window will have some, or zero. The caller holds the step's lock.
 func (n *Node) saveWhenDue(now time.Time) time.Time {
 	for id := range n.awaited {
 		n.history.HurryID(id)
@@ -21,6 +21,9 @@ func (n *Node) saveWhenDue(now time.Time) time.Time {
 		n.history.Hurry(n.history.Len()) // the wait for peers judges them by what is saved
 	}
 	due := n.history.NextStage(now)
+	if n.engine.LoansAreDue() {
+		due = now
+	}
 	if due.IsZero() || due.After(now) {
 		return due
 	}

@@ -40,8 +40,11 @@ var (
 // The zero Loans has none.
 type Loans struct {
 	accounts map[accountKey]*account
-	sweepAt  int  // the number of accounts at which those that have been repaid are forgotten
-	changed  bool // since TakeChanges
+	sweepAt  int    // the number of accounts at which those that have been repaid are forgotten
+	opened   uint64 // the number of accounts that this run has had
+	// changed has the accounts for the next TakeChanges, and hasWaited says that a wait is among the reasons.
+	changed   []*account
+	hasWaited bool
 }
 
 // A Borrower is who answers for the loans of a walk.
@@ -63,16 +66,21 @@ type accountKey struct {
 const strayProofs = ^dag.Chain(0)
 
 type account struct {
+	key    accountKey
+	number uint64 // its name in what is saved
 	loans  []loan // one for each branch
 	raises int    // how often its quota has been raised
-	// roomAt is when it last had room for a loan. That is saved with the loan, so the wait for a raise goes on between runs.
-	roomAt time.Time
+	wait   wait   // for the next raise
+
+	isChanged bool    // it is in Loans.changed
+	replaced  []op.ID // the saved loans that later ones have replaced since it was last saved
 }
 
 type loan struct {
 	index     dag.Index
 	id, child op.ID
 	walk      uint64 // as the caller numbers them, from 1; zero if it was in an earlier run
+	isSaved   bool
 }
 
 // mostAccounts bounds the memory of Loans. It takes hundreds of forked keys to fill it, and the
@@ -103,12 +111,15 @@ func (l *Loans) Allow(now time.Time, history dag.Writer, b Borrower, a *Ancestor
 	case hasRoom():
 	case slices.ContainsFunc(ac.loans, ac.replacedBy(history, a)):
 		return nil
-	case b.isMember() && ac.isDueARaise(now):
+	case !b.isMember():
+		return ErrOverdrawn
+	case ac.wait.extend(now) >= limit.LoanPatience<<min(ac.raises, mostDoublings):
 		ac.raises++
 	default:
+		l.noteWait(ac)
 		return ErrOverdrawn
 	}
-	ac.roomAt = now
+	ac.wait = wait{until: now}
 	return nil
 }
 
@@ -123,11 +134,6 @@ func isExcused(history dag.Writer, b Borrower, a *Ancestor) bool {
 	}
 	keeper := a.keeper()
 	return keeper != nil && history.CanRevoke(keeper.Author, keeper.Uses) || history.HasMarkOf(a.Op)
-}
-
-// isDueARaise is for an account that is full. A clock that was set back between runs does not prolong the wait.
-func (ac *account) isDueARaise(now time.Time) bool {
-	return now.Sub(ac.roomAt).Abs() >= limit.LoanPatience<<ac.raises
 }
 
 // replacedBy returns a test for the loans that are in an ancestor's past, as its parents or on its branch.
@@ -155,21 +161,30 @@ func (l *Loans) Add(history dag.Writer, b Borrower, walk uint64, a *Ancestor, i 
 	} else if !history.Forked(chain) {
 		return nil
 	}
-	l.changed = true
 	if len(l.accounts) >= l.sweepAt {
 		l.sweep(history)
 	}
 	key := accountKey{b, chain, a.MayBeExempt}
-	if l.accounts[key] == nil {
-		l.accounts[key] = new(account)
-	}
 	ac := l.accounts[key]
-	ac.loans = slices.DeleteFunc(ac.loans, ac.replacedBy(history, a))
+	if ac == nil {
+		ac = l.open(key)
+	}
+	l.noteChange(ac)
+	isReplaced := ac.replacedBy(history, a)
+	ac.loans = slices.DeleteFunc(ac.loans, func(open loan) bool {
+		if !isReplaced(open) {
+			return false
+		}
+		if open.isSaved {
+			ac.replaced = append(ac.replaced, open.id)
+		}
+		return true
+	})
 	// An excuse is dear to find, and the first few need none.
 	if len(ac.loans) >= limit.Loans && isExcused(history, b, a) {
 		return nil
 	}
-	ac.loans = append(ac.loans, loan{i, a.Op.ID, a.Child, walk})
+	ac.loans = append(ac.loans, loan{index: i, id: a.Op.ID, child: a.Child, walk: walk})
 	if a.MayBeExempt || len(ac.loans) <= limit.KeyBranches {
 		return nil
 	}
@@ -178,6 +193,12 @@ func (l *Loans) Add(history dag.Writer, b Borrower, walk uint64, a *Ancestor, i 
 		return ErrTooManyBranches
 	}
 	return nil
+}
+
+func (l *Loans) open(key accountKey) *account {
+	l.opened++
+	l.accounts[key] = &account{key: key, number: l.opened}
+	return l.accounts[key]
 }
 
 // branchesOf counts the loans of one walk.

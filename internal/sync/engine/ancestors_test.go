@@ -348,3 +348,23 @@ func TestShortRunsDoNotKeepAFullQuotaFromBeingRaised(t *testing.T) {
 		t.Errorf("after three runs the reader holds %d operations of %d", disk.Len(), 1+len(ops))
 	}
 }
+
+// Each run has a new network, whose clock starts at the same time. Together they last twice the wait for a raise.
+func TestAClockThatIsResetDoesNotKeepAFullQuotaFromBeingRaised(t *testing.T) {
+	thief, carrier := syncnet.NewAuthor("thief").In("north"), syncnet.NewAuthor("carrier").In("north")
+	var ops []op.Verified
+	for range limit.ExemptLoans * 3 / 2 {
+		ops = append(ops, thief.Fork().Next())
+	}
+	ops = append(ops, carrier.Next(ops...))
+	disk := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	disk.Cancel(thief.Key(), true)
+	for ran := time.Duration(0); ran < 2*limit.LoanPatience; ran += 30 * time.Second {
+		net := syncnet.New(t, syncnet.Lossless)
+		net.Link(net.Add(ops...), net.Start(syncnet.NewAuthor("reader"), disk))
+		net.Run(30 * time.Second)
+	}
+	if disk.Find(last(ops).Op().ID) == 0 {
+		t.Errorf("the reader holds %d operations of %d", disk.Len(), 1+len(ops))
+	}
+}

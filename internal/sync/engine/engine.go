@@ -232,12 +232,16 @@ func (e *Engine) AdmitUpTo(now time.Time, most int) (more bool) {
 	return e.history.Accepting() && e.pool.Admit(now, most)
 }
 
-// TakeLoans returns the accounts of what peers have had stored for operations that were never judged,
-// or nil if those have not changed since the last call. The caller saves them before it saves the
-// operations that have been admitted, so that a restart renews no liar's quota.
+// TakeLoans returns the changes to the accounts of what peers have had stored for operations that were
+// never judged, or nil. The first result of a run replaces what was saved before, and the others are
+// appended. The caller saves them before it saves the operations that have been admitted, so that a
+// restart renews no liar's quota.
 func (e *Engine) TakeLoans() []byte { return e.pool.TakeLoans() }
 
-// RestoreLoans takes in what TakeLoans last returned in an earlier run. It must precede any link.
+// LoansAreDue reports whether TakeLoans has something to be saved even if no operation is.
+func (e *Engine) LoansAreDue() bool { return e.pool.LoansAreDue() }
+
+// RestoreLoans takes in what an earlier run has saved of TakeLoans. It must precede any link.
 func (e *Engine) RestoreLoans(saved []byte) error { return e.pool.RestoreLoans(saved) }
 
 // Deadline is when the next step is due if nothing happens, which may have passed. It is zero if

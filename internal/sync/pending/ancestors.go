@@ -124,7 +124,10 @@ func (p *Pool) climb(now time.Time, a *arrival, most int) error {
 }
 
 // TakeLoans is backfill.Loans.TakeChanges.
-func (p *Pool) TakeLoans() []byte { return p.loans.TakeChanges(p.History) }
+func (p *Pool) TakeLoans() []byte { return p.loans.TakeChanges() }
+
+// LoansAreDue is backfill.Loans.HasWaited.
+func (p *Pool) LoansAreDue() bool { return p.loans.HasWaited() }
 
 // RestoreLoans is backfill.Loans.Restore.
 func (p *Pool) RestoreLoans(saved []byte) error { return p.loans.Restore(p.History, saved) }

@@ -28,7 +28,7 @@ type History struct {
 	Invalid map[op.ID]bool
 	// Shown has what Credentials returns.
 	Shown [][]byte
-	// Loans is what its replica's engine last gave to be saved.
+	// Loans is what its replica's engine has given to be saved.
 	Loans []byte
 	// OnAdmit, if set, is told of each operation that Admit takes, and OnWidespread of each that is widespread.
 	OnAdmit      func(o *op.Op, how history.Arrival)

@@ -70,6 +70,7 @@ func (n *Net) Start(author *Author, h *History) *Replica {
 	if err := r.Engine.RestoreLoans(h.Loans); err != nil {
 		n.t.Fatal(err)
 	}
+	h.Loans = r.Engine.TakeLoans()
 	r.Host.Start(r)
 	return r
 }
@@ -205,9 +206,7 @@ func (r *Replica) step() {
 	r.began, r.due = r.net.Now(), time.Time{}
 	r.Steps++
 	more := r.Engine.Admit(r.began)
-	if loans := r.Engine.TakeLoans(); loans != nil {
-		r.Loans = loans
-	}
+	r.Loans = append(r.Loans, r.Engine.TakeLoans()...)
 	r.Do(func() {
 		r.flush()
 		if deadline := r.Engine.Deadline(); more {
