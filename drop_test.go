@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -298,4 +299,46 @@ func TestACauseThatNamesAnotherGroupSplitsNoReplicas(t *testing.T) {
 
 	must(0, laptop.Close())
 	agrees(c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs}), 3)
+}
+
+// A command without serve opens the folder offline, and follows every group. It must not take what it has of south for all of it.
+func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T) {
+	for _, how := range []string{"dropped", "left out"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			c := &county{t: t, id: must(tidewatch.Init(dir, examples.FloodGroups))}
+			c.hub = c.open(dir, tidewatch.Options{})
+			lead, _ := c.enrol("lead", "*")
+			c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "south")
+			must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'gym', 'Gym', 50, 1, 100, 'open')`))
+			carry(t, c.hub, lead)
+			write := *must(addTask(t, lead, "south", "first")).Op
+			awaitOp(t, c.hub, write)
+
+			founder := c.onlyNorth(c.hub, dir, lead)
+			if how == "dropped" {
+				eventually(t, "south is dropped", func() bool { return founder.DropGroup(t.Context(), "south") == nil })
+			}
+			must(0, founder.Close())
+			founder = c.open(dir, tidewatch.Options{Offline: true})
+			changes := []string{
+				`ALTER TABLE tasks ADD kind AS (title ->> 'kind')`,
+				`DROP POLICY manage ON tasks`,
+			}
+			for _, change := range changes {
+				_, err := founder.Do(t.Context(), tidewatch.Action{Schema: change})
+				wantCode(t, tidewatch.ErrForbidden, err)
+			}
+
+			link(founder, lead)
+			eventually(t, "the policy is dropped", func() bool {
+				_, err := founder.Do(t.Context(), tidewatch.Action{Schema: changes[1]})
+				return err == nil
+			})
+			if rows := tasksOf(t, founder).Rows; len(rows) != 1 {
+				t.Errorf("the tasks by group are %v", rows)
+			}
+		})
+	}
 }

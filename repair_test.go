@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -457,4 +458,45 @@ func TestARevocationByTimeKeepsAWriteWhoseFrameIsDestroyed(t *testing.T) {
 			t.Errorf("one operation came after that time, and the revocation would cancel %d, with the warning %q", effect.Cancelled, effect.Warning)
 		}
 	}
+}
+
+// A command without serve opens the folder offline. That is no reason to answer from what is left of the log.
+func TestACutLogThatIsOpenedOfflineWaitsForItsPeer(t *testing.T) {
+	founder, _ := foundNotes(t)
+	phone, dir := enrolClerk(t, founder)
+	link(phone, founder)
+	addNote(t, phone, 1, "spoilt, "+decaying)
+	last := addNote(t, phone, 2, "sound")
+	awaitOp(t, founder, last)
+	eventually(t, "the writes are acknowledged", func() bool { return must(phone.Status()).Unacknowledged == 0 })
+	must(0, phone.Close())
+	decay(dir, decaying)
+	decay(dir, "spoilt")
+
+	phone = openOffline(t, dir)
+	eventually(t, "the damage is found", func() bool {
+		phone.Verify(t.Context(), nil)
+		status, err := phone.Status()
+		return err == nil && status.Reason != ""
+	})
+	patience, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if phone.Ready(patience) == nil {
+		t.Fatal("the replica answers without its own writes")
+	}
+	_, err := phone.Exec(t.Context(), `INSERT INTO notes VALUES (3, 'a fork')`)
+	wantCode(t, tidewatch.ErrCatchingUp, err)
+
+	must(0, phone.Resume())
+	must(0, phone.Ready(t.Context()))
+	play(t, phone, `SELECT id FROM notes => [[1] [2]]`)
+}
+
+func TestACopyThatWaitsForItsPeersMakesNoBackup(t *testing.T) {
+	founder, _ := foundNotes(t)
+	phone, dir := enrolClerk(t, founder)
+	must(0, phone.Close())
+	phone = must(tidewatch.Open(dir, tidewatch.Options{Copied: true, Peers: []string{"127.0.0.1:1"}, NoDiscovery: true}))
+	defer phone.Close()
+	wantCode(t, tidewatch.ErrCatchingUp, phone.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
 }

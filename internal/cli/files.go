@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
@@ -36,7 +38,8 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return disk.Replace(folder, filepath.Base(path), fill)
+	// Another command may be writing the same file, so each has a temporary one of its own.
+	return disk.ReplaceThrough(folder, filepath.Base(path), "tidewatch-"+rand.Text()+".tmp", fill)
 }
 
 // replaceOutput is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.
@@ -104,7 +107,7 @@ history, so it is no backup.`,
 			if err != nil {
 				return err
 			}
-			return g.export(ctx, c, args[0], except)
+			return g.export(ctx, c, args[0], except, holdingsFile == "")
 		}),
 	}
 	cmd.Flags().StringVar(&holdingsFile, "except", "", "leave out what is in this `file`, from the other device's holdings command")
@@ -127,9 +130,19 @@ func readHoldings(file string) (h tidewatch.Holdings, err error) {
 	return h, nil
 }
 
-func (g *globals) export(ctx context.Context, c *client.Client, file string, except tidewatch.Holdings) error {
+func (g *globals) export(ctx context.Context, c *client.Client, file string, except tidewatch.Holdings, isWhole bool) error {
 	if file == standard && terminal.Is(os.Stdout) {
 		return errors.New("an export is not text; name a file, or redirect it")
+	}
+	old := new(oldBackup)
+	if file != standard && isWhole {
+		status, err := client.Get[tidewatch.Status](ctx, c, "/v1/status")
+		if err != nil {
+			return err
+		}
+		if old, err = readOldBackup(ctx, file, status.Key); err != nil {
+			return err
+		}
 	}
 	body, err := c.Open(ctx, http.MethodPost, "/v1/export", except)
 	if err != nil {
@@ -138,13 +151,15 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 	defer body.Close()
 	if file == standard {
 		g.answered = true
-		_, err := copyOps(os.Stdout, body)
+		_, err := copyOps(os.Stdout, body, func(*op.Op) {})
 		return err
 	}
 	var ops int64
 	err = replaceOutput(file, func(w io.Writer) (err error) {
-		ops, err = copyOps(w, body)
-		return err
+		if ops, err = copyOps(w, body, old.compare); err != nil {
+			return err
+		}
+		return old.giveWay(g.notes)
 	})
 	if err != nil {
 		return err
@@ -155,16 +170,18 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 	return g.showf(client.Object{"file": file, "ops": ops}, "Wrote %s to %s.\n", terminal.Count(ops, "operation"), file)
 }
 
-// copyOps reads what it copies, so a file that it completes is whole.
-func copyOps(w io.Writer, r io.Reader) (ops int64, err error) {
+// copyOps reads what it copies, so a file that it completes is whole. It calls see with each operation.
+func copyOps(w io.Writer, r io.Reader, see func(*op.Op)) (ops int64, err error) {
 	bar := terminal.NewBar("exporting")
 	defer bar.Clear()
 	for file := opfile.NewReader(io.TeeReader(r, w)); ; ops++ {
-		if _, err := file.Next(); err == io.EOF {
+		o, err := file.Next()
+		if err == io.EOF {
 			return ops, nil
 		} else if err != nil {
 			return ops, fmt.Errorf("the export broke off: %w", err)
 		}
+		see(o)
 		if ops%20_000 == 19_999 {
 			bar.Show(ops+1, 0, 0)
 		}

@@ -26,8 +26,12 @@ func (n *Node) Holdings() (replica.Holdings, error) {
 // errNoBackup keeps what is left of a log from replacing the backup that could mend it.
 var errNoBackup = fmt.Errorf("%w: this would be no whole backup, so keep the last one; %w", ErrCatchingUp, errDamaged)
 
+// errNoBackupOfCopy does the same for a restored folder that is still waiting for what it wrote later.
+var errNoBackupOfCopy = fmt.Errorf("this would be no whole backup, so keep the last one, and import it if it is newer than this folder; %w", errCopied)
+
 // Export writes the operations that a replica with these holdings lacks. With no holdings
-// that is a backup, which it refuses while operations that were cut from the log are missing.
+// that is a backup, which it refuses while operations that were cut from the log are missing,
+// and while a restored folder waits for its peers.
 func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings) error {
 	// A write to w may never return, and so must not be made while the node's files are held.
 	from, to := io.Pipe()
@@ -55,6 +59,9 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	}
 	if except.IsZero() && n.readiness.get().isCut() {
 		return errNoBackup
+	}
+	if except.IsZero() && errors.Is(n.CatchingUp(), errCopied) {
+		return errNoBackupOfCopy
 	}
 	export, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
 	if err != nil {

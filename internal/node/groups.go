@@ -58,6 +58,7 @@ func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) {
 	}
 	next.unsynced = slices.DeleteFunc(slices.Clone(next.groups), was.isSynced)
 	n.following.Store(next)
+	n.noteLeftOut()
 	n.peers.changed = true
 	if n.peers.gate != nil && !slices.Equal(next.groups, was.groups) {
 		// The peers that were asked may not have the new group. The next review decides afresh.
@@ -108,6 +109,39 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	})
 	n.following.Store(&next)
 	return len(w.arriving) == 0
+}
+
+// noteLeftOut counts as unfetched the groups that a narrowed replica does not follow. A later run
+// that is not narrowed, such as a command without serve, follows them but does not hold their work.
+func (n *Node) noteLeftOut() {
+	l := n.replica.Ledger
+	only := l.Narrowed()
+	if len(only) == 0 || l.Catalog() == nil {
+		return
+	}
+	leftOut := slices.DeleteFunc(slices.Clone(l.Groups()), func(group string) bool { return slices.Contains(only, group) })
+	n.peers.unsaid = n.setUnfetched(append(leftOut, n.peers.unfetched...)) || n.peers.unsaid
+}
+
+// reviewUnfetched takes off that list the groups with which the replica has caught up, and those that exist no more.
+func (n *Node) reviewUnfetched() {
+	w, f := &n.peers, n.following.Load()
+	isDone := func(group string) bool { return f.isSynced(group) || f.All && !f.has(group) }
+	if slices.ContainsFunc(w.unfetched, isDone) {
+		n.setUnfetched(slices.DeleteFunc(slices.Clone(w.unfetched), isDone))
+		w.unsaid = true
+	}
+}
+
+// setUnfetched replaces that list, and has the replica heed it unless its owner has said to go on.
+func (n *Node) setUnfetched(groups []string) (changed bool) {
+	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
+	changed = !slices.Equal(groups, n.peers.unfetched)
+	n.peers.unfetched = groups
+	if !n.config.AcceptOldDisk {
+		n.replica.SetUnfetched(groups)
+	}
+	return changed
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached

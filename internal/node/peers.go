@@ -41,6 +41,7 @@ type savedPeers struct {
 	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
+	Unfetched  []string             `json:"unfetched,omitempty"`   // see peerWatch
 	LastWrite  *ledger.LastWrite    `json:"last_write,omitempty"`  // see peerWatch
 }
 
@@ -66,6 +67,8 @@ type peerWatch struct {
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
 	ownDropped map[string]uint32
+	// unfetched is the groups that it has left out with Config.Follow, or dropped, and has not caught up with since, ascending.
+	unfetched []string
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
 	lastWrite *ledger.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.
@@ -130,6 +133,7 @@ func (n *Node) watchPeers(damaged bool) {
 	}
 	n.readiness.update(func(s *readyState) {
 		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, n.config.Copied || saved.Restored
+		s.skippedWait = !alone && n.config.Offline && !n.config.AcceptOldDisk
 	})
 	n.engine.SetRounds(n.peers.gate.rounds)
 	n.engine.SetDoubt(n.peers.doubt.level)
@@ -138,6 +142,8 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.ownDropped = map[string]uint32{}
 	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
 	n.awaitOwnDropped()
+	n.setUnfetched(append(saved.Unfetched, saved.Dropped...))
+	n.noteLeftOut()
 	n.peers.lastWrite = saved.LastWrite
 	n.replica.Ledger.RecallLastWrite(saved.LastWrite)
 	n.busy.Go(n.rememberPeers)
@@ -187,7 +193,7 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped), LastWrite: w.lastWrite,
+		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, LastWrite: w.lastWrite,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {
@@ -223,6 +229,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	groupsShown := n.reviewGroups(peers, shown)
 	w.changed = w.changed || !groupsShown
 	n.reviewDropped(now)
+	n.reviewUnfetched()
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		return now
 	}

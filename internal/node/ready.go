@@ -37,6 +37,9 @@ type readyState struct {
 	damaged  bool // operations that were cut from the log may still be missing
 	salvaged bool // all the same, it has tried the salvage file since the gate opened
 
+	// skippedWait says that it knew of peers and started offline, though its owner has not accepted an old disk.
+	skippedWait bool
+
 	awaited string // names the peers that keep the gate shut, if that is worth telling
 
 	// These may outlast damaged, since no peer need have what this device wrote.

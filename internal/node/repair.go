@@ -116,10 +116,19 @@ func (r *repair) run() {
 		} else if err != nil && r.life.Err() == nil {
 			r.logger.Warn("cannot import the salvaged operations; will try again", "error", err)
 		}
-		if before.waited && !r.readiness.get().salvaged {
-			r.readiness.update(func(s *readyState) { s.salvaged = true })
+		if before.waited {
+			r.endWait()
 		}
 		r.awaitNews(before, pause, err != nil || before.inTouch)
+	}
+}
+
+// endWait lets the replica answer from what is left, once its gate has opened. The gate of one that
+// started offline opens at once, so that one has yet to catch up with a peer if it knows of any.
+func (r *repair) endWait() {
+	s := r.readiness.get()
+	if !s.salvaged && (s.caughtUp || !s.skippedWait) {
+		r.readiness.update(func(s *readyState) { s.salvaged = true })
 	}
 }
 
@@ -127,8 +136,8 @@ func (r *repair) run() {
 // damage, and starts again once there is room.
 func (r *repair) awaitRoom(bytes int64) {
 	for pause := repairGap; r.sleep(pause); pause = min(2*pause, limit.ScrubGap) {
-		if s := r.readiness.get(); s.waited && !s.salvaged {
-			r.readiness.update(func(s *readyState) { s.salvaged = true })
+		if r.readiness.get().waited {
+			r.endWait()
 		}
 		if oplog.HasRoom(r.folder, bytes) {
 			r.fail(fmt.Errorf("%w, and the disk now has room for its repair", oplog.ErrDamaged))

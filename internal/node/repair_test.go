@@ -96,7 +96,8 @@ func TestADamagedLogOnAFullDiskIsReadAndThenRepaired(t *testing.T) {
 	phone.fs.SetHook(refuseChanges)
 
 	for range 2 {
-		phone = must(phone.startOffline(phone.fs))
+		// It knows of a peer, so it answers from the cut log only if its owner says so.
+		phone = startHost(t, phone.fs, Config{Signer: phone.config.Signer, Offline: true, AcceptOldDisk: true})
 		must(0, phone.WaitReady(phone.ctx()))
 		phone.wantNotes("a")
 		if _, err := phone.tryNote("x"); !disk.IsFull(err) || !strings.Contains(must(phone.Status()).Reason, "damaged") {
@@ -105,6 +106,9 @@ func TestADamagedLogOnAFullDiskIsReadAndThenRepaired(t *testing.T) {
 		phone.Close()
 	}
 	phone = must(phone.startOffline(phone.fs))
+	if got := must(phone.Query(phone.ctx(), Query{Statement: sandbox.Statement{SQL: `SELECT id FROM notes`}, Stale: true})); len(got.Rows) != 1 {
+		t.Errorf("a stale read gave %v", got.Rows)
+	}
 	phone.fs.SetHook(nil)
 	phone.eventually("it stops to be repaired", func() bool { return errors.Is(phone.CatchingUp(), ErrStopped) })
 	phone.Close()

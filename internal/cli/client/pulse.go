@@ -2,17 +2,29 @@ package client
 
 import (
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 )
 
-// pulseFile gets new contents with each save of the device's own operations, and then pulseTime as its
-// time of modification. So a restore that takes back such a save has to write this file too, and
-// one that keeps no times leaves it with another time.
+// pulseFile gets new contents with each save of the device's own operations, and then a random time of
+// modification in the distant past. So a restore that takes back such a save has to write this file too,
+// whether it compares contents or times, and one that keeps no times leaves it with a recent time.
 const pulseFile = "origin-pulse"
 
-var pulseTime = time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+// A pulse's time is one of so many, from firstPulseTime on. They are two seconds apart, which FAT can keep.
+const (
+	pulseTimes = 1 << 27
+	pulseStep  = 2 * time.Second
+)
+
+var firstPulseTime = time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func isPulseTime(t time.Time) bool {
+	since := t.Sub(firstPulseTime)
+	return since >= 0 && since < pulseTimes*pulseStep && since%pulseStep == 0
+}
 
 // The file has renewingMode from before it is written until its time is set,
 // so that a crash between the two is not taken for a restore.
@@ -32,7 +44,8 @@ func Pulse(dir string) {
 		_, _ = file.WriteString(rand.Text())
 	}
 	_ = file.Close()
-	if os.Chtimes(path, pulseTime, pulseTime) == nil {
+	when := firstPulseTime.Add(mathrand.N[time.Duration](pulseTimes) * pulseStep)
+	if os.Chtimes(path, when, when) == nil {
 		_ = os.Chmod(path, settledMode)
 	}
 }
@@ -42,7 +55,7 @@ func Pulse(dir string) {
 func isPulseRewritten(dir string) bool {
 	for range 2 {
 		info, err := os.Stat(filepath.Join(dir, pulseFile))
-		if err != nil || info.Mode().Perm() == renewingMode || info.ModTime().Equal(pulseTime) {
+		if err != nil || info.Mode().Perm() == renewingMode || isPulseTime(info.ModTime()) {
 			return false
 		}
 	}

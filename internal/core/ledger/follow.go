@@ -20,6 +20,8 @@ type follower struct {
 	lingering []string
 	// dropped has, by group, how long its own chain was when it dropped that group.
 	dropped map[string]uint32
+	// unfetched is the groups that it has left out or dropped, and has not caught up with since.
+	unfetched []string
 }
 
 // SetFollower says whose ledger this is, and so which groups it takes. If only is not empty,
@@ -120,8 +122,17 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 	return slices.DeleteFunc(a.Groups, func(group string) bool { return !slices.Contains(only, group) }), false
 }
 
-// followsAllOf reports whether the device follows every group that exists and that a scope covers.
+// SetUnfetched names the groups that the device has left out or dropped, and has not caught up with since.
+// Even if it follows them again, it must not take what it holds of them for their settled work.
+func (l *Ledger) SetUnfetched(groups []string) { l.follower.unfetched = slices.Clone(groups) }
+
+// followsAllOf reports whether the device follows every group that exists and that a scope covers,
+// and has caught up with each since it last left it out.
 func (l *Ledger) followsAllOf(scope string) bool {
+	isCovered := func(group string) bool { return scope == schema.EveryScope || scope == group }
+	if l.follower != nil && slices.ContainsFunc(l.follower.unfetched, isCovered) {
+		return false
+	}
 	groups, all := l.Followed()
 	if all {
 		return true

@@ -36,9 +36,9 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 	case change.Marks != nil || !mayBar(v) && !v.RaisesAllowance():
 		return d, nil
 	case !mayBar(v) && !l.followsAllOf(schema.EveryScope):
-		return d, fmt.Errorf("%w: this device does not follow every group, so the raise would miss the grants in the others; use one that does", schema.ErrForbidden)
+		return d, fmt.Errorf("%w: this device does not follow every group, so the raise would miss the grants in the others; use one that does, and has synced them all since it last left one out", schema.ErrForbidden)
 	case !l.followsAllOf(schema.EveryScope):
-		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does", schema.ErrForbidden)
+		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does, and has synced them all since it last left one out", schema.ErrForbidden)
 	}
 	var room markRoom
 	var spared, raised bitmap.Set

@@ -91,7 +91,11 @@ func WriteFile(folder FS, name string, data []byte) error {
 
 // Replace is WriteFile for contents that fill streams out.
 func Replace(folder FS, name string, fill func(io.Writer) error) error {
-	temp := name + ".tmp"
+	return ReplaceThrough(folder, name, name+".tmp", fill)
+}
+
+// ReplaceThrough is Replace for a folder that the caller has not locked. Nobody else may use the name temp.
+func ReplaceThrough(folder FS, name, temp string, fill func(io.Writer) error) error {
 	err := writeSynced(folder, temp, fill)
 	if err == nil {
 		err = folder.Rename(temp, name)

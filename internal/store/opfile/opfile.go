@@ -7,6 +7,7 @@ package opfile
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -63,6 +64,9 @@ func (w *Writer) Close() error {
 	}
 	return w.w.Flush()
 }
+
+// IsExport reports whether a file that begins with these bytes is an export, of any format version.
+func IsExport(head []byte) bool { return bytes.HasPrefix(head, []byte("tidewatch ops ")) }
 
 // A Reader reads an export file, in bounded memory.
 type Reader struct {

@@ -23,7 +23,8 @@ type sqlRunner struct {
 	*sandbox.Box
 	key           op.Key
 	soleFounder   atomic.Bool
-	knowsFounders bool // the genesis is here; only the Replica uses this
+	lacksGroup    atomic.Bool // see Replica.SetUnfetched
+	knowsFounders bool        // the genesis is here; only the Replica uses this
 }
 
 // noteFounders tells the runner whether this device can sign as the founders by itself.
@@ -69,7 +70,16 @@ func (d *sqlDevice) MayDefine() error {
 	return nil
 }
 
-func (d *sqlDevice) FollowsAll() bool { return !d.snapshot.view.Following.Limited }
+func (d *sqlDevice) FollowsAll() bool {
+	return !d.snapshot.view.Following.Limited && !d.snapshot.box.lacksGroup.Load()
+}
+
+// SetUnfetched names the groups that the device has left out or dropped, and has not caught up with since.
+// While there are any, it counts as following only some groups wherever a change depends on all of them.
+func (r *Replica) SetUnfetched(groups []string) {
+	r.Ledger.SetUnfetched(groups)
+	r.box.lacksGroup.Store(len(groups) > 0)
+}
 
 func (d *sqlDevice) HoldsElsewhere(fits func(schema.Held) bool) bool {
 	following := d.snapshot.view.Following

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+)
+
+// An oldBackup is the export that a new one is about to replace. It may have the only copy of
+// something, above all after a restore. The zero oldBackup stands for no such file.
+type oldBackup struct {
+	path string
+	self op.Key // the exporting device's
+
+	// unmatched is the file's operations that the new export has not had yet. It leaves out those that
+	// the file has a child of, since a replica holds the parents of all that it holds.
+	unmatched map[op.ID]origin
+	// partitions is those of which the new export has had an operation.
+	partitions map[string]bool
+	// isUnread says that part of the file is damaged, or in an older format, and so cannot be compared.
+	isUnread bool
+}
+
+// An origin is who made an operation, and where.
+type origin struct {
+	isOwn     bool
+	partition string
+}
+
+// readOldBackup reads the file at path, if there is one and it is an export.
+func readOldBackup(ctx context.Context, path string, self op.Key) (*oldBackup, error) {
+	// Whatever is no ordinary file is refused later, and opening a pipe would block.
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
+		return new(oldBackup), nil
+	}
+	b := &oldBackup{path: path, self: self, unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, isUnread: true}
+	f, err := os.Open(path)
+	if err != nil {
+		return b, nil
+	}
+	defer f.Close()
+	contents := bufio.NewReader(f)
+	if head, err := contents.Peek(64); (err == nil || err == io.EOF) && !opfile.IsExport(head) {
+		return new(oldBackup), nil
+	}
+	for file := opfile.NewReader(contents); ctx.Err() == nil; {
+		o, err := file.Next()
+		if err != nil {
+			b.isUnread = !errors.Is(err, io.EOF)
+			return b, nil
+		}
+		b.add(o)
+	}
+	return nil, ctx.Err()
+}
+
+func (b *oldBackup) add(o *op.Op) {
+	from := origin{isOwn: o.Author == b.self, partition: o.Partition}
+	for _, parent := range o.Parents {
+		// An own operation is told from the others by name, so only another of its kind can stand for it.
+		if was := b.unmatched[parent]; !was.isOwn || was == from {
+			delete(b.unmatched, parent)
+		}
+	}
+	b.unmatched[o.ID] = from
+}
+
+// compare notes that the new export has an operation.
+func (b *oldBackup) compare(o *op.Op) {
+	if len(b.unmatched) > 0 {
+		delete(b.unmatched, o.ID)
+		b.partitions[o.Partition] = true
+	}
+}
+
+// giveWay is called once the new export is whole. It fails if the device has lost writes that the old file would
+// bring back. If that may have anything else that the new one lacks, such as a dropped group, it gets another name.
+func (b *oldBackup) giveWay(notes io.Writer) error {
+	for _, from := range b.unmatched {
+		if from.isOwn && b.partitions[from.partition] {
+			return fmt.Errorf("%s has writes of this device that this folder lacks, and was left alone; import it first, or name another file", b.path)
+		}
+	}
+	if len(b.unmatched) == 0 && !b.isUnread {
+		return nil
+	}
+	kept := b.path + ".kept-" + rand.Text()[:8]
+	if err := os.Rename(b.path, kept); err != nil {
+		return err
+	}
+	fmt.Fprintf(notes, "Warning: the old %s may have operations that this folder lacks, and is kept as %s.\n", b.path, kept)
+	return nil
+}

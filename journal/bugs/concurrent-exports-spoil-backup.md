@@ -1,0 +1,17 @@
+# concurrent-exports-spoil-backup: two exports to one file shared a temporary file, and one reported success over a corrupt backup
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A second export began when the first was half done, and was interrupted. The first said that it had written 101 operations, and the import stopped at the 50th.
+
+**Cause.** Both wrote to `FILE.tmp`. That is safe only in a folder that is locked.
+
+**Fix.** Each command writes to a temporary file with a random name.
+
+**Test.** `TestTwoCommandsThatWriteOneFileDoNotMix` in internal/cli, which fails without the fix. The tester's script passed all five of its trials.
+
+**Cost.** A command that is killed leaves a file `tidewatch-*.tmp`, which the next no longer reuses.
+
+**Attempts to break it.** None yet.
