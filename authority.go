@@ -19,8 +19,8 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call the device
 }
 
-// A Revocation ends every grant of a key that this device outranks. At most one of the
-// other fields is set. With none, all of the key's operations that are here now stay,
+// A Revocation ends every grant of a key that this device outranks. At most one of KeepThrough,
+// KeepNone and Since is set. With none, all of the key's operations that are here now stay,
 // which is right for someone who is leaving and wrong for a thief.
 type Revocation struct {
 	Key         Key
@@ -29,6 +29,10 @@ type Revocation struct {
 	// work goes too. Set it for a key that never did honest work. The gain was not measured. See journal/authority.md.
 	KeepNone bool      // keep nothing
 	Since    time.Time // keep what this replica had received by then
+
+	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
+	// in a partition with no named operation, that may have been written before those that are named.
+	CancelUnordered bool
 }
 
 // A Rename gives a device a name, under each of its grants that this device outranks.

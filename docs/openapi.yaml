@@ -743,6 +743,7 @@ components:
       properties:
         key: {$ref: "#/components/schemas/Prefix"}
         keep_through: {$ref: "#/components/schemas/Prefixes"}
+        cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
         keep_none: {type: boolean}
         since: {type: string, format: date-time, description: "Keep what this replica had received by then."}
     RevokeRequest:

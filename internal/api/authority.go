@@ -135,8 +135,9 @@ type revocation struct {
 	KeepThrough opList `json:"keep_through"`
 	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
 	// journal/authority.md.
-	KeepNone bool       `json:"keep_none"`
-	Since    *time.Time `json:"since"`
+	KeepNone        bool       `json:"keep_none"`
+	Since           *time.Time `json:"since"`
+	CancelUnordered bool       `json:"cancel_unordered"`
 }
 
 type revokeRequest struct {
@@ -153,7 +154,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 		return nil, err
 	}
 	through, err := s.findOps(in.KeepThrough)
-	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone}
+	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, CancelUnordered: in.CancelUnordered}
 	if in.Since != nil {
 		out.Since = *in.Since
 		if out.Since.IsZero() { // which in Go means that no time was given

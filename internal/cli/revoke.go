@@ -46,10 +46,11 @@ leaving. It then shows what would be cancelled.`,
 // cutFlags says which of a revoked device's operations stay. There is no default,
 // since the harmless-looking one would keep a thief's work.
 type cutFlags struct {
-	cmd       *cobra.Command
-	through   []string
-	since     string
-	none, all bool
+	cmd             *cobra.Command
+	through         []string
+	since           string
+	none, all       bool
+	cancelUnordered bool
 }
 
 func addCutFlags(cmd *cobra.Command) *cutFlags {
@@ -63,6 +64,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// This loses none of the key's work. It is off because it would keep a thief's too. Set it for someone who is
 	// leaving. The gain was not measured. See journal/authority.md.
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
+	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups that may be earlier")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all")
 	return f
 }
@@ -92,6 +94,9 @@ func (f *cutFlags) ask(ctx context.Context) error {
 // request revokes the device that the arguments name.
 func (f *cutFlags) request(args []string) (_ request, err error) {
 	body := client.Object{"key": args[0]}
+	if f.cancelUnordered {
+		body["cancel_unordered"] = true
+	}
 	switch {
 	case f.given("keep-through"):
 		body["keep_through"] = append([]string{}, f.through...)

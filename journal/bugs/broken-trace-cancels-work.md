@@ -1,17 +1,21 @@
-# broken-trace-cancels-work: `keep_through` cancels earlier work in a group where the trace that leads to it is broken
+# broken-trace-cancels-work: `keep_through` cancelled earlier work in a partition where the trace that leads to it was broken
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A steward wrote in the north, in the south, and in the root. A revoker that lacked the second write kept through the third, which cancelled the first. The same happened if the device had dropped the group of its last write. There was not always a warning: none if nothing of the key's had arrived in any group, and none if the device had lost a write and its clock had gone back.
+**Found by.** A reviewer of the fix of [keep-through-by-arrival](keep-through-by-arrival.md).
 
-**Cause.** An operation has the trace of its author's last one only: see [keep-through-by-arrival](keep-through-by-arrival.md). A drop deleted the only record of that one. Traces were followed only for a chain that the revoker held, and the other warning went by claimed times. A device that has just started also cannot tell its own work from before a restore from a thief's that follows its last write, so it traces either.
+**How it showed.** A steward wrote in the north, in the south, and in the root. A revoker that lacked the second write kept through the third, which cancelled the first, with only a warning. The same happened if the device had dropped the group of its last write, or had lost a write in a restore. If the lost write was in the root, there was not even a warning.
 
-**Fix.** The drop and the silence are mended. A device saves its last write in `peers.json` before it drops a group, and its next operation traces that one. A plan follows the traces whenever a grant could have been used in a group with no named operation, and warns of a gap. It also warns if it cancels an operation there that does not lead back to the named ones. No clock bears on either.
+**Cause.** The plan cancelled whatever it could not show to be earlier than the named operations. But there are three kinds of operation: those shown to be earlier, those shown to be later, and those in no known order. One of the last kind is the owner's or a thief's, and the revoker's log is the same in both cases.
 
-The missing link remains, as does a write that a restored device has lost. Take two histories: in one the write in the north is the steward's, and the missing write traces it; in the other it is a thief's, and the missing write does not. The revoker holds only a hash of the missing write, so it cannot tell them apart, and they need opposite cuts. A cure therefore needs more in each operation, such as a trace for each partition, which changes what is valid and was not built. A key that writes in 600 groups in turn would have 600 in each operation, and show their number to every reader. A refusal was not chosen, since a revoker who may not read the other group could never get the link. Meanwhile, name the last honest operation in each group, as the warning says. Withdrawing the revocation brings the work back.
+**Fix.** A device saves its last write in `peers.json` before it drops a group, and its next operation traces that one. For the rest no right cut can be worked out, so the plan is refused and nothing is saved (`doubt` in ledger/cut.go). That is so if a trace leads to an operation that has not arrived, while the grant works in a group with no named operation. It is also so if the cut would cancel an operation in no known order, in the root or a group where none is named. The refusal says to sync, or gives the operation to name if it is honest.
 
-**Test.** `TestBugKeepingThroughAnOperationKeepsEarlierWorkBeyondABrokenTrace` in internal/core/ledger/bug_broken_trace_cancels_work_test.go is expected to fail. Its case of a drop, which an empty replica stood in for, is now `TestKeepingThroughAWriteKeepsEarlierWorkInAGroupThatWasDropped` in drop_test.go, with a real drop. That fails without the fix with "1 earlier operations are cancelled". `TestKeepingThroughAnOperationNeverCancelsEarlierWorkWithoutAWarning` in internal/core/ledger/revoke_test.go fails without it in both silent cases.
+A thief can bring the refusal about, and a revoker who may not read the other group never gets the missing link. So `cancel_unordered` revokes all the same, with the old warning. The other cuts are never refused in this way.
 
-**Cost.** A field in `peers.json`. If that file is lost before the next write, the trace is broken as before, with a warning.
+A trace for each partition in every operation would not have done instead. It would keep the write in the north, but the missing one in the south would still be cancelled when it came, and a restored device cannot trace what it has lost.
+
+**Test.** `TestKeepingThroughAnOperationIsRefusedWhereItMayCancelEarlierWork` in internal/core/ledger/revoke_test.go has both histories of the old reproduction and two more. It does as each refusal says, and nothing is then cancelled. Without the fix all four fail with "got error <nil>". `TestAThiefWhoBreaksTheTraceCanBeRevokedWithEveryCut` is beside it, and internal/cli/testdata/unordered.txtar does the same from the command line. The drop is held by `TestKeepingThroughAWriteKeepsEarlierWorkInAGroupThatWasDropped` in drop_test.go.
+
+**Cost.** A field in requests, and one in `peers.json`. Revoking a copied key, or a thief who breaks the trace, takes a second try with the flag. A cut that names nothing in the root now reads all of the key's operations. A write that the device has lost, and that has not reached the revoker either, is known to nobody who takes part, and is cancelled like any other branch that comes late.
 
 **Attempts to break it.** None yet.

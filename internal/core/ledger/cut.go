@@ -17,14 +17,17 @@ import (
 // This file works out what a revocation keeps, for each grant that it ends and each
 // partition in which that grant has been used.
 
-// A Keep says which of a revoked key's operations stay live. At most one field may be set.
+// A Keep says which of a revoked key's operations stay live. At most one of Through, None and SinceMs may be set.
 // With none, all that is here stays, except what a suspension has cancelled.
 type Keep struct {
 	// Through keeps these operations, and the key's earlier ones. In a partition that has none
-	// of them, those are their ancestors if it is the root, and otherwise what their traces lead to.
+	// of them, those are their ancestors, and what their traces lead to.
 	Through []Pos
 	None    bool   // nothing
 	SinceMs *int64 // what this replica had received by then, on its own clock
+	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work, in a partition
+	// with no named operation, that may have been written before those that are named.
+	CancelUnordered bool
 }
 
 // A cut has the last operations to keep, by partition, each list ascending.
@@ -79,7 +82,7 @@ func (p *planner) cutOf(g authority.Grant) cut {
 			"to keep that, revoke it from a device that follows them", p.target.Short())
 	}
 	if len(p.keep.Through) > 0 && l.Partitioned() && p.named[g.Scope] == nil {
-		p.followTraces() // The grant may have been used in a group of which nothing has arrived.
+		p.checkTraces() // The grant may have been used in a group of which nothing has arrived.
 	}
 	c := cut{}
 	isDefault := p.keep.SinceMs == nil && len(p.keep.Through) == 0
@@ -191,29 +194,17 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	case p.named[partition] != nil:
 		return p.named[partition]
 	}
-	if partition != schema.Root {
-		return p.tracedOn(chain)
-	}
-	last := slices.Max(p.keep.Through)
-	tips := l.tipsThrough(chain, last)
-	tips = slices.DeleteFunc(tips, func(tip Pos) bool { return tip == 0 })
-	unseen, err := span{log: l.source.log, last: last, heads: tips}.outside(context.Background(), p.keep.Through)
-	l.source.fail(last, err)
-	return l.tipsBefore(tips, unseen.Has)
+	return p.earlierOn(chain)
 }
 
-// followTraces sets traced and later, and warns if a trace leads to an operation that is not here.
+// followTraces sets traced, later and hasGap.
 func (p *planner) followTraces() {
 	if p.traced != nil {
 		return
 	}
 	order := p.l.writingOrderOf(p.target)
-	var isWhole bool
-	p.traced, isWhole = order.before(p.keep.Through)
-	if !isWhole {
-		p.warn("key %s wrote something before the operations that are named which has not reached this replica, so that and earlier work may be cancelled too; "+
-			"sync first, or name an operation in each group", p.target.Short())
-	}
+	traced, isWhole := order.before(p.keep.Through)
+	p.traced, p.hasGap = traced, !isWhole
 	latest := slices.Compact(slices.Sorted(slices.Values(p.keep.Through)))
 	latest = slices.DeleteFunc(latest, p.traced.has)
 	for _, named := range latest {
@@ -226,23 +217,58 @@ func (p *planner) followTraces() {
 	}
 }
 
-// tracedOn is the last operations of a chain that the key had written before one of those that are named.
-// The order of arrival says nothing of that, and a thief chooses the times that its operations claim.
-// It warns if it leaves out one that is not shown to be later, whatever any clock says.
-func (p *planner) tracedOn(chain oplog.Author) []Pos {
-	l := p.l
+// checkTraces raises a doubt if a trace leads to an operation that is not here. No cut can keep that one.
+func (p *planner) checkTraces() {
 	p.followTraces()
+	if p.hasGap {
+		p.doubt(fmt.Sprintf("key %s wrote something before the operations that are named which has not reached this replica, "+
+			"so that and earlier work may be cancelled too", p.target.Short()),
+			"Sync first, or revoke it from a device that follows all its groups")
+	}
+}
+
+// doubt refuses the plan, since it may cancel work that it was asked to keep. If the revoker has accepted that, it only warns.
+func (p *planner) doubt(reason, remedy string) {
+	if p.keep.CancelUnordered {
+		p.warn("%s", reason)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. %s. To revoke it now and cancel that work, add cancel_unordered (--cancel-unordered), and look at the dry run",
+			schema.ErrConstraint, reason, remedy)
+	}
+}
+
+// earlierOn is the last operations of a chain that the key had written before one of those that are named.
+// The order of arrival says nothing of that, and a thief chooses the times that its operations claim.
+// It raises a doubt if it leaves out one that is not shown to be later. That one is either a thief's, or
+// one that the device had lost in a restore, and only a person can tell which.
+func (p *planner) earlierOn(chain oplog.Author) []Pos {
+	l, partition := p.l, p.l.log.PartitionOf(chain)
+	p.followTraces()
+	isAncestor := func(Pos) bool { return false }
+	if partition == schema.Root {
+		isAncestor = p.ancestorsOn(chain)
+	}
 	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
-		if p.traced.has(at) {
+		if p.traced.has(at) || isAncestor(at) {
 			return false
 		}
-		if !p.doubted && !p.later.has(at) {
-			p.doubted = true
-			p.warn("operations such as %s, in %s, are cancelled, though they do not follow those that are named, and so could claim to be earlier; "+
-				"if they are honest, name them too", l.log.ID(at).Short(), describePartition(l.log.PartitionOf(chain)))
+		if !p.hasUnordered && !p.later.has(at) {
+			p.hasUnordered = true
+			p.doubt(fmt.Sprintf("operations such as %s, in %s, do not follow those that are named, and so could claim to be earlier, yet the cut cancels them",
+				l.log.ID(at).Short(), describePartition(partition)),
+				"If they are honest, name the last of them too")
 		}
 		return true
 	})
+}
+
+// ancestorsOn returns a test for the operations of a chain in the root that are in the past of those that are named.
+func (p *planner) ancestorsOn(chain oplog.Author) func(Pos) bool {
+	l, last := p.l, slices.Max(p.keep.Through)
+	tips := slices.DeleteFunc(l.tipsThrough(chain, last), func(tip Pos) bool { return tip == 0 })
+	unseen, err := span{log: l.source.log, last: last, heads: tips}.outside(context.Background(), p.keep.Through)
+	l.source.fail(last, err)
+	return func(at Pos) bool { return at <= last && !unseen.Has(at) }
 }
 
 // tipsThrough is the last operation at or before a position on each of a chain's branches, or zero.

@@ -61,7 +61,7 @@ func (l *Ledger) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
 	p := planner{l: l, mine: mine, target: target, keep: keep, chains: map[oplog.Author][]Pos{}}
 	err := p.plan()
-	if err := cmp.Or(l.failure(), err); err != nil {
+	if err := cmp.Or(l.failure(), err, p.refusal); err != nil {
 		return Plan{}, err
 	}
 	return Plan{p.revocations, strings.Join(p.warnings, "; "), p.remaining}, nil
@@ -78,9 +78,12 @@ type planner struct {
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 
-	traced  denseSet // what the key had written by the time of the named operations; nil until it is needed
-	later   denseSet // what it is shown to have written after them
-	doubted bool     // it has warned of an operation that is in neither set
+	traced denseSet // what the key had written by the time of the named operations; nil until it is needed
+	later  denseSet // what it is shown to have written after them
+
+	hasGap       bool  // a trace leads to an operation that is not here
+	hasUnordered bool  // the cut cancels an operation that is in neither set
+	refusal      error // the first doubt, unless the revoker has accepted those
 
 	revocations []op.Revocation
 	warnings    []string

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -189,7 +190,7 @@ func TestKeepingThroughAnOperationGoesByTheOrderOfWritingAndNotOfArrival(t *test
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := ledgertest.New(t, slices.Concat(g.ops, c.arrivals)...)
-			keep := ledger.Keep{Through: positions(r, last)}
+			keep := ledger.Keep{Through: positions(r, last), CancelUnordered: c.warning != ""}
 			warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), keep)).Warning
 			revoke(t, r, g.founder.Signer, steward.Key(), keep)
 			wantCancelled(t, r, c.cancelled...)
@@ -214,7 +215,7 @@ func TestKeepingThroughAGroupsOperationKeepsOnlyItsAncestorsInTheRoot(t *testing
 	stolen := g.add(g.lead.Next(op.Merge{})) // The thief sends this ahead.
 	g.add(last)
 	r := g.replica(t)
-	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, last)})
+	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, last), CancelUnordered: true})
 	wantCancelled(t, r, stolen)
 }
 
@@ -291,7 +292,7 @@ func TestAThiefCannotRedirectTheTraceOfADeviceThatGoesOnWriting(t *testing.T) {
 			last := device.Do(steward.Signer, op.Merge{})
 
 			r := ledgertest.New(t, device.Ops()...)
-			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last), CancelUnordered: true})
 			wantCancelled(t, r, stolen)
 		})
 	}
@@ -317,7 +318,7 @@ func TestAThiefCannotLureADeviceOffItsOwnBranch(t *testing.T) {
 			last := device.Do(steward.Signer, body)
 
 			r := ledgertest.New(t, device.Ops()...)
-			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last), CancelUnordered: true})
 			for _, stolen := range longer {
 				if !r.Cancelled().Has(r.Pos(stolen)) {
 					t.Error("an operation on the thief's branch is kept")
@@ -388,9 +389,75 @@ func TestKeepingThroughAnOperationNeverCancelsEarlierWorkWithoutAWarning(t *test
 		"all that is cancelled is shown later": {traced, []op.Verified{north, later}, ""},
 	} {
 		r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{c.last}, c.others)...)
-		warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), ledger.Keep{Through: positions(r, c.last)})).Warning
+		keep := ledger.Keep{Through: positions(r, c.last), CancelUnordered: c.warning != ""}
+		warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), keep)).Warning
 		if !strings.Contains(warning, c.warning) || c.warning == "" && warning != "" {
 			t.Errorf("%s: it warns %q", name, warning)
 		}
+	}
+}
+
+// A steward's earlier work cannot be traced from the operation that is named. The revoker then does as the refusal says.
+func TestKeepingThroughAnOperationIsRefusedWhereItMayCancelEarlierWork(t *testing.T) {
+	g := newPartitioned()
+	g.enrol(g.founder, "other", "lead", "south")
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	device := g.replica(t)
+	north := device.Do(steward.Signer, grant("newcomer", "volunteer", "north"))
+	south := device.Do(steward.Signer, grant("newcomer", "volunteer", "south"))
+	last := device.Do(steward.Signer, op.Merge{})
+	root := g.replica(t).Do(steward.Signer, op.Merge{})
+
+	type ops = []op.Verified
+	for name, c := range map[string]struct {
+		earlier, fetched, alsoNamed ops
+		last                        op.Verified
+		advice                      string
+	}{
+		"the revoker lacks a write that lies between": {earlier: ops{north}, last: last, fetched: ops{south}, advice: "Sync first"},
+		"the revoker lacks all the earlier work":      {last: last, fetched: ops{north, south}, advice: "Sync first"},
+		"the device was restored without the north":   {earlier: ops{north}, last: root, alsoNamed: ops{north}, advice: north.Op().ID.Short()},
+		"the device was restored without the root":    {earlier: ops{root}, last: north, alsoNamed: ops{root}, advice: root.Op().ID.Short()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := ledgertest.New(t, slices.Concat(g.ops, c.earlier, ops{c.last})...)
+			_, err := r.PlanRevocation(g.founder.Key(), steward.Key(), ledger.Keep{Through: positions(r, c.last)})
+			wantErr(t, err, schema.ErrConstraint)
+			if !strings.Contains(err.Error(), c.advice) {
+				t.Errorf("the refusal does not say %q: %v", c.advice, err)
+			}
+			r.Add(c.fetched...)
+			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, append(c.alsoNamed, c.last)...)})
+			wantCancelled(t, r)
+		})
+	}
+}
+
+// The thief writes in a group where the owner never has, and traces nothing, so that there is nothing honest to name there.
+func TestAThiefWhoBreaksTheTraceCanBeRevokedWithEveryCut(t *testing.T) {
+	g := newPartitioned()
+	steward := g.enrol(g.founder, "steward", "steward", "*")
+	honest := g.add(steward.Next(op.Merge{}))
+	stolen := in("north", steward).Next(op.Merge{})
+	for name, c := range map[string]struct {
+		keep      func(r *ledgertest.Replica) ledger.Keep
+		cancelled []op.Verified
+	}{
+		"through": {func(r *ledgertest.Replica) ledger.Keep {
+			return ledger.Keep{Through: positions(r, honest), CancelUnordered: true}
+		}, []op.Verified{stolen}},
+		"since": {func(r *ledgertest.Replica) ledger.Keep { return ledger.Keep{SinceMs: new(r.Now - 30_000)} }, []op.Verified{stolen}},
+		"none":  {func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{None: true} }, []op.Verified{honest, stolen}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := g.replica(t)
+			r.Now += 60_000
+			r.Add(stolen)
+			revoke(t, r, g.founder.Signer, steward.Key(), c.keep(r))
+			wantCancelled(t, r, c.cancelled...)
+			if r.Access(steward.Key()).Member {
+				t.Error("the key is still a member")
+			}
+		})
 	}
 }

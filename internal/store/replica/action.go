@@ -23,13 +23,17 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call its holder
 }
 
-// A Revocation ends a key's grants. At most one of the other fields is set; with
+// A Revocation ends a key's grants. At most one of KeepThrough, KeepNone and Since is set; with
 // none, what the key has written so far stays.
 type Revocation struct {
 	Key         op.Key
 	KeepThrough []op.ID   // keep these, and what precedes them on the key's chain
 	KeepNone    bool      // keep nothing
 	Since       time.Time // keep what this replica had received by then
+
+	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
+	// in a partition with no named operation, that may have been written before those that are named.
+	CancelUnordered bool
 }
 
 // An Action is a write that is not to rows. Exactly one of its first six fields is set.
@@ -198,11 +202,14 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ pla
 	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero()) > 1 {
 		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none and since", ErrBadRequest)
 	}
+	if rev.CancelUnordered && len(rev.KeepThrough) == 0 {
+		return plan{}, fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
+	}
 	if rev.Since.After(now.Add(limit.ClientClockLead)) {
 		return plan{}, fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
 			ErrBadRequest, rev.Since.Format(time.RFC3339))
 	}
-	keep := ledger.Keep{None: rev.KeepNone}
+	keep := ledger.Keep{None: rev.KeepNone, CancelUnordered: rev.CancelUnordered}
 	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
 		return plan{}, err
 	}
