@@ -193,7 +193,7 @@ func ReadProposal(file []byte) (Proposal, error) {
 
 // Cosign adds the signature of the device whose folder is dir to a proposal. It needs only the
 // key: no network, and no copy of the database. But only a replica can tell what a schema change,
-// or a revocation with marks, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
+// or a revocation with marks or notices, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
 func Cosign(dir string, file []byte) (Proposal, error) {
 	signed, err := ForceCosign(dir, file)
 	if err == nil && signed.NeedsReview() {
@@ -218,7 +218,9 @@ func (db *DB) Cosign(ctx context.Context, dir string, file []byte) (Proposal, er
 }
 
 // NeedsReview reports whether what the proposal does depends on a history that its file does not show.
-func (p Proposal) NeedsReview() bool { return p.Schema != "" || len(p.Marks)+len(p.Spares) > 0 }
+func (p Proposal) NeedsReview() bool {
+	return p.Schema != "" || len(p.Marks)+p.Notices+len(p.Spares) > 0
+}
 
 // ForceCosign is [Cosign] without that refusal, for someone who has seen [DB.ReviewProposal] elsewhere.
 func ForceCosign(dir string, file []byte) (Proposal, error) {

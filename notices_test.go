@@ -1,6 +1,7 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,5 +73,38 @@ func TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn(t *testing.T) {
 	must(0, c.hub.Close())
 	eventually(t, "the reinstated device is let in", func() bool {
 		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return p.Key == north.Key() && p.Refusal == "" })
+	})
+}
+
+// A coordinator revokes a volunteer of the south, and is retired. A device of the north gets the retirement in a file, and is restarted.
+func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.T) {
+	c := newCounty(t)
+	north, northDir := c.enrol("volunteer", "north")
+	coordinator, _ := c.enrol("coordinator", "south")
+	south, southDir := c.enrol("volunteer", "south")
+	key, northKey := south.Key(), north.Key()
+	must(0, south.DropPeer(c.hub.Key()))
+	must(0, south.Close())
+	await(t, coordinator, must(addTask(t, c.hub, "south", "second")))
+	await(t, c.hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key})))
+	await(t, north, must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+	must(0, north.Close())
+
+	retirement := must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key()}))
+	if must(c.hub.Explain(t.Context(), *retirement.Op)).Notices == 0 {
+		t.Error("the retirement keeps no notice")
+	}
+	var file bytes.Buffer
+	must(0, c.hub.Export(t.Context(), &file, tidewatch.Holdings{Key: new(northKey)}))
+	must(0, coordinator.Close())
+	must(0, c.hub.Close())
+	north = c.open(northDir, tidewatch.Options{})
+	must(north.Import(t.Context(), &file, 0, nil))
+	must(0, north.Close())
+
+	north = c.open(northDir, tidewatch.Options{})
+	south = c.open(southDir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	eventually(t, "the revoked device is told why it may not read", func() bool {
+		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return strings.Contains(p.Refusal, "revoked") })
 	})
 }

@@ -1045,6 +1045,7 @@ components:
               author: {$ref: "#/components/schemas/Hex"}
               seq: {type: integer, format: int64}
               op: {$ref: "#/components/schemas/Hex"}
+        notices: {type: integer, description: "How many notices of revocations in groups a revocation keeps."}
         spares: {$ref: "#/components/schemas/Hexes"}
         withdraws: {$ref: "#/components/schemas/Hex"}
         schema: {type: string}

@@ -439,7 +439,7 @@ A reviewer who made none of these changes read them.
 | `TestAFormerMemberCannotKeepTheStrangersSlots` replaces that of former-member-keeps-slots | Yes. The member and the attacker were the same value, so nothing could tell them apart | Yes. It has real links and an endless grace, and the first call must get a slot and keep it. `TestAMemberGetsInPastAFormerOneThatHoldsEverySlot` has the attacker hang up and call again, with real grants |
 
 That reviewer then rewrote the tests in internal/core/ledger/notice_test.go for [the new form of notices](bugs/notices-cross-groups.md). A second reviewer compared them with the old ones. They are as strict, but for two assertions.
-That a notice carries no stray operation has no meaning now. That an outsider keeps a notice which its issuer's cut may keep was dropped, and the new form breaks it. It is back as the test of the open bug
+That a notice carries no stray operation has no meaning now. That an outsider keeps a notice which its issuer's cut may keep was dropped, and the new form breaks it. It is back as the test of the fix of
 [notice-lapses-with-issuer](bugs/notice-lapses-with-issuer.md).
 
 ## The tests of grants, lineages and raises

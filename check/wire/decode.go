@@ -43,6 +43,7 @@ func Decode(data []byte) (*Op, error) {
 		o.Revokes = List(r, ref)
 		o.Cut = List(r, parent)
 		o.Marks = List(r, r.mark)
+		o.Notices = List(r, func() [16]byte { return [16]byte(r.Take(16)) })
 	case Withdrawal:
 		o.Withdraws = parent()
 	case Schema:

@@ -190,8 +190,9 @@ type Op struct {
 	Grants    []Grant
 	Revokes   []Ref
 	Cut       []ID
-	Marks     []Mark // of a revocation or a schema change
-	Spares    []ID   // of a schema change
+	Marks     []Mark     // of a revocation or a schema change
+	Notices   [][16]byte // that a revocation keeps
+	Spares    []ID       // of a schema change
 	Withdraws ID
 	Text      string // of a schema change or a genesis
 	Rules     uint64
@@ -316,7 +317,10 @@ func (o *Op) body(b Buffer) Buffer {
 		for _, id := range o.Cut {
 			b = b.Count(o.place(id))
 		}
-		b = b.marks(o.Marks)
+		b = b.marks(o.Marks).Count(len(o.Notices))
+		for _, alias := range o.Notices {
+			b = append(b, alias[:]...)
+		}
 	case Withdrawal:
 		b = b.Count(o.place(o.Withdraws))
 	case Schema:

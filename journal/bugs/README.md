@@ -24,7 +24,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
-- [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key can read the root again for a time when the device that gave notice of it is revoked
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
@@ -340,6 +339,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
+- [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked †
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
 - [offline-command-forgets-drop](offline-command-forgets-drop.md): after a drop, a command without serve took the group for followed and empty, and hid or cancelled its rows everywhere †

@@ -1,23 +1,27 @@
-# notice-lapses-with-issuer: a revoked key can read the root again for a time when the device that gave notice of it is revoked
+# notice-lapses-with-issuer: a revoked key could read the root again for a time when the device that gave notice of it was revoked
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A coordinator revokes a volunteer, and a device of another group hears of that. The coordinator is then retired, with a cut that keeps the revocation. That device lets the volunteer read the root again,
-until a new notice reaches it from another superior that follows the group.
+**Found by.** A reviewer of the fix of [notices-cross-groups](notices-cross-groups.md). The first form of notices had held this.
 
-**Cause.** A [notice](notices-cross-groups.md) falls with its issuer's grant, since an outsider cannot tell whether a cut keeps the revocation. The retirement is an operation of the root, and can travel ahead of the new notice.
+**How it showed.** A coordinator revoked a volunteer, and a device of another group heard of that. The coordinator was then retired, with a cut that kept the revocation. That device let the volunteer read the root again,
+until a new notice reached it from another superior that followed the group. The same happened if the coordinator was suspended in the root.
 
-**What was tried.** One part is mended. A superior that follows the group issues the new notices as it saves the retirement, but on a link the retirement overtook those for which the queue had no room.
-A sender now holds back its list and its records while it owes a member notices, for at most 2 seconds in any 10, so that a liar's notices cannot stall the link. That delay is the cost. No format changes, and nobody has attacked it.
-`TestNewNoticesComeAheadOfTheirFirstIssuersRetirement` in internal/testing/sim has 2,400 notices and a relay. It fails without this with "the near device has no notice of a revocation".
+**Cause.** A notice fell with its issuer's grant, since an outsider cannot tell a true one from a thief's false one: it holds the same in both cases, but for hashes that it cannot open. The revoker can tell, but its revocation did not say.
 
-The notice still lapses if the retirement comes in a file, or from a peer that lacks the new notices or has not been asked for them, or if those take longer than the list waits, or if no superior that follows the group has issued them.
+**Fix.** A revocation in the root lists the notices that it keeps (ledger/keptnotices.go). The revoker lists those that its own log will bear out, of every issuer whose grant it ends or cancels. It also works out the ids of the notices that the revoked key gave of its own revocations, so it need not have heard them.
+A notice outlasts its issuer's grant while every revocation that ends the grant lists it, as cuts intersect. A follower can still override it in a later round. A suspension no longer ends notices, since a key that is suspended in the root can still revoke in its group.
+The review of a proposal warns of a listed notice that it cannot confirm.
 
-**Why the outsider cannot mend the rest alone.** In one history a coordinator's last operation in the group is a revocation, of which it gives notice. In the other its last operation is something else, and a thief with its key
-gives notice as if that were a revocation. In both it is then revoked, with a mark on that operation. The outsider holds the same in both but for hashes that it cannot open, since the group's operations must not reach it.
-So whatever keeps the true notice, as the first form did until a follower denied it, also keeps the false one. That would make [false-notice-locks-out](false-notice-locks-out.md) outlast the thief, for good where no follower is in reach,
-which `TestARevokedThiefsNoticesFall` forbids.
+An earlier, partial fix stays: a sender holds back its list while it owes a member notices, for at most 2 seconds in any 10. That serves the notices which no revocation lists. Those are the ones that a key gave of *another's* revocation, if its revoker has not heard them
+or it falls by its granter's suspension, and all of a key's if its revoker cannot pay for the list, which warns. Nobody has then vouched for the notice, so it cannot be told from a thief's.
+The first kind matters only if the revocation's own author gave no notice that has arrived.
 
-This does not rule out a cure in the retirement itself, which could list the notices that it keeps. That changes what a revocation holds, and was not built.
+**Test.** `TestANoticeOutlastsItsIssuerIfItsRevocationIsKept` in internal/core/ledger/keptnotices_test.go fails without the fix with "the revoked volunteer may read again from a replica that had heard of its revocation".
+It is the old reproduction, but for a retirement that the lead's device plans: one that is signed by hand with no list is just what `TestARevokedThiefsNoticesFall` has.
+The tests beside it have a witness, a suspension, second revocations, five kinds of false notice and a revoker that cannot pay. `TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile` in notices_test.go has real devices and a restart.
 
-**Test.** `TestBugARevokedKeyReadsAgainWhenItsRevokerRetires` in internal/core/ledger is expected to fail, with "the revoked volunteer may read again from a replica that had heard of its revocation".
+**Cost.** The format of a revocation changes: it has one more byte, and 16 for each notice, up to 256 KiB. A suspended thief's false notices last until it is revoked, like those of any other thief.
+A thief who outranks an issuer can list that one's false notices in a revocation. They last while that stands, or until the issuer is revoked again.
+
+**Attempts to break it.** None yet.

@@ -36,6 +36,7 @@ type Ledger struct {
 	log      *oplog.Log
 	wanted   op.ID     // the database, if it was named before its genesis arrived
 	follower *follower // nil unless SetFollower has been called
+	notices  *Notices  // nil unless NewNotices has been called
 	accepted []op.ID   // see Accept
 
 	// These include what is staged.

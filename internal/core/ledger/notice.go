@@ -18,7 +18,8 @@ import (
 // A group's operations must not leave it, so a notice is a separate statement, with aliases in place of
 // ids. A follower of the group issues one when the list does not say what its log does. It counts only
 // against a grant that its issuer may revoke, and only while the issuer's own grant, which is in the
-// root, is live. So nobody can lock out with it anyone whom they could not lock out anyway.
+// root, is live, or its revokers vouch for the notice: see keptnotices.go. So nobody can lock out with
+// it anyone whom they could not lock out anyway.
 
 // A Notice is an entry of the list.
 type Notice struct {
@@ -36,9 +37,10 @@ type Notice struct {
 type Notices struct {
 	noticeBook
 	ledger *Ledger
-	view   View             // as of the last Update
-	logged map[op.Alias]Pos // the revocations in groups that are in that view
-	signer *op.Signer       // nil until IssueAs is called
+	view   View                 // as of the last Update
+	logged map[op.Alias]Pos     // the revocations in groups that are in that view
+	listed map[op.ID][]op.Alias // the answers of listedBy since the last sweep
+	signer *op.Signer           // nil until IssueAs is called
 }
 
 // witnessBytes is how much of its chain an issuer fills with word of what others have done. The rest
@@ -48,9 +50,10 @@ const witnessBytes = limit.NoticeChainBytes / 4
 // spareRounds is how many rounds an issuer answers beyond one for each operation in its log.
 const spareRounds = 1 << 20
 
-// NewNotices makes an empty list.
+// NewNotices makes an empty list, which the ledger consults from now on when it plans a revocation.
 func NewNotices(l *Ledger) *Notices {
-	return &Notices{noticeBook: newNoticeBook(), ledger: l, logged: map[op.Alias]Pos{}}
+	l.notices = &Notices{noticeBook: newNoticeBook(), ledger: l, logged: map[op.Alias]Pos{}, listed: map[op.ID][]op.Alias{}}
+	return l.notices
 }
 
 // InUse reports whether the database has groups.
@@ -98,25 +101,26 @@ func (ns *Notices) grantsIssuer(p Pos) bool {
 	return ns.signer != nil && slices.ContainsFunc(ns.ledger.source.act(p).Makes, isOwn)
 }
 
-// sweep forgets the notices whose issuers' grants have ended, and reports whether there were any.
+// sweep forgets the notices that no longer count, and reports whether there were any.
 func (ns *Notices) sweep() bool {
 	before := len(ns.byID)
+	clear(ns.listed)
 	for _, n := range slices.Backward(ns.all()) {
-		if !ns.mayIssue(n.Issuer, n.grant) {
+		if !ns.counts(n.id, n.grant) {
 			ns.remove(n)
 		}
 	}
 	return len(ns.byID) < before
 }
 
-// mayIssue reports whether a key may issue notices under a grant. One of several founders may not,
-// since it could not revoke alone, and cannot be revoked.
+// mayIssue reports whether a key may issue notices under a grant, while that is live. One of several founders
+// may not, since it could not revoke alone, and cannot be revoked.
 func (ns *Notices) mayIssue(k op.Key, g authority.Grant) bool {
 	l := ns.ledger
 	if g.ID == authority.Founders {
 		return l.isFounder(k) && l.source.schemas.genesis.Threshold == 1
 	}
-	return g.Key == k && g.Partition == schema.Root && l.authority.WouldAllow(g.ID, schema.Root, math.MaxUint32)
+	return g.Key == k && g.Partition == schema.Root
 }
 
 // mayRevoke reports whether one grant lets its holder revoke another in a group.
@@ -131,7 +135,8 @@ func (ns *Notices) Take(notice op.Notice) (isTaken bool, err error) {
 	if !ns.InUse() {
 		return false, nil
 	}
-	if ns.byID[notice.ID(l.DB())] != nil {
+	id := notice.ID(l.DB())
+	if ns.byID[id] != nil {
 		return true, nil
 	}
 	if !notice.IsSigned(l.DB()) {
@@ -144,7 +149,7 @@ func (ns *Notices) Take(notice op.Notice) (isTaken bool, err error) {
 	if !isKnown || !ns.mayIssue(notice.Issuer, g) || !slices.ContainsFunc(l.catalog().Roles, isAbove) {
 		return false, nil
 	}
-	if !ns.add(ns.entryFor(notice, g)) {
+	if !ns.counts(id, g) || !ns.add(ns.entryFor(notice, g)) {
 		return false, nil
 	}
 	if p, isLogged := ns.logged[notice.Revocation]; isLogged {

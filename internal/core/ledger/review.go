@@ -37,11 +37,12 @@ func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
 	if err := l.checkUnsigned(&valid); err != nil {
 		return Review{}, err
 	}
+	unconfirmed := l.unconfirmedNotices(v.Op())
 	defer l.Abort()
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()))
+	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()), unconfirmed)
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 

@@ -112,10 +112,16 @@ func (p *planner) plan() error {
 			schema.ErrForbidden, p.target.Short())
 	}
 	p.end(theirs)
-	if p.isAffordable() {
-		return nil
+	if !p.isAffordable() {
+		p.endOnlyLive(theirs)
 	}
-	// A thief who has been revoked long since may have made the rest. They must not shield the live ones.
+	return p.keepNotices()
+}
+
+// endOnlyLive makes the plan one that ends the live ones among some grants. A thief who has
+// been revoked long since may have made the rest, and they must not shield those.
+func (p *planner) endOnlyLive(theirs []authority.Grant) {
+	l := p.l
 	live := slices.DeleteFunc(slices.Clone(theirs), func(g authority.Grant) bool {
 		return l.now.Cancelled.Has(g.ID.Pos()) || l.now.verdicts.IsRevoked(g.ID)
 	})
@@ -124,7 +130,6 @@ func (p *planner) plan() error {
 		p.warn("key %s has %d revoked or cancelled grants, which this device's allowance is too small to name, so only its live ones are ended; "+
 			"have someone of higher rank revoke it too, or it may become a member again", p.target.Short(), len(theirs)-len(live))
 	}
-	return nil
 }
 
 // end makes the plan one that ends some grants.
@@ -139,16 +144,10 @@ func (p *planner) end(theirs []authority.Grant) {
 
 // isAffordable reports whether the revoker's grants together have enough left for the plan, in each partition.
 func (p *planner) isAffordable() bool {
-	l, costs := p.l, map[string]uint64{}
-	for _, r := range p.revocations {
-		costs[l.source.partitionAt(l.find(r.Grants[0].Op))] += estimateCost(l.catalog(), r, nil, 1)
-	}
-	for partition, cost := range costs {
+	for partition, cost := range p.costs() {
 		for _, g := range p.mine {
 			if g.WorksIn(partition) {
-				funds := purse{l: l, partition: partition, tip: l.ownTip(g.Key, partition), revoking: true}
-				left, _ := funds.left(g)
-				cost -= min(cost, left)
+				cost -= min(cost, p.leftIn(g, partition))
 			}
 		}
 		if cost > 0 {
@@ -156,6 +155,22 @@ func (p *planner) isAffordable() bool {
 		}
 	}
 	return true
+}
+
+// costs is about what the plan costs in each partition.
+func (p *planner) costs() map[string]uint64 {
+	l, costs := p.l, map[string]uint64{}
+	for _, r := range p.revocations {
+		costs[l.source.partitionAt(l.find(r.Grants[0].Op))] += estimateCost(l.catalog(), r, nil, 1)
+	}
+	return costs
+}
+
+// leftIn is what one of the revoker's grants can still spend on revocations in a partition.
+func (p *planner) leftIn(g authority.Grant, partition string) uint64 {
+	funds := purse{l: p.l, partition: partition, tip: p.l.ownTip(g.Key, partition), revoking: true}
+	left, _ := funds.left(g)
+	return left
 }
 
 func (p *planner) isOutOfReach(g authority.Grant) bool { return p.l.firstAble(p.mine, g) < 0 }

@@ -85,6 +85,7 @@ func assemble(h Header, parents []ID, rest []byte, skim bool) (*Op, error) {
 func (d *decoder) checkPlace(o *Op) {
 	_, isGenesis := o.Body.(Genesis)
 	_, isProof := o.Body.(Proof)
+	revocation, _ := o.Body.(Revocation)
 	bare := Header{Author: o.Author, Seq: 1, Depth: 1}
 	switch {
 	case isGenesis:
@@ -97,6 +98,8 @@ func (d *decoder) checkPlace(o *Op) {
 		d.Failf("it uses no grant")
 	case o.Partition != "" && len(MarksOf(o.Body)) > 0:
 		d.Failf("only an operation in the root has marks")
+	case o.Partition != "" && len(revocation.Notices) > 0:
+		d.Failf("only a revocation in the root keeps notices")
 	}
 }
 
@@ -308,6 +311,7 @@ func (d *decoder) revocation() Revocation {
 		r.Cut, last = append(r.Cut, d.id(parent)), parent
 	}
 	r.Marks = d.marks()
+	r.Notices = readAliases(&d.Reader, limit.KeptNotices, "the number of kept notices")
 	return r
 }
 

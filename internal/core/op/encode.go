@@ -92,7 +92,8 @@ func (d Draft) normalized() Draft {
 	case nil:
 		d.Body = Merge{}
 	case Revocation:
-		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare), sortedSet(body.Marks, Mark.Compare)}
+		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare), sortedSet(body.Marks, Mark.Compare),
+			sortedSet(body.Notices, Alias.Compare)}
 		parents = append(parents, body.Cut...)
 		for _, g := range body.Grants {
 			parents = append(parents, g.Op)
@@ -169,7 +170,7 @@ func (r Revocation) appendTo(b []byte, parents []ID) []byte {
 	for _, id := range r.Cut {
 		b = appendParent(b, id, parents)
 	}
-	return appendMarks(b, r.Marks)
+	return appendAliases(appendMarks(b, r.Marks), r.Notices)
 }
 
 func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {

@@ -10,10 +10,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// An Alias stands for a grant or a revocation in a group. Only someone who already has its id can recognise it.
+// An Alias stands for a grant or a revocation in a group, or for a notice. Only someone who already has its id can recognise it.
 type Alias [16]byte
 
-// AliasOf is the alias of an operation's id, or of a grant's.
+// AliasOf is the alias of an operation's id, a grant's or a notice's.
 func AliasOf(id ID) Alias {
 	sum := sha256.Sum256(slices.Concat([]byte("tidewatch alias\x00"), id[:]))
 	return Alias(sum[:len(Alias{})])
@@ -62,11 +62,28 @@ func (n *Notice) appendSigned(b []byte) []byte {
 	if n.Stands {
 		stands = 1
 	}
-	b = codec.AppendInt(append(b, stands), len(n.Grants))
-	for _, g := range n.Grants {
-		b = append(b, g[:]...)
+	return appendAliases(append(b, stands), n.Grants)
+}
+
+func appendAliases(b []byte, aliases []Alias) []byte {
+	b = codec.AppendInt(b, len(aliases))
+	for _, alias := range aliases {
+		b = append(b, alias[:]...)
 	}
 	return b
+}
+
+// readAliases reads an ascending list. What describes its count.
+func readAliases(r *codec.Reader, most int, what string) (aliases []Alias) {
+	for i := range r.Count(most, len(Alias{}), what) {
+		var alias Alias
+		r.Fill(alias[:])
+		if i > 0 && aliases[i-1].Compare(alias) >= 0 {
+			r.Failf("aliases out of order")
+		}
+		aliases = append(aliases, alias)
+	}
+	return aliases
 }
 
 // ReadNotice fails r unless a well-formed one is next. It does not check the signature.
@@ -78,13 +95,7 @@ func ReadNotice(r *codec.Reader) (n Notice) {
 	r.Fill(n.Revocation[:])
 	n.Round = uint32(r.AtMost(math.MaxUint32, "a notice's round"))
 	n.Stands = r.AtMost(1, "whether a revocation stands") == 1
-	n.Grants = make([]Alias, r.Count(limit.Grants, len(Alias{}), "the number of grants"))
-	for i := range n.Grants {
-		r.Fill(n.Grants[i][:])
-		if i > 0 && n.Grants[i-1].Compare(n.Grants[i]) >= 0 {
-			r.Failf("a notice's grants are out of order")
-		}
-	}
+	n.Grants = readAliases(r, limit.Grants, "the number of grants")
 	r.Fill(n.Sig[:])
 	return n
 }

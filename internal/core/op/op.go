@@ -206,6 +206,9 @@ type Revocation struct {
 	Grants []GrantRef
 	Cut    []ID   // in the revocation's own partition
 	Marks  []Mark // in groups
+	// Notices has the aliases of the notices that outlast their issuers' grants. Only a
+	// revocation in the root has any. They bear on no verdict, and no such notices need exist.
+	Notices []Alias
 }
 
 // A Withdrawal takes back a revocation.

@@ -147,6 +147,7 @@ func goodSamples() []sample {
 		{"a withdrawal", signed(Withdrawal{repeated(0x22)}).Encode()},
 		{"a schema change", signed(Schema{Text: "ALTER TABLE t ADD n COUNTER"}).Encode()},
 		{"a raise with marks", signed(Schema{Text: "RULES 2", Marks: marks}).Encode()},
+		{"a revocation that keeps notices", signed(Revocation{Grants: []GrantRef{{early, 0}}, Notices: []Alias{{2}, {1}}}).Encode()},
 		{"a revocation with marks", signed(Revocation{Grants: []GrantRef{{early, 0}}, Marks: marks}).Encode()},
 		{"a merge in a group", must(alice.Sign(inGroup)).Op().Encode()},
 		{"row changes with a trace", must(alice.Sign(traced)).Op().Encode()},
@@ -308,8 +309,10 @@ func malformedSamples() []sample {
 		{"a NULL with a length", keyed("\x08")},
 		{"an unknown type", keyed("\x06")},
 		{"a grant with no scope", byHand{body: "\x02\x01" + raw(low) + "\x01r\x00"}},
-		{"a revocation of nothing", byHand{body: "\x03\x00\x00\x00"}},
-		{"a cut out of order", byHand{body: "\x03\x01\x00\x00\x02\x01\x00\x00"}},
+		{"a revocation of nothing", byHand{body: "\x03\x00\x00\x00\x00"}},
+		{"a cut out of order", byHand{body: "\x03\x01\x00\x00\x02\x01\x00\x00\x00"}},
+		{"a notice that is kept twice", byHand{body: "\x03\x01\x00\x00\x00\x00\x02" + strings.Repeat("n", 32)}},
+		{"a notice that is kept in a group", byHand{partition: "\x01a", body: "\x03\x01\x00\x00\x00\x00\x01" + strings.Repeat("n", 16)}},
 		{"an empty schema change", byHand{body: "\x05\x00\x00"}},
 		{"a genesis inside a database", inDatabase},
 		{"founders out of order", genesis("\x02" + raw(high) + raw(low) + "\x01")},
@@ -364,7 +367,7 @@ func TestSignSortsAndNamesParents(t *testing.T) {
 	d.Parents = []ID{late, {4}}
 	o := must(alice.Sign(d)).Op()
 	if !slices.Equal(o.Parents, []ID{{1}, {2}, {3}, {4}, early, late}) ||
-		!reflect.DeepEqual(o.Body, Revocation{[]GrantRef{{ID{3}, 0}, {ID{3}, 1}}, []ID{{1}, {2}}, nil}) || d.Parents[0] != late {
+		!reflect.DeepEqual(o.Body, Revocation{[]GrantRef{{ID{3}, 0}, {ID{3}, 1}}, []ID{{1}, {2}}, nil, nil}) || d.Parents[0] != late {
 		t.Errorf("got %+v", o.Draft)
 	}
 }

@@ -1,0 +1,223 @@
+package ledger_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// A retirement has a coordinator of the north who has revoked the volunteer, and an outsider who has its notice of that.
+type retirement struct {
+	*outsider
+	revoker    *ledgertest.Author // in the north
+	revocation op.Verified
+}
+
+func newRetirement(t *testing.T) *retirement {
+	r := &retirement{outsider: newOutsider(t)}
+	r.revoker = in("north", r.enrol(r.lead, "revoker", "coordinator", "north"))
+	r.save(r.last())
+	r.revocation = r.revoker.Revoke(r.volunteer)
+	r.hearFrom(r.follower(t, r.revoker, r.revocation))
+	if r.letsIn() {
+		t.Fatal("the volunteer may read from the start")
+	}
+	return r
+}
+
+// retire has a follower revoke a key. The outsider gets that revocation, and none of the follower's notices.
+func (o *outsider) retire(t *testing.T, hub *outsider, by, target *ledgertest.Author, keep ledger.Keep) []op.Verified {
+	written := revoke(t, hub.r, by.Signer, target.Key(), keep)
+	hub.Update()
+	o.save(written...)
+	return written
+}
+
+// An honest coordinator is retired with a cut that keeps its revocation of a volunteer. No hub is in reach.
+func TestANoticeOutlastsItsIssuerIfItsRevocationIsKept(t *testing.T) {
+	for name, hasHeard := range map[string]bool{"the lead has the notice": true, "the lead has only the revocation": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRetirement(t)
+			hub := r.follower(t, r.lead)
+			if hasHeard {
+				hub.hearFrom(r.outsider)
+			}
+			hub.save(r.revocation)
+			r.retire(t, hub, r.lead, r.revoker, ledger.Keep{})
+			if r.letsIn() {
+				t.Error("the revoked volunteer may read again from a replica that had heard of its revocation")
+			}
+
+			// A device that starts again, or that joins now, has the retirement before the notice.
+			later := &outsider{r: r.r, Notices: ledger.NewNotices(r.r.Ledger), volunteer: r.volunteer, grant: r.grant}
+			later.Update()
+			later.hearFrom(r.outsider)
+			if later.letsIn() {
+				t.Error("the notice is not taken after the retirement")
+			}
+
+			withdrawal := hub.r.Do(r.lead.Signer, withdraw(r.revocation))
+			hub.Update()
+			hub.hearFrom(r.outsider)
+			r.hearFrom(hub)
+			if !r.letsIn() || !r.letsIn(withdrawal) {
+				t.Error("a notice that is kept outlasts the withdrawal of its revocation")
+			}
+		})
+	}
+}
+
+// The issuer has only witnessed the revocation, and falls with the lead who enrolled it.
+func TestAWitnessesNoticeOutlastsItsCancelledGrant(t *testing.T) {
+	o := newOutsider(t)
+	thief := o.enrol(o.founder, "thief", "lead", "north")
+	o.save(o.last())
+	witness := o.enrol(thief, "witness", "coordinator", "north")
+	o.save(o.last())
+	revocation := in("north", o.coordinator).Revoke(o.volunteer)
+	o.hearFrom(o.follower(t, witness, revocation))
+	hub := o.follower(t, o.founder)
+	hub.hearFrom(o)
+	hub.save(revocation)
+	o.retire(t, hub, o.founder, thief, ledger.Keep{None: true})
+	if o.letsIn() {
+		t.Error("the revoked volunteer may read again")
+	}
+}
+
+func TestANoticeOutlastsItsIssuersSuspensionInTheRoot(t *testing.T) {
+	r := newRetirement(t)
+	r.save(branches(in("", r.revoker), 5)...)
+	if r.letsIn() {
+		t.Error("the volunteer, whose revocation stands, may read again")
+	}
+}
+
+// The thief withdraws the owner's revocation, and says so. The cut undoes that.
+func TestANoticeIsKeptWhoseRevocationTheCutRestores(t *testing.T) {
+	r := newRetirement(t)
+	r.hears(r.say(r.revoker, r.revocation.Op().ID, 1, false))
+	hub := r.follower(t, r.lead)
+	hub.hearFrom(r.outsider)
+	hub.save(r.revocation, r.revoker.Next(withdraw(r.revocation)))
+	r.retire(t, hub, r.lead, r.revoker, ledger.Keep{Through: positions(hub.r, r.revocation)})
+	if r.letsIn() {
+		t.Error("the thief's withdrawal outlasts it")
+	}
+}
+
+func TestANoticeIsKeptOnlyWhileEveryRevocationOfItsIssuerListsIt(t *testing.T) {
+	r := newRetirement(t)
+	hub := r.follower(t, r.lead, r.revocation)
+	r.retire(t, hub, r.lead, r.revoker, ledger.Keep{})
+	r.retire(t, hub, r.lead, r.revoker, ledger.Keep{})
+	if r.letsIn() {
+		t.Error("a second revocation with the same cut has ended the notice")
+	}
+	r.retire(t, hub, r.lead, r.revoker, ledger.Keep{None: true})
+	if !r.letsIn() {
+		t.Error("the notice outlasts a cut that cancels its revocation")
+	}
+}
+
+// In each story the volunteer is a member once the thief has been revoked, with a cut that keeps one operation.
+func TestARevocationKeepsNoFalseNotice(t *testing.T) {
+	type story struct {
+		*outsider
+		thief, puppet *ledgertest.Author
+	}
+	for name, lie := range map[string]func(s story) (n op.Notice, kept op.Verified, others []op.Verified){
+		"there is no such revocation": func(s story) (op.Notice, op.Verified, []op.Verified) {
+			kept := s.thief.Next(op.Merge{})
+			return s.say(s.thief, kept.Op().ID, 0, true), kept, nil
+		},
+		"the revocation is of another grant": func(s story) (op.Notice, op.Verified, []op.Verified) {
+			kept := s.thief.Revoke(s.puppet)
+			return s.say(s.thief, kept.Op().ID, 0, true), kept, nil
+		},
+		"the revocation is beyond the cut": func(s story) (op.Notice, op.Verified, []op.Verified) {
+			kept, revocation := s.thief.Next(op.Merge{}), s.thief.Revoke(s.volunteer)
+			return s.say(s.thief, revocation.Op().ID, 0, true), kept, []op.Verified{revocation}
+		},
+		"the revocation is on another branch": func(s story) (op.Notice, op.Verified, []op.Verified) {
+			revocation, kept := with(s.thief).Revoke(s.volunteer), s.thief.Next(op.Merge{})
+			return s.say(s.thief, revocation.Op().ID, 0, true), kept, []op.Verified{revocation}
+		},
+		"the revocation has been withdrawn": func(s story) (op.Notice, op.Verified, []op.Verified) {
+			kept := s.thief.Revoke(s.volunteer)
+			return s.say(s.thief, kept.Op().ID, 0, true), kept, []op.Verified{in("north", s.coordinator).Next(withdraw(kept))}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := story{outsider: newOutsider(t)}
+			s.thief = in("north", s.enrol(s.lead, "thief", "coordinator", "north"))
+			s.save(s.last())
+			var planted op.Verified
+			s.puppet, planted = s.thief.Enrol(signer("puppet"), "volunteer", "north")
+			notice, kept, others := lie(s)
+			hub := s.follower(t, s.lead, append([]op.Verified{planted, kept}, others...)...)
+			if !s.hears(notice) || !hub.hears(notice) || s.letsIn() {
+				t.Fatal("the notice does not count")
+			}
+			s.retire(t, hub, s.lead, s.thief, ledger.Keep{Through: positions(hub.r, kept)})
+			if s.hears(notice) || !s.letsIn() {
+				t.Error("a false notice outlasts its issuer")
+			}
+		})
+	}
+}
+
+// The thief repeats what is true in the last round, so that a withdrawal could never be told.
+func TestARevocationKeepsNoNoticeThatCannotBeAnswered(t *testing.T) {
+	r := newRetirement(t)
+	final := r.say(r.revoker, r.revocation.Op().ID, math.MaxUint32, true)
+	r.hears(final)
+	hub := r.follower(t, r.lead, r.revocation)
+	hub.hearFrom(r.outsider)
+	r.retire(t, hub, r.lead, r.revoker, ledger.Keep{})
+	if r.hears(final) || r.letsIn() {
+		t.Error("the wrong notice is kept")
+	}
+}
+
+// A lead has 20 KB in the root, which pays for a revocation, but not for a list of the thief's many true notices.
+func TestNoticesDoNotPutTheirIssuersRevocationBeyondAnAllowance(t *testing.T) {
+	const text = `CREATE ROLE lead GRANTED BY founder ALLOWANCE 1 MB, 20 KB IN ROOT;
+		CREATE ROLE coordinator GRANTED BY lead ALLOWANCE 100 KB, 1 KB IN ROOT;
+		CREATE ROLE volunteer GRANTED BY coordinator ALLOWANCE 1 KB;
+		CREATE TABLE notes (org TEXT NOT NULL, id TEXT NOT NULL, PRIMARY KEY (org, id)) PARTITION BY (org);`
+	genesis := ledgertest.Genesis(text, 1, signer("founder"))
+	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
+	lead, thief := g.enrol(g.founder, "lead", "lead", "north"), in("north", g.enrol(g.founder, "thief", "coordinator", "north"))
+	o := &outsider{group: g}
+	o.volunteer, o.grant = thief.Enrol(signer("volunteer"), "volunteer", "north")
+	revocation := thief.Revoke(o.volunteer)
+	hub := o.follower(t, lead, revocation)
+	for round := range uint32(limit.NoticeChainBytes / (limit.NoticeBytes / limit.Notices)) {
+		hub.hears(o.say(thief, revocation.Op().ID, round, true))
+	}
+	warning := must(hub.r.PlanRevocation(lead.Key(), thief.Key(), ledger.Keep{})).Warning
+	revoke(t, hub.r, lead.Signer, thief.Key(), ledger.Keep{})
+	if hub.r.Access(thief.Key()).Member || !strings.Contains(warning, "notices") {
+		t.Errorf("the plan, which warns %q, leaves %+v", warning, hub.r.Access(thief.Key()))
+	}
+}
+
+func TestAReviewWarnsOfANoticeThatItCannotConfirm(t *testing.T) {
+	r := newRetirement(t)
+	hub := r.follower(t, r.founder, r.revocation)
+	body := must(hub.r.PlanFoundersRevocation(r.revoker.Key(), ledger.Keep{})).Revocations[0]
+	if warning := must(hub.r.ReviewProposal(with(r.founder).Next(body))).Warning; warning != "" {
+		t.Errorf("an honest proposal has the warning %q", warning)
+	}
+	lie := r.say(r.revoker, op.ID{1}, 0, true)
+	body.Notices = append(body.Notices, op.AliasOf(lie.ID(r.revoker.DB)))
+	if warning := must(hub.r.ReviewProposal(with(r.founder).Next(body))).Warning; !strings.Contains(warning, "cannot confirm 1 ") {
+		t.Errorf("a proposal that keeps a false notice has the warning %q", warning)
+	}
+}
