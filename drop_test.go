@@ -342,3 +342,25 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 		})
 	}
 }
+
+// The hub has revoked the writer without having seen the write, so only the laptop has it, cancelled.
+func TestADropSetsCancelledWorkAside(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	writer, _ := c.enrol("volunteer", "south")
+	must(0, laptop.Pause())
+	must(0, writer.Pause())
+	write := *must(writer.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
+	carry(t, writer, laptop)
+	must(c.hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: writer.Key()}}))
+	carry(t, c.hub, laptop)
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "dropped.*.ops"))) {
+		must(c.hub.Import(t.Context(), bytes.NewReader(must(os.ReadFile(path))), 0, nil))
+	}
+	if _, err := c.hub.Op(t.Context(), write); err != nil {
+		t.Fatalf("the write is gone: %v", err)
+	}
+}

@@ -381,3 +381,22 @@ func TestAnEmptiedDeviceDoesNotAnswerWithOnlyTheRoot(t *testing.T) {
 		t.Errorf("it was ready after %v, without its group", waited)
 	}
 }
+
+func TestAnExportForAFormerMemberEndsWithItsRevocation(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "south")
+	must(0, phone.Pause())
+	revocation := *must(c.hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key()}})).Op
+	must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'secret', 'Hall', 50, 1, 100, 'open')`))
+	must(addTask(t, c.hub, "south", "secret"))
+
+	var file bytes.Buffer
+	must(0, c.hub.Export(t.Context(), &file, must(phone.Holdings())))
+	if bytes.Contains(file.Bytes(), []byte("secret")) {
+		t.Error("the file has what was written after the revocation")
+	}
+	must(phone.Import(t.Context(), &file, 0, nil))
+	if _, err := phone.Op(t.Context(), revocation); err != nil {
+		t.Errorf("the phone has not heard of its revocation: %v", err)
+	}
+}

@@ -292,3 +292,13 @@ func TestADeviceAsksWhichOfTwoTopUpsIsMeant(t *testing.T) {
 	must(vera.Join(ctx, ticket))
 	wantAlert("after a ticket", false)
 }
+
+func TestARestoredInviterListsAUseThatOnlyTheHistoryShows(t *testing.T) {
+	backup, _, first := restoredInviter(t)
+	inviter := onLoopback(t, backup, tidewatch.Options{Peers: addrsOf(t, first)})
+	must(0, inviter.Ready(t.Context()))
+	tickets := must(inviter.Tickets())
+	if len(tickets) != 1 || tickets[0].Status != "used" || len(tickets[0].Joined) != 1 || tickets[0].Joined[0] != first.Key() {
+		t.Errorf("the list is %+v", tickets)
+	}
+}

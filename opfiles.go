@@ -14,7 +14,7 @@ type Holdings struct {
 	Tips  []Tip `json:"tips"`
 	// Checkpoints are earlier operations, for an exporter that lacks the tips.
 	Checkpoints []ID `json:"checkpoints,omitempty"`
-	// Key, if set, is the replica's. In a database with groups it is then given only those that its grants cover.
+	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
 	Key *Key `json:"key,omitempty"`
 }
 

@@ -90,3 +90,22 @@ func TestCSVWithARowThatNoOperationHoldsSavesNothing(t *testing.T) {
 		}
 	}
 }
+
+// A COUNTER keeps the exported table from being STRICT, and without that ANY has numeric affinity.
+func TestTheSQLiteExportKeepsTextInAColumnOfAnyType(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v ANY) STRICT`)
+	play(t, db, `INSERT INTO t VALUES (1, 1, '007')`)
+	var file bytes.Buffer
+	path := filepath.Join(t.TempDir(), "export.sqlite")
+	must(0, db.ExportSQLite(t.Context(), &file))
+	must(0, os.WriteFile(path, file.Bytes(), 0o600))
+	exported := must(sqlite3.Open(path))
+	defer exported.Close()
+	query, _, err := exported.Prepare(`SELECT quote(v) FROM t`)
+	must(0, err)
+	defer query.Close()
+	if !query.Step() || query.ColumnText(0) != `'007'` {
+		t.Errorf("the export has %s", query.ColumnText(0))
+	}
+}

@@ -290,7 +290,7 @@ func (t *Tx) Commit() (Result, error) {
 func (t *Tx) Rollback() { t.tx.Rollback() }
 
 func bind(text string, args []any) (sandbox.Statement, error) {
-	s := sandbox.Statement{SQL: text, Params: make([]Value, 0, len(args))}
+	s := sandbox.Statement{SQL: text, Params: make([]Value, 0, len(args)), Tally: sandbox.UnknownTally()}
 	for i, arg := range args {
 		named, isNamed := arg.(sql.NamedArg)
 		if isNamed {

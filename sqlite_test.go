@@ -469,3 +469,23 @@ func TestAQueryThatCombinesScansFindsEveryHiddenRow(t *testing.T) {
 		SELECT count(*) FROM tidewatch_hidden WHERE (table_name = 'c' AND hidden = 1) OR (table_name = 'd' AND key <> '') => [[5]]
 		SELECT count(*) FROM (SELECT 'd' n) RIGHT JOIN tidewatch_hidden ON table_name = n WHERE n IS NULL AND table_name = 'c' => [[3]]`)
 }
+
+// Requests share no connection, so the second cannot know what the first inserted. Zero would be saved as a key.
+func TestARequestDoesNotGuessAtWhatAnEarlierOneDid(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE tasks (id INTEGER PRIMARY KEY); CREATE TABLE notes (n INTEGER)`)
+	const task = `INSERT INTO tasks VALUES (7)`
+	must(db.Exec(t.Context(), task))
+	for _, function := range []string{"last_insert_rowid()", "changes()"} {
+		if _, err := db.Exec(t.Context(), `INSERT INTO notes VALUES (`+function+`)`); err == nil {
+			t.Errorf("a write has saved %s", function)
+		}
+		if rows, err := db.Query(t.Context(), `SELECT `+function); err == nil {
+			t.Errorf("a query gives %v for %s", rows.Rows, function)
+		}
+	}
+	must(db.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{
+		{SQL: `INSERT INTO tasks VALUES (8)`}, {SQL: `INSERT INTO notes VALUES (last_insert_rowid() * 10 + changes())`},
+	}}))
+	wantRows(t, `[[81]]`, must(db.Query(t.Context(), `SELECT n FROM notes`)))
+}

@@ -181,14 +181,15 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 
 // pinCut makes a revocation with --keep-all keep what was here at some time, and not what the
 // thief adds while a person reads the question. It does not if that would revive more than was
-// shown, as a time does for a key that is suspended, or if that cannot be found out.
+// shown, as a time does for a key that is suspended, or cancel more, as it does once the clock has
+// been set back, or if that cannot be found out.
 func (r request) pinCut(ctx context.Context, c *client.Client, at time.Time, shown dryRun) {
 	if r.path != revocationsPath || len(r.body) != 1 {
 		return
 	}
 	r.body["since"] = at
 	pinned, err := r.dryRun(ctx, c)
-	if err != nil || pinned.Revived > shown.Revived {
+	if err != nil || pinned.Revived > shown.Revived || pinned.Cancelled > shown.Cancelled {
 		delete(r.body, "since")
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/cli/client"
 )
 
-func TestKeepingAllBecomesATimeOnlyIfThatRevivesNothing(t *testing.T) {
+func TestKeepingAllBecomesATimeOnlyIfThatChangesNothing(t *testing.T) {
 	for _, c := range []struct {
 		status   int
 		answer   string
@@ -18,6 +18,7 @@ func TestKeepingAllBecomesATimeOnlyIfThatRevivesNothing(t *testing.T) {
 	}{
 		{http.StatusOK, `{"revived": 0}`, true},
 		{http.StatusOK, `{"revived": 4}`, false},
+		{http.StatusOK, `{"cancelled": 3}`, false},
 		{http.StatusInternalServerError, `{}`, false},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -127,6 +127,10 @@ func readHoldings(file string) (h tidewatch.Holdings, err error) {
 	if err := json.Unmarshal(text, &h); err != nil {
 		return h, fmt.Errorf("%s is not what the holdings command prints: %w", file, err)
 	}
+	// A command that has failed prints an object too, and no holdings at all would mean every group.
+	if h.Heads == nil && h.Tips == nil && h.Checkpoints == nil && h.Key == nil {
+		return h, fmt.Errorf("%s is not what the holdings command prints: it names no device and no operation", file)
+	}
 	return h, nil
 }
 

@@ -21,3 +21,11 @@ func TestTwoCommandsThatWriteOneFileDoNotMix(t *testing.T) {
 		t.Errorf("the file holds %q, and the error is %v", got, err)
 	}
 }
+
+func TestTheErrorOfAFailedCommandIsNotTakenForHoldings(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "phone.json")
+	os.WriteFile(path, []byte(`{"error": {"code": "not_found"}}`), 0o600)
+	if _, err := readHoldings(path); err == nil {
+		t.Error("it is taken, and the export would have every group")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -30,6 +31,12 @@ func fileOrFlag(flag *string) cobra.PositionalArgs {
 func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file string) error {
 	if file == standard {
 		return errors.New("name a file for the database")
+	}
+	// SQLite would apply these to the new file, and show the old rows or a mixture.
+	for _, suffix := range []string{"-wal", "-journal"} {
+		if _, err := os.Lstat(file + suffix); err == nil {
+			return fmt.Errorf("%s is there, so a program has %s open or has crashed; close it, remove that file, or name another", file+suffix, file)
+		}
 	}
 	body, err := c.Open(ctx, http.MethodPost, "/v1/export/sqlite", nil)
 	if err != nil {

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -63,7 +65,14 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if except.IsZero() && errors.Is(n.CatchingUp(), errCopied) {
 		return errNoBackupOfCopy
 	}
-	export, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
+	export, err := locked(n, func() (*replica.Export, error) {
+		if except.Key != nil {
+			if access := n.history.Access(*except.Key, limit.Rules, nil); access.Noticed {
+				return nil, fmt.Errorf("%w: the device %s may read nothing here: %s", schema.ErrForbidden, except.Key.Short(), access.Reason)
+			}
+		}
+		return n.replica.PlanExport(except)
+	})
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,18 @@ func checkOffer(o invite.Offer, life time.Duration) error {
 
 // Tickets lists those that this device has issued, newest first.
 func (n *Node) Tickets() ([]invite.Listing, error) {
-	return call(context.Background(), n, func(context.Context) ([]invite.Listing, error) { return n.invites.List(time.Now()) })
+	return call(context.Background(), n, func(context.Context) ([]invite.Listing, error) {
+		granted, err := locked(n, func() (granted []invite.Granted, _ error) {
+			for _, g := range n.replica.Ledger.GrantsBy(n.key) {
+				granted = append(granted, invite.Granted{Date: g.Time, To: g.Key})
+			}
+			return granted, n.replica.Log.Err()
+		})
+		if err != nil {
+			return nil, err
+		}
+		return n.invites.List(time.Now(), granted...)
+	})
 }
 
 // VoidTicket stops a ticket from letting in any more devices.

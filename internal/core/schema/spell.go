@@ -175,16 +175,22 @@ func (s speller) uniques(beforeKey bool) (lines []string) {
 // strictTypes are all that SQLite allows in a STRICT table.
 var strictTypes = strings.Fields("INT INTEGER REAL TEXT BLOB ANY")
 
-// options spells what follows a table's list, with a space before it. A stored table is
-// never STRICT: the writer refuses values of the wrong type by itself.
-func (s speller) options() string {
+// isStrict reports whether the table is spelt as STRICT. A stored table never
+// is: the writer refuses values of the wrong type by itself.
+func (s speller) isStrict() bool {
 	t := s.table
 	isLax := func(c *Column) bool {
 		mayMisfit := s.dialect == exportDialect && c.generated != nil // Nothing has held it to its type.
 		return mayMisfit || !slices.Contains(strictTypes, upper(c.TypeName()))
 	}
+	return t.options.strict && (s.isOwn() || s.isPlain() && !slices.ContainsFunc(t.all, isLax))
+}
+
+// options spells what follows a table's list, with a space before it.
+func (s speller) options() string {
+	t := s.table
 	var options []string
-	if t.options.strict && (s.isOwn() || s.isPlain() && !slices.ContainsFunc(t.all, isLax)) {
+	if s.isStrict() {
 		options = append(options, " STRICT")
 	}
 	if t.options.withoutRowID || s.isStored() && !t.hasRowID() {
@@ -270,6 +276,8 @@ func (s speller) typeName(c *Column) string {
 		return " INTEGER"
 	case name == "" || s.isStored() && c.Type == op.TypeNull && c.affinity == blobAffinity:
 		return ""
+	case s.isPlain() && s.table.options.strict && upper(name) == "ANY" && !s.isStrict():
+		return "" // Outside a STRICT table, ANY would turn text into numbers.
 	case s.isStored() || !plainType.MatchString(fold(name)) || strings.Contains(upper(name), "CONSTRAINT"):
 		return " " + quote(name, `"`)
 	}

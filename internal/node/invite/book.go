@@ -207,18 +207,35 @@ type Listing struct {
 	Status string // open, used, expired or void
 }
 
-// List returns the tickets, newest first.
-func (b *Book) List(now time.Time) ([]Listing, error) {
+// A Granted is a grant that this device has made: its date in milliseconds, and to whom.
+type Granted struct {
+	Date int64
+	To   op.Key
+}
+
+// List returns the tickets, newest first. The grants show the uses that a restored book does not know of.
+func (b *Book) List(now time.Time, granted ...Granted) ([]Listing, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
 		return nil, err
 	}
+	byDate := map[int64][]op.Key{}
+	for _, g := range granted {
+		byDate[g.Date] = append(byDate[g.Date], g.To)
+	}
 	var all []Listing
 	for id, e := range b.entries {
 		l := Listing{id, e.Offer, time.UnixMilli(e.FirstDate + int64(e.Uses)), e.joined(), "open"}
+		for place := range int64(e.Uses) {
+			for _, key := range byDate[e.FirstDate+place] {
+				if !slices.Contains(l.Joined, key) {
+					l.Joined = append(l.Joined, key)
+				}
+			}
+		}
 		switch {
-		case len(l.Joined) == e.Uses:
+		case len(l.Joined) >= e.Uses:
 			l.Status = "used"
 		case e.Void:
 			l.Status = "void"
@@ -242,8 +259,13 @@ func (b *Book) Void(id op.ID) error {
 	if e == nil {
 		return ErrWrong
 	}
+	wasVoid := e.Void
 	e.Void = true
-	return b.save()
+	err := b.save()
+	if err != nil { // The next run would honour the ticket, so it must not be listed as void.
+		e.Void = wasVoid
+	}
+	return err
 }
 
 // A Claim is a key's request for one of a ticket's places.

@@ -12,6 +12,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
@@ -260,5 +261,23 @@ func TestTicketOfAnOlderBuildIsRefusedAsSuch(t *testing.T) {
 		if !errors.Is(err, ErrWrong) || !strings.Contains(err.Error(), "older build") {
 			t.Errorf("parsing a ticket that begins with %s gave %v", old, err)
 		}
+	}
+}
+
+func TestATicketIsNotListedAsVoidUntilThatIsSaved(t *testing.T) {
+	folder := disktest.New()
+	book := NewBook(folder)
+	secret, _ := book.Issue(noon, offer(1))
+	folder.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Write {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	if book.Void(secret.ID()) == nil {
+		t.Fatal("the void is saved on a full disk")
+	}
+	if all, _ := book.List(noon); len(all) != 1 || all[0].Status != "open" {
+		t.Errorf("listed %v", all)
 	}
 }

@@ -31,23 +31,24 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		if err := ring.outlastDrop(from, own, group); err != nil {
 			return fmt.Errorf("saving request ids: %w", err)
 		}
-		if err := keepOwn(folder, from, own, group); err != nil {
-			return fmt.Errorf("setting this device's own operations aside: %w", err)
+		if err := setAside(folder, from, own, group); err != nil {
+			return fmt.Errorf("setting operations aside: %w", err)
 		}
 		return from.CopyWithout(group, to)
 	})
 }
 
-// droppedFormat names an export file of what keepOwn has kept, by its last operation.
+// droppedFormat names an export file of what setAside has kept, by its last operation.
 const droppedFormat = "dropped.%s.ops"
 
-// keepOwn writes the operations of a group that began on this device to an export file.
-// The peer who confirmed that it has them may have lied.
-func keepOwn(folder disk.FS, l *ledger.Ledger, own op.Key, group string) error {
+// setAside writes to an export file those operations of a group of which this may be the only copy. The
+// peer who confirmed that it has the device's own may have lied, and none was asked about leftovers.
+func setAside(folder disk.FS, l *ledger.Ledger, own op.Key, group string) error {
 	log := l.Log()
+	leftover := l.View().Leftover
 	var kept []Pos
 	for p, e := range log.Entries(1, log.Len()) {
-		if log.PartitionOf(e.Author) == group && (log.KeyOf(e.Author) == own || l.IsLocal(p)) {
+		if log.PartitionOf(e.Author) == group && (log.KeyOf(e.Author) == own || l.IsLocal(p) || leftover.Has(p)) {
 			kept = append(kept, p)
 		}
 	}

@@ -28,7 +28,7 @@ type Holdings struct {
 	Tips  []Tip   `json:"tips"`
 	// Checkpoints are earlier operations, for an exporter that lacks the tips.
 	Checkpoints []op.ID `json:"checkpoints,omitempty"`
-	// Key, if set, is the replica's. In a database with groups it is then given only those that its grants cover.
+	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
 	Key *op.Key `json:"key,omitempty"`
 }
 
@@ -74,6 +74,10 @@ type Export struct {
 	shared []Pos // what the holdings name, with 0 for what is not here
 	// readable is the partitions that the file may have.
 	readable ledger.Following
+	// lost has each other group that it may have up to a revocation, and that revocation's position.
+	lost map[string]Pos
+	// last is the last position that it may have. For a former member that is its revocation.
+	last Pos
 }
 
 // PlanExport begins an export of all the saved operations that a replica with
@@ -84,6 +88,7 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 		_ = r.Log.SyncOwnTips()
 	}
 	e := &Export{log: r.Log.Snapshot(), tips: r.tips()}
+	e.last = e.log.Len()
 	for _, id := range slices.Concat(except.Heads, except.Checkpoints) {
 		e.shared = append(e.shared, r.Log.Find(id))
 	}
@@ -95,11 +100,29 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 			e.shared = append(e.shared, r.Log.Find(tip.Op))
 		}
 	}
-	if partitioned && except.Key != nil {
-		access := r.Ledger.Access(*except.Key)
-		e.readable = ledger.Following{Limited: !access.All, Groups: access.Groups}
+	if r.Log.Len() > 0 && except.Key != nil {
+		e.limitTo(r.Ledger, *except.Key)
 	}
 	return e, r.Log.Err()
+}
+
+// limitTo leaves out what a key could not read over a link. One that has never had a grant is given the root all the same.
+func (e *Export) limitTo(l *ledger.Ledger, key op.Key) {
+	access := l.Access(key)
+	e.readable = ledger.Following{Limited: l.Partitioned() && !access.All, Groups: access.Groups}
+	e.lost = map[string]Pos{}
+	for group, revocation := range l.LostGroups(key) {
+		e.lost[group] = max(e.lost[group], revocation)
+	}
+	if !access.Member && access.Until != 0 {
+		e.last = min(e.last, access.Until)
+		e.lost[e.log.PartitionOf(e.log.Entry(access.Until).Author)] = access.Until
+	}
+}
+
+// mayHave reports whether the file may have the operation at p.
+func (e *Export) mayHave(p Pos, partition string) bool {
+	return p <= e.last && (e.readable.Has(partition) || p <= e.lost[partition])
 }
 
 // Write writes the file, on any goroutine.
@@ -110,7 +133,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	}
 	out := opfile.NewWriter(w, e.log.DB())
 	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
-		if held.has(p) || !e.readable.Has(e.log.PartitionOf(record.Author)) {
+		if held.has(p) || !e.mayHave(p, e.log.PartitionOf(record.Author)) {
 			continue
 		}
 		o, err := e.log.Assemble(p, record)

@@ -19,8 +19,13 @@ type Tally struct {
 	TotalChanges int64
 
 	unnumbered     bool // the last row inserted has no rowid, or was taken back
+	uncounted      bool // the client's last write, if it made one, is not known
 	wantsNoActions bool // the client has asked for PRAGMA foreign_keys = OFF
 }
+
+// UnknownTally is for the first statement of a request that belongs to no session. Its
+// client may have written in an earlier request, so zero would be a wrong answer.
+func UnknownTally() Tally { return Tally{unnumbered: true, uncounted: true} }
 
 // RowID is what last_insert_rowid() would say.
 func (t Tally) RowID() (int64, error) {
@@ -30,7 +35,10 @@ func (t Tally) RowID() (int64, error) {
 	return t.LastInsertID, nil
 }
 
-var errNoRowID = fmt.Errorf("%w: last_insert_rowid() has no value, since the last insert failed, or its table has no INTEGER PRIMARY KEY; use RETURNING", ErrSyntax)
+var errNoRowID = fmt.Errorf("%w: last_insert_rowid() has no value, since the last insert failed, "+
+	"was in another transaction, or was into a table with no INTEGER PRIMARY KEY; use RETURNING, or put both statements in one transaction", ErrSyntax)
+
+var errNoCount = fmt.Errorf("%w: changes() has no value, since this transaction has not written yet; put both statements in one", ErrSyntax)
 
 // defineFunctions adds our own SQL functions, and replaces those that read a Tally.
 func (c *conn) defineFunctions() (err error) {
@@ -54,7 +62,7 @@ func (c *conn) defineFunctions() (err error) {
 		define(name, 0, func(arguments) (op.Value, error) { return op.Int(compute()), nil })
 	}
 	count(keyFunction, NewKey)
-	count("changes", c.changes)
+	define("changes", 0, func(arguments) (op.Value, error) { return c.changes() })
 	count("total_changes", func() int64 { return c.tally.TotalChanges + c.changedSinceStart() })
 	define("last_insert_rowid", 0, func(arguments) (op.Value, error) { return c.lastInsertID() })
 	define(requiredFunction, 1, required)
@@ -157,11 +165,14 @@ func (c *conn) lastInsertID() (op.Value, error) {
 
 // changes is the count of the client's last write, or inside a trigger that of the
 // trigger's own.
-func (c *conn) changes() int64 {
-	if c.changedSinceStart() > 0 {
-		return c.db.Changes()
+func (c *conn) changes() (op.Value, error) {
+	switch {
+	case c.changedSinceStart() > 0:
+		return op.Int(c.db.Changes()), nil
+	case c.tally.uncounted:
+		return op.Value{}, errNoCount
 	}
-	return c.tally.Changes
+	return op.Int(c.tally.Changes), nil
 }
 
 func (c *conn) changedSinceStart() int64 { return c.db.TotalChanges() - c.totalAtStart }
@@ -185,7 +196,7 @@ func (c *conn) finishTally(p *plan, result *Result) {
 		return
 	}
 	result.RowsAffected = c.db.Changes()
-	result.Tally.Changes = result.RowsAffected
+	result.Tally.Changes, result.Tally.uncounted = result.RowsAffected, false
 	result.Tally.TotalChanges += c.changedSinceStart()
 	result.Tally.LastInsertID = c.db.LastInsertRowID()
 	if c.inserted {

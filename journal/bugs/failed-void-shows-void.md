@@ -1,0 +1,17 @@
+# failed-void-shows-void: after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** `tickets void` failed, and `tickets` said `void`. After a restart a stranger joined with the ticket.
+
+**Cause.** The book changed its entry before the save, and did not take that back.
+
+**Fix.** It takes it back, so the list shows what a restart would find.
+
+**Test.** `TestATicketIsNotListedAsVoidUntilThatIsSaved` in internal/node/invite, which fails without the fix. The tester's script passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# script-last-insert-rowid-is-zero: `last_insert_rowid()` silently gave 0 in the statement after an insert
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A script for `tidewatch sql` inserted a task, and then a note with `last_insert_rowid()`. The note was saved with the task 0. `changes()` was 0 too.
+
+**Cause.** Each statement is a request of its own, and a request began as a new connection does.
+
+**Fix.** A request or a query that belongs to no session refuses both functions until it has written, and says to use one transaction or `RETURNING`.
+
+**Test.** `TestARequestDoesNotGuessAtWhatAnEarlierOneDid` in sqlite_test.go, which fails without the fix. The tester's script now gets the refusal.
+
+**Cost.** Such a script must use `BEGIN` and `COMMIT`. `total_changes()` still counts from the start of the request.
+
+**Attempts to break it.** None yet.

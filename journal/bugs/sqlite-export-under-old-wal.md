@@ -1,0 +1,17 @@
+# sqlite-export-under-old-wal: `export --sqlite` over an earlier report left its `-wal`, so SQLite read the old rows
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A viewer had the last report open in WAL mode. After a new export, SQLite showed a closed shelter as open, or a corrupt file.
+
+**Cause.** The new file took the old one's name, and SQLite applies a log or a journal to whatever has that name.
+
+**Fix.** The command refuses while `FILE-wal` or `FILE-journal` is there.
+
+**Test.** internal/cli/testdata/rowfiles.txtar, which fails without the fix. The tester's script now gets the refusal.
+
+**Cost.** The viewer must be closed first.
+
+**Attempts to break it.** None yet.
