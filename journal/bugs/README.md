@@ -278,14 +278,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
-- [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md): after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again †
+- [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md): after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again
 - [decayed-last-sync-dropped](decayed-last-sync-dropped.md): a bad bit in the log's last Sync was taken for a torn write, if that Sync had no receipt
 - [declined-list-never-widens](declined-list-never-widens.md): a device that had lost its group never heard of a later grant on the same link
-- [deep-cascade-is-final](deep-cascade-is-final.md): a thief's delete at the top of a very deep tree ends counts for good †
+- [deep-cascade-is-final](deep-cascade-is-final.md): a thief's delete at the top of a very deep tree ends counts for good
 - [deep-expression-stops-fold](deep-expression-stops-fold.md): a long chain of generated columns could overflow SQLite's stack in the fold
 - [deep-json-path-crashes](deep-json-path-crashes.md): one row under a JSON path of many steps crashed every replica
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
-- [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it †
+- [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
 - [destroyed-write-forgets-request-id](destroyed-write-forgets-request-id.md): after a power cut and damage to a write's own record, its retry wrote again
 - [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md): a drop deleted the last copy of an acknowledged write that was cancelled for the time being †
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
@@ -301,10 +301,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
 - [failed-answer-hides-retry](failed-answer-hides-retry.md): the request id of a write that had failed could outrank that of its retry, so that a later retry wrote twice
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
-- [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read †
+- [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart †
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation †
-- [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen †
+- [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
@@ -331,10 +331,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [long-causes-stop-fold](long-causes-stop-fold.md): a few megabytes of crafted causes stop the fold, or fill the disk
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
 - [loss-record-decays](loss-record-decays.md): a bad bit in `salvage.json` made a repair forget what it had lost, or wait for what never was
-- [lost-address-keeps-link](lost-address-keeps-link.md): a device that lost its address kept its dead links for 40 seconds †
+- [lost-address-keeps-link](lost-address-keeps-link.md): a device that lost its address kept its dead links for 40 seconds
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
-- [many-groups-not-traded](many-groups-not-traded.md): two members of dozens of groups, who knew of none of each other's grants there, traded only some of them †
+- [many-groups-not-traded](many-groups-not-traded.md): two members of dozens of groups, who knew of none of each other's grants there, traded only some of them
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
@@ -358,7 +358,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
-- [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars †
+- [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own
@@ -368,8 +368,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
-- [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row †
-- [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten †
+- [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row
+- [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
@@ -377,12 +377,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md): a replacement made a name that a thief wrote count as the replacer's own choice
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [reset-clock-never-raises-quota](reset-clock-never-raises-quota.md): a replica whose clock starts at the same time in every short run can refuse a valid operation for good †
-- [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write †
+- [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
-- [returning-rows-unseen](returning-rows-unseen.md): a transaction that loosened a CHECK wrote without seeing the rows that this brought back †
+- [returning-rows-unseen](returning-rows-unseen.md): a transaction that loosened a CHECK wrote without seeing the rows that this brought back
 - [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
 - [retypers-end-one-another](retypers-end-one-another.md): two deliveries after a shelter had closed and opened again showed as the later one alone
@@ -415,17 +415,17 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
-- [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did †
+- [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
-- [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md): a thief with a copy of a key could move the owner's device onto the thief's branch †
+- [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md): a thief with a copy of a key could move the owner's device onto the thief's branch
 - [thief-redirects-trace](thief-redirects-trace.md): a thief with a copy of a key could have `keep_through` keep its work, and cancel the owner's
 - [thiefs-clock-fakes-cause](thiefs-clock-fakes-cause.md): a row that only a thief's clock had removed loses its counts and children when it is typed in again
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
 - [tickets-list-misses-use](tickets-list-misses-use.md): a restored inviter listed a used ticket as open, with nobody joined †
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
-- [timeless-restore-unnoticed](timeless-restore-unnoticed.md): a restore that skips unchanged files and keeps no times is not noticed, if the backup was made in a run that was then killed †
+- [timeless-restore-unnoticed](timeless-restore-unnoticed.md): a restore that skips unchanged files and keeps no times is not noticed, if the backup was made in a run that was then killed
 - [torn-write-taken-for-bad-bit](torn-write-taken-for-bad-bit.md): an ordinary power cut could be taken for decay of the log
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
@@ -435,7 +435,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
-- [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails †
+- [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other

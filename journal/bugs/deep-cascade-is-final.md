@@ -12,4 +12,4 @@
 
 **Cost.** [deep-tree-row-inherits](deep-tree-row-inherits.md), which loses nothing, and so is the lesser harm.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had thieves remove chains of 900 to 20,010 rows, entered rows again at three depths, killed the replica and revoked them. Every count came back.
