@@ -189,8 +189,8 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	case p.keep.SinceMs != nil:
 		return l.tipsThrough(chain, p.receivedBy(chain, *p.keep.SinceMs))
 	case len(p.keep.Through) == 0:
-		// Naming a leftover would carry it to everyone.
-		return l.tipsBefore(l.tipsThrough(chain, l.log.Len()), l.now.Leftover.Has)
+		// Leftovers are kept too. Cuts intersect, so this one would cancel them when what cancels them now is undone.
+		return l.tipsThrough(chain, l.log.Len())
 	case p.named[partition] != nil:
 		return p.named[partition]
 	}

@@ -461,3 +461,25 @@ func TestAThiefWhoBreaksTheTraceCanBeRevokedWithEveryCut(t *testing.T) {
 		})
 	}
 }
+
+// A coordinator who has not seen a volunteer's reports revokes it, which makes them leftovers at the founder.
+// The founder revokes the volunteer anew, and then undoes the first revocation.
+func TestTheDefaultCutKeepsWorkThatAnotherRevocationHasCancelled(t *testing.T) {
+	for _, isWithdrawn := range []bool{true, false} {
+		g := newGroup()
+		reports := []op.Verified{g.add(g.volunteer.Next(report("a", "1", 1))), g.add(g.volunteer.Next(report("a", "1", 2)))}
+		tight := g.add(g.coordinator.Revoke(g.volunteer))
+		r := g.replica(t)
+		revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{})
+		wantCancelled(t, r, reports...)
+		later := g.volunteer.Next(report("a", "1", 3))
+		r.Add(later)
+		if isWithdrawn {
+			r.Do(g.founder.Signer, withdraw(tight))
+			wantCancelled(t, r, later)
+		} else {
+			revoke(t, r, g.founder.Signer, g.coordinator.Key(), ledger.Keep{Through: positions(r, g.ops[3])})
+			wantCancelled(t, r, tight, later)
+		}
+	}
+}
