@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
@@ -362,5 +363,28 @@ func TestADropSetsCancelledWorkAside(t *testing.T) {
 	}
 	if _, err := c.hub.Op(t.Context(), write); err != nil {
 		t.Fatalf("the write is gone: %v", err)
+	}
+}
+
+// A laptop receives a write in the south, drops that group, and fetches it again after the writer's key has been stolen.
+func TestARevocationByTimeKeepsWorkThatWasReceivedBeforeItsGroupWasDropped(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	phone, _ := c.enrol("coordinator", "south")
+	honest := must(addTask(t, phone, "south", "honest"))
+	await(t, c.hub, honest)
+	await(t, laptop, honest)
+	time.Sleep(20 * time.Millisecond)
+	theft := time.Now()
+	time.Sleep(20 * time.Millisecond)
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, laptop.Close())
+	laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	await(t, laptop, must(addTask(t, phone, "south", "stolen")))
+
+	effect := must(laptop.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), Since: theft}}))
+	if effect.Cancelled != 1 || effect.Warning != "" {
+		t.Errorf("one operation came after that time, and the revocation would cancel %d, with the warning %q", effect.Cancelled, effect.Warning)
 	}
 }

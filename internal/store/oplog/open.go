@@ -224,6 +224,9 @@ func (r *recovery) run() error {
 			return err
 		}
 	}
+	if err := r.keepTimesAfter(max(known, r.saved)); err != nil && !disk.IsFull(err) {
+		return err
+	}
 	if known > r.saved {
 		err = r.cut(known)
 	} else {

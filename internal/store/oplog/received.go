@@ -11,8 +11,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// An operation that comes back after a cut is saved with a new time of receipt. A revocation may
-// go by such times long afterwards, so each cut adds the old ones to receivedFile. A record there is
+// An operation that comes back after a cut or a drop is saved with a new time of receipt. A revocation may
+// go by such times long afterwards, so each of those adds the old ones to receivedFile. A record there is
 //
 //	author    4  the start of the key
 //	id        8  the start of the id
@@ -65,6 +65,21 @@ func appendTime(b []byte, author op.Key, id op.ID, received int64) []byte {
 func (w *receivedWriter) addGap(from, to int64) {
 	b := le.AppendUint64(le.AppendUint32(w.out.AvailableBuffer(), 0), uint64(max(from, to)))
 	w.out.Write(appendChecksum(le.AppendUint64(b, uint64(min(from, to))), 0, gapSeed))
+}
+
+// KeepTimesOf records when a partition's operations were received, before they are dropped from the log.
+// FirstReceived then has those times, should the operations come back.
+func (l *Log) KeepTimesOf(partition string) error {
+	w, err := appendToReceived(l.fs, 0)
+	if err != nil {
+		return err
+	}
+	for p, record := range l.Scan(1, l.Len()) {
+		if l.PartitionOf(record.Author) == partition {
+			w.add(l.KeyOf(record.Author), l.ID(p), record.Received)
+		}
+	}
+	return w.finish(l.Err())
 }
 
 // lastReceived is the time of the last operation before the cut, or zero.
@@ -122,7 +137,7 @@ func (f *FirstReceived) Of(id op.ID, received int64) int64 {
 	return received
 }
 
-// FirstReceived reads the times for one key. They are empty unless the log has been cut.
+// FirstReceived reads the times for one key. They are empty unless the log has been cut, or a group dropped.
 func (l *Log) FirstReceived(author op.Key) (*FirstReceived, error) {
 	times := &FirstReceived{byID: map[uint64]int64{}}
 	var copies []io.Reader

@@ -29,6 +29,24 @@ func (r *recovery) restoreTimes(received int64) {
 	}
 }
 
+// keepTimesAfter moves to receivedFile the times of the positions beyond all that the log is known to have had.
+// A time is written only once its operation is durable, so those operations were received, and may come back.
+func (r *recovery) keepTimesAfter(known Pos) error {
+	if r.timesSize < timeOffset(known+2) {
+		return nil
+	}
+	w, err := appendToReceived(r.fs, 0)
+	if err != nil {
+		return err
+	}
+	for p := known + 1; timeOffset(p+1) <= r.timesSize; p++ {
+		if record, isSound := r.copiedTime(p); isSound {
+			w.out.Write(record)
+		}
+	}
+	return w.finish(nil)
+}
+
 // cutTimes drops the times of the positions that other operations will take.
 func (r *recovery) cutTimes() error {
 	keep := timeOffset(r.saved + 1)

@@ -310,3 +310,30 @@ func TestTheRecordOfALossOutlastsAnUnreadableSector(t *testing.T) {
 		equal(t, "the loss with the bad sector at", sector, got, want)
 	}
 }
+
+// The last Sync is lost, with all that shows it to have been whole but for the copies of its times.
+func TestTheTimesOfASyncThatSeemsTornAreKept(t *testing.T) {
+	folder, h := disktest.New(), newHistory(1, 1)
+	l := mustOpen(t, folder, Options{Inline: true})
+	h.grow(t, l, 2)
+	before, end := h.len(), l.end
+	h.stage(t, l, 3)
+	check(t, h.sync(l))
+
+	folder = folder.Kill()
+	check(t, folder.Remove(latestFile))
+	file, err := folder.Open(logFile)
+	check(t, err)
+	check(t, errors.Join(file.Truncate(end), file.Close()))
+	l = mustOpen(t, folder, Options{Inline: true})
+	defer l.Close()
+	equal(t, "the length", "the log", l.Len(), before)
+	if damage := l.Damage(); damage != nil {
+		t.Fatalf("the Sync does not seem torn: %v", damage)
+	}
+	for p := before + 1; p <= h.len(); p++ {
+		times, err := l.FirstReceived(h.op(p).Author)
+		check(t, err)
+		equal(t, "the first time of receipt", p, times.Of(h.op(p).ID, h.clock+1000), h.at(p).received)
+	}
+}

@@ -34,6 +34,9 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		if err := setAside(folder, from, own, group); err != nil {
 			return fmt.Errorf("setting operations aside: %w", err)
 		}
+		if err := old.KeepTimesOf(group); err != nil {
+			return fmt.Errorf("saving the times of receipt: %w", err)
+		}
 		return from.CopyWithout(group, to)
 	})
 }
