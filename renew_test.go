@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -157,5 +158,45 @@ func TestTheTableOfGrantsShowsWhichARaiseHasReached(t *testing.T) {
 			t.Errorf("the allowance is %d, want %d", got, want)
 		}
 		must(founder.Exec(ctx, raise))
+	}
+}
+
+// A lost device owns notes, with lines under them and marks on those. Another member has pinned one note.
+func TestAReplacementHandsOverRowsThatPointAtOneAnother(t *testing.T) {
+	const text = `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE notes (org TEXT, owner TEXT, id TEXT, editor TEXT, PRIMARY KEY (org, owner, id)) %[1]s;
+		CREATE TABLE lines (org TEXT, owner TEXT, note TEXT, id TEXT, PRIMARY KEY (org, owner, note, id),
+			FOREIGN KEY (org, owner, note) REFERENCES notes ON DELETE CASCADE) %[1]s;
+		CREATE TABLE marks (org TEXT, owner TEXT, note TEXT, line TEXT, PRIMARY KEY (org, owner, note, line),
+			FOREIGN KEY (org, owner, note, line) REFERENCES lines) %[1]s;
+		CREATE TABLE pins (org TEXT, id TEXT, whose TEXT, note TEXT, PRIMARY KEY (org, id),
+			FOREIGN KEY (org, whose, note) REFERENCES notes) %[1]s;
+		CREATE POLICY own ON notes USING (owner = author()) WITH CHECK (editor = author());
+		CREATE POLICY own ON lines USING (owner = author());
+		CREATE POLICY own ON marks USING (owner = author());
+		CREATE POLICY members ON pins USING (has_role('member', org));`
+	// With groups, one transaction cannot move them all.
+	for name, partitioning := range map[string]string{"without groups": "", "with groups": "PARTITION BY (org)"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, dir, lost := t.Context(), t.TempDir(), must(tidewatch.DeviceKey(t.TempDir()))
+			c := &county{t: t, id: must(tidewatch.Init(dir, fmt.Sprintf(text, partitioning)))}
+			c.hub = c.open(dir, tidewatch.Options{})
+			for _, org := range []string{"north", "south"} {
+				c.grant(lost, "member", org)
+				must(c.hub.Exec(ctx, `INSERT INTO notes VALUES (?1, ?2, 'full', ?2), (?1, ?2, 'empty', NULL)`, org, lost))
+				must(c.hub.Exec(ctx, `INSERT INTO lines VALUES (?1, ?2, 'full', '1'), (?1, ?2, 'full', '2')`, org, lost))
+				must(c.hub.Exec(ctx, `INSERT INTO marks VALUES (?, ?, 'full', '1')`, org, lost))
+				must(c.hub.Exec(ctx, `INSERT INTO pins VALUES (?, 'pin', ?, 'full')`, org, lost))
+			}
+			_, ticket, err := c.hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+			phone := c.open(t.TempDir(), tidewatch.Options{})
+			must(phone.Join(ctx, must(ticket, err)))
+
+			const owned = `SELECT (SELECT count(*) FROM notes WHERE owner = ?1), (SELECT count(*) FROM notes WHERE editor = ?1),
+				(SELECT count(*) FROM lines WHERE owner = ?1), (SELECT count(*) FROM marks WHERE owner = ?1), (SELECT count(*) FROM pins WHERE whose = ?1)`
+			wantRows(t, `[[4 2 4 2 2]]`, must(c.hub.Query(ctx, owned, phone.Key())))
+			wantRows(t, `[[0 0 0 0 0]]`, must(c.hub.Query(ctx, owned, lost)))
+		})
 	}
 }
