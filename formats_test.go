@@ -24,7 +24,7 @@ func checkRefusedUntouched(t *testing.T, log []byte) {
 	_, opening := tidewatch.Open(dir, tidewatch.Options{Offline: true})
 	_, founding := tidewatch.Init(dir, pantry)
 	for _, err := range []error{opening, founding} {
-		if err == nil || !strings.Contains(err.Error(), "import --csv") {
+		if err == nil || !strings.Contains(err.Error(), "export --sqlite") {
 			t.Errorf("the error does not say what to do: %v", err)
 		}
 	}

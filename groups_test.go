@@ -400,3 +400,13 @@ func TestAnExportForAFormerMemberEndsWithItsRevocation(t *testing.T) {
 		t.Errorf("the phone has not heard of its revocation: %v", err)
 	}
 }
+
+func TestTheSQLiteExportSaysWhichGroupsItLacks(t *testing.T) {
+	c := newCounty(t)
+	laptop, _ := c.enrol("lead", "*", "north")
+	var file bytes.Buffer
+	must(0, laptop.ExportSQLite(t.Context(), &file))
+	if !bytes.Contains(file.Bytes(), []byte(`this device follows only ["north"]`)) {
+		t.Error("the file does not say that it lacks south")
+	}
+}

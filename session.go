@@ -42,6 +42,7 @@ type Session struct {
 	db       *DB
 	tally    sandbox.Tally
 	saved    Result
+	commits  int
 	readOnly bool
 
 	tx *node.Tx // nil outside a transaction
@@ -64,6 +65,9 @@ func (s *Session) InTransaction() bool { return s.tx != nil }
 
 // Saved is the outcome of the last transaction that the session committed.
 func (s *Session) Saved() Result { return s.saved }
+
+// Commits counts the transactions that the session has committed. It tells whether Saved is of a statement that has just run.
+func (s *Session) Commits() int { return s.commits }
 
 // LastInsertID is what last_insert_rowid() would say. It fails if the last insert failed,
 // or was into a table whose key is not generated.
@@ -131,6 +135,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 		return sandbox.Result{}, err
 	}
 	s.saved, s.tally = resultOf(saved), saved.Results[0].Tally
+	s.commits++
 	return saved.Results[0], nil
 }
 
@@ -200,6 +205,7 @@ func (s *Session) commit() error {
 	saved, err := s.tx.Commit()
 	if err == nil {
 		s.saved = resultOf(saved)
+		s.commits++
 	}
 	return err
 }

@@ -69,12 +69,15 @@ func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) 
 	if len(named) == 0 && strings.Contains(text, ";") {
 		statements = tidewatch.SplitSQL(text)
 	}
+	commitsBefore := c.session.Commits()
 	for _, statement := range statements {
 		if result, err = c.runWhenReady(ctx, statement, arguments(named)); err != nil {
 			return result, err
 		}
 	}
-	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && !c.session.InTransaction() {
+	// The connection is pooled, so what it saved earlier may be another caller's.
+	hasCommitted := c.session.Commits() > commitsBefore
+	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && hasCommitted {
 		*r = c.session.Saved()
 	}
 	return result, nil

@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // fileOrFlag wants one argument, unless a flag names the file.
@@ -51,7 +52,7 @@ func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file strin
 	if err != nil {
 		return err
 	}
-	omitted, err := omissionsOf(file)
+	omitted, groups, err := omissionsOf(file)
 	if err != nil {
 		return err
 	}
@@ -61,26 +62,34 @@ func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file strin
 		notes = "A plain SQLite cannot have these as the schema defines them: " + strings.Join(omitted, ", ") + ".\n" +
 			"The file's table tidewatch_omitted says why, and has their definitions.\n"
 	}
+	if groups != "" {
+		result["note"] = groups
+		notes += "Note: " + groups + ".\n"
+	}
 	return g.showf(result, "Wrote %s to %s.\n%s", terminal.Bytes(uint64(size)), file, notes)
 }
 
-// omissionsOf names the parts of the schema that an exported database says it lacks.
-func omissionsOf(file string) (names []string, err error) {
+// omissionsOf names the parts of the schema that an exported database says it lacks, and gives what it says of groups.
+func omissionsOf(file string) (names []string, groups string, err error) {
 	db, err := sqlite3.OpenFlags(file, sqlite3.OPEN_READONLY)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer db.Close()
-	s, _, err := db.Prepare("SELECT name FROM tidewatch_omitted")
+	s, _, err := db.Prepare("SELECT name, reason FROM tidewatch_omitted")
 	if errors.Is(err, sqlite3.ERROR) { // It has no such table.
-		return nil, nil
+		return nil, "", nil
 	} else if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	for s.Step() {
-		names = append(names, s.ColumnText(0))
+		if name := s.ColumnText(0); name == replica.OmittedGroups {
+			groups = s.ColumnText(1)
+		} else {
+			names = append(names, name)
+		}
 	}
-	return names, s.Close()
+	return names, groups, s.Close()
 }
 
 type csvFlags struct {

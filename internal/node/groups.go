@@ -1,8 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -168,6 +170,18 @@ type Coverage struct {
 	// Synced is true if the replica is in touch, and none of its own groups is unsynced.
 	// One that follows all groups is not held to those whose members are all away.
 	Synced bool
+}
+
+// lack says in words which groups' rows may be missing. It is empty if none may.
+func (c Coverage) lack() string {
+	var reasons []string
+	if c.Groups != nil && !slices.Contains(c.Groups, schema.EveryScope) {
+		reasons = append(reasons, fmt.Sprintf("of the groups, this device follows only %q", c.Groups))
+	}
+	if len(c.Unsynced) > 0 {
+		reasons = append(reasons, fmt.Sprintf("the groups %q are not synced, so their rows may be out of date or missing", c.Unsynced))
+	}
+	return strings.Join(reasons, "; ")
 }
 
 func (n *Node) coverage() Coverage {

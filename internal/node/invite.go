@@ -171,6 +171,9 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		if made != (op.ID{}) {
 			return nil
 		}
+		if c.Lapsed != nil {
+			return c.Lapsed
+		}
 		if c.Inherited && !n.holdsEarlierGrants(c.Offer, c.Key) {
 			return invite.ErrCutOff
 		}

@@ -224,8 +224,9 @@ func insertOf(table *schema.Table, columns []*schema.Column, record []string) (s
 
 // WriteSQLite makes at a path a plain SQLite database with the tables as they are now.
 func (n *Node) WriteSQLite(ctx context.Context, path string) error {
+	lack := n.coverage().lack() // before the snapshot is taken, so that it holds for it
 	_, err := reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (struct{}, error) {
-		return struct{}{}, s.WriteSQLite(ctx, path)
+		return struct{}{}, s.WriteSQLite(ctx, path, lack)
 	})
 	return err
 }

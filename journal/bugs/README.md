@@ -275,7 +275,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
+- [csv-upgrade-changes-values](csv-upgrade-changes-values.md): the documented way across a change of format silently changed values †
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
+- [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired †
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
 - [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md): after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again
@@ -288,6 +290,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
 - [destroyed-write-forgets-request-id](destroyed-write-forgets-request-id.md): after a power cut and damage to a write's own record, its retry wrote again
+- [driver-withresult-gives-others-op](driver-withresult-gives-others-op.md): a read replaced the result of `WithResult` with another caller's operation †
 - [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md): a drop deleted the last copy of an acknowledged write that was cancelled for the time being †
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before †
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
@@ -411,10 +414,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [sqlite-export-converts-any](sqlite-export-converts-any.md): `export --sqlite` turned text in a STRICT table's ANY column into numbers †
+- [sqlite-export-omits-groups](sqlite-export-omits-groups.md): `export --sqlite` left out whole groups, and said nothing †
 - [sqlite-export-under-old-wal](sqlite-export-under-old-wal.md): `export --sqlite` over an earlier report left its `-wal`, so SQLite read the old rows †
 - [squatter-keeps-connection](squatter-keeps-connection.md): whoever had a fixed `--api` port could keep a page's connection, and be sent a login code for the next run
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
+- [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again †
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances

@@ -117,6 +117,17 @@ func (e *entry) joined() []op.Key {
 	return keys
 }
 
+// lapse says why the ticket lets in nobody new, or returns nil.
+func (e *entry) lapse(now time.Time) error {
+	switch {
+	case e.Void:
+		return ErrVoid
+	case now.After(e.Expires):
+		return ErrExpired
+	}
+	return nil
+}
+
 // An Enrolment is what a ticket came to.
 type Enrolment struct {
 	DB    op.ID  `json:"db"`
@@ -277,6 +288,9 @@ type Claim struct {
 	// Inherited means that the ticket was issued before the book was opened. If the
 	// folder is an old copy, the ticket may have been used since.
 	Inherited bool
+	// Lapsed is set if the ticket has expired or been voided since the key took its place.
+	// The claim may then only be settled by a grant that was made already.
+	Lapsed error
 }
 
 // SettledBy reports whether a grant that this device has made answers the claim:
@@ -286,7 +300,8 @@ func (c *Claim) SettledBy(date int64, to op.Key) bool {
 }
 
 // A Granter saves a claim's grant, dated c.Date, unless the history has one that
-// settles the claim. It returns the one that it saved or found.
+// settles the claim. It returns the one that it saved or found. It saves none for a
+// claim that has lapsed, and returns c.Lapsed if it finds none.
 type Granter func(c Claim) (made op.ID, to op.Key, err error)
 
 // Redeem spends one of a ticket's places on a key. The same key may ask again, and
@@ -299,7 +314,7 @@ func (b *Book) Redeem(now time.Time, s Secret, key op.Key, name string, grant Gr
 		}
 		p := e.Places[i]
 		if !p.settled() {
-			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited}
+			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited, e.lapse(now)}
 			c.Name, c.NameAsked = p.Name, e.NameAsked || p.Name != e.Name
 			if p.Op, p.Key, err = grant(c); err != nil {
 				return Enrolment{}, err
@@ -350,10 +365,8 @@ func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry,
 		err = ErrUsed
 	case key == e.Replaces:
 		err = ErrRevoked
-	case e.Void:
-		err = ErrVoid
-	case now.After(e.Expires):
-		err = ErrExpired
+	case e.lapse(now) != nil && number < 0:
+		err = e.lapse(now)
 	default:
 		if number < 0 {
 			number = len(e.Places)

@@ -80,6 +80,9 @@ func (g *grants) grant(c Claim) (op.ID, op.Key, error) {
 			return op.ID{byte(n)}, g.keys[n-1], nil
 		}
 	}
+	if c.Lapsed != nil {
+		return op.ID{}, op.Key{}, c.Lapsed
+	}
 	g.keys = append(g.keys, c.Key)
 	g.asked[c.Date] = len(g.keys)
 	return op.ID{byte(len(g.keys))}, c.Key, nil
@@ -279,5 +282,23 @@ func TestATicketIsNotListedAsVoidUntilThatIsSaved(t *testing.T) {
 	}
 	if all, _ := book.List(noon); len(all) != 1 || all[0].Status != "open" {
 		t.Errorf("listed %v", all)
+	}
+}
+
+// The inviter is killed before it has noted what became of the place, and is away until the ticket has expired.
+func TestACutJoinGoesOnAfterItsTicketHasExpiredOnlyIfItWasGranted(t *testing.T) {
+	for wasGranted, want := range map[bool]error{true: nil, false: ErrExpired} {
+		folder, log := disktest.New(), new(grants)
+		book := NewBook(folder)
+		secret := issue(t, book)
+		book.Redeem(noon, secret, op.Key{1}, "", func(c Claim) (op.ID, op.Key, error) {
+			if wasGranted {
+				log.grant(c)
+			}
+			return op.ID{}, op.Key{}, errors.New("killed")
+		})
+		if _, err := NewBook(folder).Redeem(two, secret, op.Key{1}, "", log.grant); !errors.Is(err, want) {
+			t.Errorf("the join is repeated with %v, want %v", err, want)
+		}
 	}
 }

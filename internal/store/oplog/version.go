@@ -63,6 +63,6 @@ func refuseOtherVersion(got []byte) error {
 	}
 	return fmt.Errorf("%s is a %q, and this build reads only a %q, so the folder was left as it is; "+
 		"use the older or newer build that made it, or carry its rows into a new database: "+
-		"write each table out as CSV with that build, and load it with tidewatch import --csv",
+		"run tidewatch export --sqlite with that build, and follow \"Upgrades\" in docs/operating.md",
 		logFile, strings.TrimSpace(magic), strings.TrimSpace(logMagic))
 }

@@ -565,3 +565,14 @@ func TestARetryOfAWriteThatChangedNothingOutlastsDamage(t *testing.T) {
 		d.wantStock(`[["a" 1]]`)
 	}
 }
+
+// The disk loses a write to the first file, whose slot keeps its answer from the ring's last turn.
+func TestOfTwoSoundCopiesOfASlotTheNewerCounts(t *testing.T) {
+	fs := disktest.New()
+	old, fresh := answer{key: keyOfRequest("old"), serial: 1}, answer{key: keyOfRequest("fresh"), serial: 2}
+	must(0, disk.WriteFile(fs, requestsFile, old.encode()))
+	must(0, disk.WriteFile(fs, requestsFile+disk.CopySuffix, fresh.encode()))
+	if _, isKnown := must(openRequests(fs, 1, 1)).byKey[fresh.key]; !isKnown {
+		t.Error("the newer answer is forgotten")
+	}
+}

@@ -116,7 +116,9 @@ func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 			continue
 		}
 		isMirrored := isSound && isCopySound && a == copied
-		if !isSound {
+		// A disk that loses a write leaves a sound slot from an earlier turn of the ring.
+		isCopyNewer := isCopySound && (copied.serial > a.serial || copied.serial == a.serial && copied.dropped)
+		if !isSound || isCopyNewer {
 			a = copied
 		}
 		r.remember(a)

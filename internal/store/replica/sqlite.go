@@ -16,9 +16,12 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
+// OmittedGroups names the row of tidewatch_omitted that says which groups an export may lack.
+const OmittedGroups = "tidewatch_groups"
+
 // WriteSQLite makes at a path a plain SQLite database with the tables that s shows.
-// It does not sync the file.
-func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
+// It does not sync the file. If some groups' rows may be missing, lack says which.
+func (s *Snapshot) WriteSQLite(ctx context.Context, path, lack string) (err error) {
 	db, err := sqlite3.Open(path)
 	if err != nil {
 		return err
@@ -57,6 +60,9 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if lack != "" {
+		omissions = append(omissions, schema.Omission{Definition: schema.Definition{Name: OmittedGroups}, Reason: lack})
 	}
 	if err := writeOmissions(db, omissions); err != nil {
 		return err

@@ -1,0 +1,17 @@
+# csv-upgrade-changes-values: the documented way across a change of format silently changed values
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** Through CSV, empty text became NULL, a blob in a `UUID` column became text, and so did numbers in a column with no type.
+
+**Cause.** CSV keeps no types, and the old builds cannot be changed.
+
+**Fix.** No code but a message has changed: the procedure was wrong. The refusal of an old folder and docs/operating.md now give one that keeps types, through `export --sqlite` and SQLite's own shell. `sql --format csv` and `import --csv` are as they were, and as lossy.
+
+**Test.** internal/cli/testdata/carry_rows.txtar carries out the procedure with those values. The tester's script follows the old one, and so still shows the changes.
+
+**Cost.** It needs the program `sqlite3`, and saves each row as an operation.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# driver-withresult-gives-others-op: a read replaced the result of `WithResult` with another caller's operation
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, with the unchanged library.
+
+**How it showed.** A write under such a context, another caller's write on the same pooled connection, and then a `SELECT` under the first context. The result named the other's operation.
+
+**Cause.** The driver stored the session's last result after every statement.
+
+**Fix.** It stores it only if the statement has committed something.
+
+**Test.** `TestAReadLeavesTheResultOfTheCallersWrite` in sqldriver, which fails without the fix. The tester's script passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

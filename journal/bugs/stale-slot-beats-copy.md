@@ -1,0 +1,17 @@
+# stale-slot-beats-copy: a stale slot of the request ids beat its good copy, and a retry acted again
+
+**Status:** fixed.
+
+**Found by.** A tester of recent fixes, on real processes.
+
+**How it showed.** The ring had gone round, and the file `requests` lost a write. The retry of a `DELETE` then removed a later row.
+
+**Cause.** Of two sound slots, the first file's was taken whatever its serial.
+
+**Fix.** The newer is taken.
+
+**Test.** `TestOfTwoSoundCopiesOfASlotTheNewerCounts` in internal/store/replica, which fails without the fix. The tester's script passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
