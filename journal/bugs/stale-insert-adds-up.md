@@ -1,16 +1,26 @@
 # stale-insert-adds-up: an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 
-**Status:** open.
+**Status:** fixed, where the foreign key is inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
+
+**Found by.** The engineer who fixed [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it.
 
 **How it showed.** A volunteer who is offline enters 400 bottles at a shelter. The founder closes that shelter, opens another under its key, and enters 5 bottles there. When they meet it has 405, though a new parent is promised to inherit no child of the old one.
-It needs no thief. Nothing is lost, and a recount mends it.
+It needs no thief.
 
-**Cause.** An insert after a cascade ends only the writes that it has seen, and two inserts of one key that have not seen each other add up. With generations the result was 5 if the founder had held an old row with that key and wrote later, and otherwise 405.
-So the fix of [live-thief-parts-retypers](live-thief-parts-retypers.md) has widened this.
+**Cause.** An insert after a cascade ends only the writes that it has seen, and two inserts of one key that have not seen each other add up. The fold asked whether any insert of the row had a reference that held, and then counted them all.
+The founder cannot sign that it ends all earlier inserts, since it cannot tell the volunteer's from one made under the new shelter.
 
-**What was tried.** It was only reasoned about. The founder cannot sign that it ends all earlier inserts, since it cannot tell the volunteer's from one made under the new shelter: that was the old bug. Only their references differ, so the fold would have to leave out an insert
-whose own reference does not hold. [The journal](../stamps-and-theft.md#options) says what stands in the way of that, under its third option.
+**Fix.** The fold judges each insert by its own reference. One that its parent does not admit is [stale](../../docs/protocol.md#foreign-keys): it counts as ended, holds up no children, and cannot make its row show.
+Nothing is signed for this, so it is a function of the live operations, and the insert counts again if the delete is cancelled. Such a row has only ever had one parent under that key, so the fold needs no new index.
+Keys on a cycle of primary keys are exempt, since there an insert's staleness would depend on itself. A writer's cause allows for a parent's stale inserts.
 
-**Why the fix stays.** The old bug was worse, since it lost deliveries.
+An update names no parent. So, as after any delete and insert, an addition goes to whichever row is there at its time: one that the volunteer makes after the founder's insert, by the clock, counts for the new row.
+A stale insert still sets the columns that are no counters, if it is the later.
 
-**Test.** `TestBugAnUnseenInsertUnderAnOldParentIsAddedToTheNewRow` in bug_stale_insert_adds_up_test.go, which is expected to fail.
+**Test.** Those in stale_test.go, which all fail without the fix. The first is the reproduction. `TestStaleInsertsAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.
+
+**Cost.** What shows has changed, and the format of operations has not. A row's state has a few bytes for each stale insert. Under a parent whose key has been used again, a look at a child's references reads all that child's inserts since its last delete.
+Honest stock at a shelter that only a thief had entered now goes with that shelter even if the same item has been entered at an honest one with its key. Other items always did.
+The volunteer's change stream does not tell her of the insert that is left out, as it does not for any cascade, and `tidewatch_hidden` does not list it, since the row shows. It is in the row's history.
+
+**Attempts to break it.** None yet.

@@ -25,7 +25,7 @@ CREATE TABLE stock (org TEXT NOT NULL, site INTEGER NOT NULL REFERENCES site ON 
 CREATE TABLE task (org TEXT NOT NULL, id INTEGER NOT NULL, site INTEGER REFERENCES site ON DELETE SET NULL, n COUNTER NOT NULL DEFAULT 0,
   PRIMARY KEY (org, id)) PARTITION BY (org);`
 
-var firstSeed = flag.Uint64("first", 0, "the first seed of the random histories with groups")
+var firstSeed = flag.Uint64("first", 0, "the first seed of the random histories")
 
 // groupsHistory has causes, anchors and dots that name operations of any partition. Its three authors fork at every operation.
 func groupsHistory(rng *rand.Rand, size int) history {

@@ -15,6 +15,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -74,10 +75,10 @@ func (h history) catalog(within map[int]bool) *schema.Catalog {
 }
 
 // randomHistory has one author, who forks at every operation.
-func randomHistory(rng *rand.Rand, size int) history {
-	g := genesis(randomSchema)
+func randomHistory(rng *rand.Rand, size int, text string, migrations []string) history {
+	g := genesis(text)
 	db := g.Op().ID
-	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.Compile(nil, db, 1, randomSchema))}}
+	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.Compile(nil, db, 1, text))}}
 	for len(h) < size {
 		n := node{depth: 2, past: map[int]bool{0: true, len(h): true}}
 		d := op.Draft{DB: db, Seq: 2, Prev: db, Uses: []op.GrantRef{{Op: db}}, Time: int64(len(h)/10 + rng.IntN(5))}
@@ -92,7 +93,7 @@ func randomHistory(rng *rand.Rand, size int) history {
 		h.addAnchors(rows)
 		d.Body = rows
 		if rng.IntN(15) == 0 {
-			d.Body = op.Schema{Text: pick(rng, randomMigrations...)}
+			d.Body = op.Schema{Text: pick(rng, migrations...)}
 		}
 		n.Verified = must(ledgertest.Sign(founder, d))
 		var err error
@@ -193,25 +194,31 @@ type naiveRow struct {
 	// These are known before its writes are made.
 	ended  []op.Seen // by the inserts whose causes hold
 	reused bool
+	writes []naiveWrite // those that are yet to be made, in order
 
-	opened  bool          // since the last delete
-	inserts []naiveInsert // the same
+	opened  bool         // since the last delete
+	inserts []naiveWrite // the same
 }
 
-type naiveInsert struct {
+type naiveWrite struct {
 	op.Change
+	table  *schema.Table // as its author had that
 	origin op.Origin
+	stale  bool
 }
+
+func (w naiveWrite) isStale() bool { return w.stale }
 
 func (row *naiveRow) isEnded(o op.Origin) bool {
 	return slices.ContainsFunc(row.ended, func(seen op.Seen) bool { return seen.Covers(o) })
 }
 
 func (row *naiveRow) admits(named []op.Seen, plain bool) bool {
-	replaces := func(by naiveInsert) bool { return by.Entry == op.Replace && !plain }
-	for i, insert := range row.inserts {
-		isReplaced := slices.ContainsFunc(row.inserts, func(by naiveInsert) bool { return replaces(by) && by.Ends.Covers(insert.origin) })
-		stands := i == len(row.inserts)-1 || !isReplaced && !row.isEnded(insert.origin)
+	replaces := func(by naiveWrite) bool { return by.Entry == op.Replace && !plain }
+	sound := slices.DeleteFunc(slices.Clone(row.inserts), naiveWrite.isStale)
+	for i, insert := range sound {
+		isReplaced := slices.ContainsFunc(row.inserts, func(by naiveWrite) bool { return replaces(by) && by.Ends.Covers(insert.origin) })
+		stands := i == len(sound)-1 || !isReplaced && !row.isEnded(insert.origin)
 		if stands && slices.ContainsFunc(named, func(seen op.Seen) bool { return seen.Covers(insert.origin) }) {
 			return true
 		}
@@ -221,7 +228,7 @@ func (row *naiveRow) admits(named []op.Seen, plain bool) bool {
 
 type naiveTables map[schema.TableID]map[string]*naiveRow
 
-// replay sorts the changes of the live operations, and makes them one by one.
+// replay sorts the changes of the live operations, and gives each to its row.
 func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTables {
 	type write struct {
 		*node
@@ -267,11 +274,47 @@ func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTable
 		if slices.ContainsFunc(w.Cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) }) {
 			row.ended = append(row.ended, w.Ends)
 		}
-	}
-	for _, w := range writes {
-		tables.write(w.catalog.Tables[w.Table], w.Change, w.origin())
+		row.writes = append(row.writes, naiveWrite{Change: w.Change, table: w.catalog.Tables[w.Table], origin: w.origin()})
 	}
 	return tables
+}
+
+// leadsTo reports whether foreign keys inside primary keys lead from one table to another in at most so many steps.
+func leadsTo(c *schema.Catalog, from, to schema.TableID, steps int) bool {
+	t := c.TableByID(from)
+	return from == to || steps > 0 && slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
+		return slices.Contains(t.Key, fk.Columns[0]) && leadsTo(c, fk.Parent, to, steps-1)
+	})
+}
+
+// play makes a row's writes one by one, once it knows which are stale.
+func (n naiveTables) play(c *schema.Catalog, t *schema.Table, row *naiveRow) {
+	writes := row.writes
+	row.writes = nil
+	for i := len(writes) - 1; i >= 0 && writes[i].Verb != op.Delete; i-- {
+		writes[i].stale = writes[i].Verb == op.Insert && n.isStale(c, t, writes[i])
+		row.reused = row.reused || writes[i].stale
+	}
+	for _, w := range writes {
+		n.write(w)
+	}
+	row.shows = row.shows && slices.ContainsFunc(row.inserts, func(w naiveWrite) bool { return !w.stale })
+}
+
+func (n naiveTables) isStale(c *schema.Catalog, t *schema.Table, insert naiveWrite) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
+		place := slices.Index(t.Key, fk.Columns[0])
+		number := slices.IndexFunc(insert.table.ForeignKeys, func(own schema.ForeignKey) bool { return own.ID == fk.ID })
+		if place < 0 || number < 0 || leadsTo(c, fk.Parent, t.ID, len(c.Tables)) {
+			return false
+		}
+		parent := n[fk.Parent][spell(insert.Key[place:place+1])]
+		if parent == nil {
+			return true
+		}
+		n.play(c, c.TableByID(fk.Parent), parent)
+		return !parent.exists || !parent.admits([]op.Seen{insert.Named(number)}, fk.Plain())
+	})
 }
 
 func (n naiveTables) row(t *schema.Table, key []op.Value) *naiveRow {
@@ -286,8 +329,10 @@ func (n naiveTables) row(t *schema.Table, key []op.Value) *naiveRow {
 	return n[t.ID][spell(key)]
 }
 
-func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
+func (n naiveTables) write(w naiveWrite) {
+	t, c := w.table, w.Change
 	row := n.row(t, c.Key)
+	isEnded := w.stale || row.isEnded(w.origin)
 	row.exists = c.Verb == op.Insert || c.Verb == op.Update && row.exists
 	row.shows = row.exists
 	for i, k := range t.Key {
@@ -297,9 +342,9 @@ func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
 	case op.Delete:
 		row.opened, row.inserts = false, nil
 	case op.Insert:
-		row.inserts = append(row.inserts, naiveInsert{c, origin})
+		row.inserts = append(row.inserts, w)
 	}
-	if c.Verb == op.Insert && !row.isEnded(origin) && row.reused && !row.opened {
+	if c.Verb == op.Insert && !isEnded && row.reused && !row.opened {
 		row.opened = true
 		for id := range row.counters {
 			if c.Entry != op.Replace {
@@ -315,7 +360,7 @@ func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
 		if s.Add {
 			s.Value = op.Int(row.values[column.ID].Int() + s.Value.Int())
 		}
-		if !column.Counter || !row.isEnded(origin) {
+		if !column.Counter || !isEnded {
 			row.values[column.ID] = s.Value
 		}
 	}
@@ -371,6 +416,11 @@ func (n naiveTables) hide(c *schema.Catalog) {
 
 func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
 	t.Helper()
+	for _, table := range c.Tables {
+		for _, row := range n[table.ID] {
+			n.play(c, table, row)
+		}
+	}
 	n.hide(c)
 	queries := []string{`SELECT name FROM sqlite_schema WHERE name NOT GLOB '_tw_*' AND name NOT GLOB 'tidewatch_*' AND name NOT GLOB 'sqlite_stat?' AND sql NOT NULL`}
 	want := [][]string{{"name"}}
@@ -501,20 +551,36 @@ func (r *run) past(at map[int]bool) {
 	r.compare(past, at)
 }
 
-func TestAgreesWithReplay(t *testing.T) {
+// conflicts spells the rows that do not show as they were written.
+func (r *run) conflicts() string {
+	var list strings.Builder
+	s := r.flushed()
+	for _, t := range s.Catalog.Tables {
+		check(r.t, Conflicts(context.Background(), s, r.log(), t.ID, func(c merge.Conflict) bool {
+			fmt.Fprintf(&list, "%s %v %v %x\n", t.Name, c.Values, c.Hidden, c.Broken)
+			return true
+		}))
+	}
+	return list.String()
+}
+
+func TestAgreesWithReplay(t *testing.T) { searchHistories(t, randomSchema, randomMigrations) }
+
+// searchHistories compares replicas of random histories with the plain replay, and with one another.
+func searchHistories(t *testing.T, text string, migrations []string) {
 	if testing.Short() {
 		*seeds = 1
 	}
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
-			h := randomHistory(rng, 160)
+			h := randomHistory(rng, 160, text, migrations)
 			final := map[int]bool{}
 			for i := range h {
 				final[i] = h[i].version == nil && rng.IntN(4) == 0
 			}
-			hashes := map[[32]byte]bool{}
+			hashes, conflicts := map[[32]byte]bool{}, map[string]bool{}
 			for _, o := range []Options{
 				{},
 				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, BlockBytes: 1, ShardBytes: 100, ParallelRows: 2, WarmBytes: 1, AlwaysPatch: true},
@@ -527,12 +593,15 @@ func TestAgreesWithReplay(t *testing.T) {
 				r.cancelled = final
 				r.advance(r.view(r.held), ledger.Batch{})
 				r.compare(r.state, r.held)
-				hashes[r.state.Hash()] = true
+				hashes[r.state.Hash()], conflicts[r.conflicts()] = true, true
 				whole := func(yield func(*oplog.Reader, ledger.View) bool) { yield(r.log(), r.view(r.held)) }
 				hashes[must(Recompute(context.Background(), disktest.New(), whole, nil))] = true
 			}
 			if len(hashes) != 1 {
 				t.Fatalf("%d different state hashes", len(hashes))
+			}
+			if len(conflicts) != 1 {
+				t.Fatalf("different lists of hidden rows:\n%s", strings.Join(slices.Collect(maps.Keys(conflicts)), "\n"))
 			}
 		})
 	}
