@@ -28,7 +28,15 @@ func twoFounded(t *testing.T, schema, transcript string) (founder, member *tidew
 	return founder, member
 }
 
-// A race is a statement, and what every device shows once it has met an earlier write.
+// transactionOf takes statements that are separated by a semicolon and a space.
+func transactionOf(sql string) (tx tidewatch.Transaction) {
+	for statement := range strings.SplitSeq(sql, "; ") {
+		tx.Statements = append(tx.Statements, tidewatch.Statement{SQL: statement})
+	}
+	return tx
+}
+
+// A race is a transaction, and what every device shows once it has met an earlier write.
 type race struct{ sql, want string }
 
 // refused stands for a race whose statement must be refused, and change nothing.
@@ -41,7 +49,7 @@ func runRaces(t *testing.T, schema, transcript, earlier, query string, races []r
 			mine, theirs := twoFounded(t, schema, transcript)
 			play(t, theirs, earlier)
 			time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
-			_, err := mine.Exec(t.Context(), r.sql)
+			_, err := mine.Write(t.Context(), transactionOf(r.sql))
 			isRefused := errors.Is(err, tidewatch.ErrSyntax) || errors.Is(err, tidewatch.ErrConstraint)
 			want := r.want
 			if want == refused && isRefused {

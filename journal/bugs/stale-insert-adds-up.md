@@ -14,6 +14,9 @@ The founder cannot sign that it ends all earlier inserts, since it cannot tell t
 Nothing is signed for this, so it is a function of the live operations, and the insert counts again if the delete is cancelled. Such a row has only ever had one parent under that key, so the fold needs no new index.
 Keys on a cycle of primary keys are exempt, since there an insert's staleness would depend on itself. A writer's cause allows for a parent's stale inserts.
 
+The first version had two faults, which reading found. A transaction that replaced a parent and put its child back with the same count added 0 to a count that had just become stale. It now recounts.
+And that child lost the children that SQLite had left it under a deferred key, so a `REPLACE` now takes those over. `TestWhatATransactionPutsBackKeepsItsCountsAndChildren` holds both.
+
 An update names no parent. So, as after any delete and insert, an addition goes to whichever row is there at its time: one that the volunteer makes after the founder's insert, by the clock, counts for the new row.
 A stale insert still sets the columns that are no counters, if it is the later.
 

@@ -11,6 +11,12 @@ type Edit struct {
 	Prior Prior
 	// RemovedEarlier says, for an insert, that the transaction removed the row before one of its schema changes.
 	RemovedEarlier bool
+	// EndsReferences says, for an insert, that the row which had its key left for good, and that no child
+	// has stayed behind to point at the new one. So the new row inherits none, under any kind of foreign key.
+	EndsReferences bool
+	// UnderNewParent says, for an insert that takes a row's place, that the transaction may have ended the parent
+	// in its primary key. That makes the row's earlier inserts stale.
+	UnderNewParent bool
 	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
 	Unchanged []int
 }
@@ -25,6 +31,6 @@ const (
 	// Its ON DELETE actions have taken effect.
 	Replaced
 	// Displaced means that one showed, and left only because an UPDATE changed its key.
-	// References to the key go on holding.
+	// References to the key go on holding, unless the edit ends them.
 	Displaced
 )

@@ -74,7 +74,8 @@ func (r *Row) SurelyAdmitsAll(plain bool) bool { return r.Exists() && r.isSurely
 func (r *Row) isSurelyFirst(plain bool) bool { return !r.reused && (plain || !r.replaced) }
 
 // Life finds the inserts that stand. Of those that follow the last delete and are not stale, they are the
-// last one, and each other that is not ended.
+// last one, and each other that is not ended. If the first of those is a REPLACE, the stale ones before it
+// may stand too, since a REPLACE takes over the children that it does not end.
 func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
 	if !r.Exists() || r.isSurelyFirst(plain) {
 		return Life{isFirst: r.Exists()}, nil
@@ -85,14 +86,20 @@ func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
 	}
 	deleted, ends := r.Winner(deletes), ended.AppendDots(nil)
 	isFirst := deleted.Pos == 0 && len(r.stale) == 0
-	var since []Stamp
+	var since, stale []Stamp
+	var first Insert
 	var last Stamp
 	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
 		if !log.Live(insert.Pos) || !insert.After(deleted, log) {
 			return
 		}
-		if !r.isStale(insert.Stamp) {
+		if r.isStale(insert.Stamp) {
+			stale = append(stale, insert.Stamp)
+		} else {
 			since = append(since, insert.Stamp)
+			if first.Pos == 0 || first.After(insert.Stamp, log) {
+				first = insert
+			}
 			if insert.After(last, log) {
 				last = insert.Stamp
 			}
@@ -105,6 +112,11 @@ func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
 	})
 	if isFirst {
 		return Life{isFirst: true}, err
+	}
+	for _, write := range stale {
+		if first.Entry == op.Replace && first.After(write, log) {
+			since = append(since, write)
+		}
 	}
 	ended = op.MakeSeen(ends...)
 	var byAuthor, byID []op.Dot

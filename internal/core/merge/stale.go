@@ -10,7 +10,7 @@ import (
 
 // A row whose primary key includes its parent's can never move. So each of its inserts belongs to the
 // parent that it names, and is stale once that parent has gone, whether or not anybody has seen the two
-// together. A stale insert counts as ended, and never stands. docs/protocol.md specifies this.
+// together. A stale insert counts as ended. docs/protocol.md specifies this.
 //
 // Only the fold can read a row's parents, so it tells the row which inserts are stale.
 
@@ -18,7 +18,7 @@ import (
 // primary key, but for any on a cycle of such keys, where an insert's staleness would depend on itself.
 func IdentifyingKeys(c *schema.Catalog) map[[16]byte]bool {
 	component := map[schema.TableID]int{}
-	for number, s := range components(c, isInKey) {
+	for number, s := range components(c, IsInKey) {
 		for _, t := range s.Tables {
 			component[t.ID] = number
 		}
@@ -26,7 +26,7 @@ func IdentifyingKeys(c *schema.Catalog) map[[16]byte]bool {
 	keys := map[[16]byte]bool{}
 	for _, t := range c.Tables {
 		for i := range t.ForeignKeys {
-			if fk := &t.ForeignKeys[i]; isInKey(t, fk) && component[fk.Parent] != component[t.ID] {
+			if fk := &t.ForeignKeys[i]; IsInKey(t, fk) && component[fk.Parent] != component[t.ID] {
 				keys[fk.ID] = true
 			}
 		}
@@ -34,7 +34,8 @@ func IdentifyingKeys(c *schema.Catalog) map[[16]byte]bool {
 	return keys
 }
 
-func isInKey(t *schema.Table, fk *schema.ForeignKey) bool {
+// IsInKey reports whether all the columns of one of a table's foreign keys are in its primary key.
+func IsInKey(t *schema.Table, fk *schema.ForeignKey) bool {
 	return !slices.ContainsFunc(fk.Columns, func(c int) bool { return t.Columns[c].Cell >= 0 })
 }
 

@@ -42,7 +42,8 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 	}
 	if d.Op == sqlite3.AUTH_DELETE {
 		s.noteDeleted(t, d.OldRowID)
-		return errors.Join(s.frames.top().checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, true))
+		frame := s.frames.top()
+		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, frame.removalOf(t, d.Depth())))
 	}
 	if values, err = readRow(t, d.New, d.NewRowID); err != nil {
 		return err
@@ -70,7 +71,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		if direct && !s.running.inserts && !t.GeneratesKey {
 			s.moved[idOf(t, values, t.Key)] = true
 		}
-		return errors.Join(s.changes.remove(t, old, false), s.changes.insert(t, values))
+		return errors.Join(s.changes.remove(t, old, byNewKey), s.changes.insert(t, values))
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)
@@ -85,7 +86,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 			sets[n] = assigned
 		}
 	}
-	return s.changes.update(t, old, values, sets)
+	return s.changes.update(t, old, values, sets, named)
 }
 
 func hasAction(fk schema.ForeignKey) bool {
@@ -140,6 +141,17 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	if edit.Verb == op.Delete || len(t.ForeignKeys) == 0 {
 		return nil
 	}
+	values := valuesOf(t, edit)
+	for i := range t.ForeignKeys {
+		if err := s.checkParent(t, &t.ForeignKeys[i], values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// valuesOf has an edit's key and what it sets, by column.
+func valuesOf(t *schema.Table, edit *merge.Edit) []op.Value {
 	values := make([]op.Value, len(t.Columns))
 	for i, n := range t.Key {
 		values[n] = edit.Key[i]
@@ -147,12 +159,7 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	for _, set := range edit.Sets {
 		values[set.Column] = set.Value
 	}
-	for i := range t.ForeignKeys {
-		if err := s.checkParent(t, &t.ForeignKeys[i], values); err != nil {
-			return err
-		}
-	}
-	return nil
+	return values
 }
 
 // checkChildren refuses to leave children under a row that has gone. SQLite is content with
@@ -182,15 +189,51 @@ func (s *Scratch) checkChildren() error {
 
 // checkChildrenOf refuses any child of a deleted row, and those of a new row that have not been pointed at it.
 func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk *schema.ForeignKey) error {
+	hasAny, hasStayed, err := s.findChildren(parent, child, fk)
+	switch {
+	case parent.verb == op.Delete && hasAny:
+		return errInexactParent(child, parent.table, parent.id.key())
+	case hasStayed:
+		return fmt.Errorf("%w: %w: a trigger has kept a row of %s from following its deleted parent, %s %.100v; update the parent instead of replacing it",
+			schema.ErrConstraint, errForeignKey, child.Name, parent.table.Name, parent.id.key())
+	}
+	return err
+}
+
+// endsReferences reports whether an edit puts a new row in the place of one that has left, with no child
+// staying behind. A child can stay under a key that is checked only later, and SQLite then gives it to the new row.
+func (s *Scratch) endsReferences(edit *merge.Edit) (ends bool, err error) {
+	if edit.Verb != op.Insert || edit.Prior == merge.Absent {
+		return false, nil
+	}
+	t := s.catalog.Tables[edit.Table]
+	r := s.changes.latest[idOf(t, valuesOf(t, edit), t.Key)]
+	if !s.changes.isAnother(r) {
+		return false, nil
+	}
+	for _, child := range s.catalog.Tables {
+		for i := range child.ForeignKeys {
+			if child.ForeignKeys[i].Parent != t.ID {
+				continue
+			}
+			_, hasStayed, err := s.findChildren(r, child, &child.ForeignKeys[i])
+			if err != nil || hasStayed {
+				return false, err
+			}
+			ends = true
+		}
+	}
+	return ends, nil
+}
+
+// findChildren reports whether any row points at a key, and whether one does that the transaction has not pointed there.
+func (s *Scratch) findChildren(parent *row, child *schema.Table, fk *schema.ForeignKey) (hasAny, hasStayed bool, err error) {
 	var found Result
 	// The first comparison can use the foreign key's index, and the second is exact.
 	query := fmt.Sprintf("SELECT %s FROM main.%s WHERE %s AND %s", joinColumns(child, child.Key, "", ", "), Quote(child.Name),
 		joinColumns(child, fk.Columns, " = ?", " AND "), joinColumns(child, fk.Columns, " = ? COLLATE BINARY", " AND "))
 	if err := s.conn.runOwn(&found, query, slices.Repeat(parent.id.key(), 2)...); err != nil {
-		return err
-	}
-	if parent.verb == op.Delete && len(found.Rows) > 0 {
-		return errInexactParent(child, parent.table, parent.id.key())
+		return false, false, err
 	}
 	values := make([]op.Value, len(child.Columns))
 	for _, key := range found.Rows {
@@ -199,11 +242,10 @@ func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk *schema.F
 		}
 		r := s.changes.latest[idOf(child, values, child.Key)]
 		if r == nil || r.verb == op.Update && !slices.ContainsFunc(fk.Columns, func(n int) bool { return r.kinds[n] == assigned }) {
-			return fmt.Errorf("%w: %w: a trigger has kept a row of %s from following its deleted parent, %s %.100v; update the parent instead of replacing it",
-				schema.ErrConstraint, errForeignKey, child.Name, parent.table.Name, parent.id.key())
+			return true, true, nil
 		}
 	}
-	return nil
+	return len(found.Rows) > 0, false, nil
 }
 
 // checkNullable makes a statement fail at once where SQLite's check may have missed a broken

@@ -45,13 +45,18 @@ type row struct {
 
 	verb op.Verb
 	// values has, by column, what was written. Where kinds has added, the value is the
-	// sum of the additions. Both are nil in a delete. In an insert, kinds has only later recounts.
+	// sum of the additions. Values is nil in a delete. In a delete or an insert, kinds matters only
+	// where it says that a counter has been recounted or restated, and may be nil.
 	values []op.Value
 	kinds  []setKind
+	held   []op.Value           // in a delete, the counters that the row had, by column
+	stated []*schema.ForeignKey // those of which a SET clause has named a column
 
 	existed  bool // the row showed when the transaction began
 	deleted  bool // it has been deleted since, with ON DELETE actions; a change of key is not that
-	cascaded bool // the fold hides it as it was, because a parent was deleted before it
+	moved    bool // a row has left this key for another since
+	left     bool // it has been removed other than by REPLACE
+	cascaded bool // only the deletes of its first parents have removed it, so the fold hides it as it was
 
 	// These describe the row as it was when the transaction began.
 	parents  []rowID // by foreign key
@@ -128,19 +133,76 @@ var errTooManyChanges = fmt.Errorf("%w: a transaction may write %d rows and %d M
 
 func (cs *changeSet) insert(t *schema.Table, values []op.Value) error {
 	r := cs.next(t, values, false)
-	r.verb, r.values, r.kinds = op.Insert, values, nil
+	if r.verb == op.Delete {
+		r.noteRecounts(r.held, values, func(int) setKind { return restated })
+	}
+	r.verb, r.values, r.held = op.Insert, values, nil
 	return cs.add(r)
 }
 
+// A removal says why a row leaves its table.
+type removal uint8
+
+const (
+	byDelete removal = iota
+	byReplace
+	byCascade
+	byNewKey
+)
+
 // remove records that a row is deleted, or that it leaves because its key changes.
-func (cs *changeSet) remove(t *schema.Table, old []op.Value, deleted bool) error {
+func (cs *changeSet) remove(t *schema.Table, old []op.Value, why removal) error {
 	r := cs.next(t, old, true)
-	r.verb, r.values, r.kinds = op.Delete, nil, nil
-	if deleted && !r.deleted {
-		r.deleted = true
-		r.cascaded = slices.ContainsFunc(cs.lostKeys(r), func(fk *schema.ForeignKey) bool { return fk.OnDelete == schema.Cascade })
-	}
+	isFirst := !r.deleted && !r.moved
+	r.cascaded = (isFirst || r.cascaded) && why == byCascade && cs.followsFirstParent(r, old)
+	r.deleted = r.deleted || why != byNewKey
+	r.moved = r.moved || why == byNewKey
+	r.left = r.left || why != byReplace
+	r.verb, r.values, r.held = op.Delete, nil, countersOf(t, old)
 	return cs.add(r)
+}
+
+// countersOf has only a row's counters, by column. It is nil if the table has none.
+func countersOf(t *schema.Table, values []op.Value) (counters []op.Value) {
+	for n, c := range t.Columns {
+		if c.Counter {
+			counters = append(counters, make([]op.Value, n-len(counters))...)
+			counters = append(counters, values[n])
+		}
+	}
+	return counters
+}
+
+// followsFirstParent reports whether a row with these values still points, under ON DELETE CASCADE,
+// at a parent that it had when the transaction began and that has been deleted.
+func (cs *changeSet) followsFirstParent(r *row, values []op.Value) bool {
+	for i, id := range r.parents {
+		fk, parent := &r.table.ForeignKeys[i], cs.latest[id]
+		if fk.OnDelete == schema.Cascade && parent != nil && parent.deleted && idOf(parent.table, values, fk.Columns) == id {
+			return true
+		}
+	}
+	return false
+}
+
+// isAnother reports whether an inserted row is not the one that had its key when the transaction began, saved again.
+// A delete and an insert are as good as a REPLACE, unless the table has children that outlast a REPLACE.
+func (cs *changeSet) isAnother(r *row) bool {
+	outlasts := func(fk schema.ForeignKey) bool { return fk.Parent == r.table.ID && fk.Plain() }
+	return r.moved || r.left && slices.ContainsFunc(cs.catalog.Tables, func(t *schema.Table) bool {
+		return slices.ContainsFunc(t.ForeignKeys, outlasts)
+	})
+}
+
+// isUnderNewParent reports whether the transaction may have ended a parent that a row has had in its primary key.
+func (cs *changeSet) isUnderNewParent(r *row) bool {
+	for i, id := range r.parents {
+		fk, parent := &r.table.ForeignKeys[i], cs.latest[id]
+		if parent != nil && merge.IsInKey(r.table, fk) && (parent.deleted && !fk.Plain() || cs.isAnother(parent)) {
+			return true
+		}
+	}
+	return false
 }
 
 // lostKeys lists the foreign keys whose parents, as the row first had them, have been deleted.
@@ -153,13 +215,21 @@ func (cs *changeSet) lostKeys(r *row) (lost []*schema.ForeignKey) {
 	return lost
 }
 
-// update records a change that keeps the row's key. Sets says which columns count as written.
-func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setKind) error {
+// update records a change that keeps the row's key. Sets says which columns count as written, and named
+// which of those a SET clause has named. It is nil for a foreign key's action.
+func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets, named []setKind) error {
 	r := cs.next(t, old, true)
 	if r.verb == op.Insert {
 		r.values = values
-		r.noteRecounts(sets)
+		r.noteRecounts(old, values, func(n int) setKind { return sets[n] })
 		return cs.add(r)
+	}
+	for i := range t.ForeignKeys {
+		fk := &t.ForeignKeys[i]
+		isNamed := named != nil && slices.ContainsFunc(fk.Columns, func(n int) bool { return named[n] != untouched })
+		if isNamed && !slices.Contains(r.stated, fk) {
+			r.stated = append(slices.Clip(r.stated), fk)
+		}
 	}
 	if r.values == nil {
 		r.values, r.kinds = make([]op.Value, len(values)), make([]setKind, len(values))
@@ -176,22 +246,44 @@ func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setK
 	return cs.add(r)
 }
 
-// noteRecounts records which counters of an inserted row an update has recounted.
-func (r *row) noteRecounts(sets []setKind) {
+// noteRecounts records which counters of an inserted row a statement has recounted, or saved back with another value.
+func (r *row) noteRecounts(old, values []op.Value, kindOf func(column int) setKind) {
 	for n, c := range r.table.Columns {
-		if !c.Counter || sets[n] != assigned {
+		kind := kindOf(n)
+		if !c.Counter || kind != assigned && (kind != restated || old[n] == values[n]) {
 			continue
 		}
 		if r.kinds == nil {
-			r.kinds = make([]setKind, len(sets))
+			r.kinds = make([]setKind, len(values))
 		}
-		r.kinds[n] = assigned
+		if r.kinds[n] != assigned {
+			r.kinds[n] = kind
+		}
 	}
 }
 
-// isSavedBack reports whether an inserted row has a counter at the value that it had, and no statement has recounted that.
-func (r *row) isSavedBack(column int) bool {
-	return r.isRecountToFirstValue(column) && (r.kinds == nil || r.kinds[column] != assigned)
+// insertedCount is what an inserted row does to a counter. A new row adds to it, and one that is saved again adds
+// what it has gained, unless a statement has recounted it. A row that takes another's place recounts it.
+func (cs *changeSet) insertedCount(r *row, column int) op.Set {
+	recount := op.Set{Column: column, Value: r.values[column]}
+	kind := untouched
+	if r.kinds != nil {
+		kind = r.kinds[column]
+	}
+	switch {
+	case kind == assigned, kind == restated && !r.isRecountToFirstValue(column):
+		return recount
+	case !r.existed:
+		return op.Set{Column: column, Add: true, Value: r.values[column]}
+	case cs.isAnother(r) || cs.isUnderNewParent(r):
+		return recount
+	}
+	return op.Set{Column: column, Add: true, Value: op.Int(r.values[column].Int() - r.firstCount(column))} // wrapping, as counters do
+}
+
+// isSavedBack reports whether an inserted row has a counter at the value that it had, and does not recount that.
+func (cs *changeSet) isSavedBack(r *row, column int) bool {
+	return r.isRecountToFirstValue(column) && cs.insertedCount(r, column).Add
 }
 
 // set folds in one updated column. An addition after a recount is a recount.
@@ -227,7 +319,7 @@ func (cs *changeSet) edits() (edits []merge.Edit) {
 		edit := merge.Edit{Change: op.Change{Table: r.table.Number, Verb: r.verb}}
 		switch r.verb {
 		case op.Insert:
-			edit.Sets, edit.Prior = r.inserted(), r.prior()
+			edit.Sets, edit.Prior, edit.UnderNewParent = cs.inserted(r), r.prior(), cs.isUnderNewParent(r)
 		case op.Update:
 			edit.Sets, edit.Unchanged = cs.updated(r), r.unchanged()
 		}
@@ -251,18 +343,15 @@ func (r *row) prior() merge.Prior {
 	return merge.Displaced
 }
 
-// inserted sets every column. A new row adds to its counters. One that takes another's
-// place recounts those that differ or were recounted since, and adds nothing to the rest.
-func (r *row) inserted() (sets []op.Set) {
+// inserted sets every column.
+func (cs *changeSet) inserted(r *row) (sets []op.Set) {
 	for n, c := range r.table.Columns {
-		if c.Cell < 0 {
-			continue
+		switch {
+		case c.Counter:
+			sets = append(sets, cs.insertedCount(r, n))
+		case c.Cell >= 0:
+			sets = append(sets, op.Set{Column: n, Value: r.values[n]})
 		}
-		set := op.Set{Column: n, Value: r.values[n], Add: c.Counter && !r.existed}
-		if r.isSavedBack(n) {
-			set.Add, set.Value = true, op.Int(0)
-		}
-		sets = append(sets, set)
 	}
 	return sets
 }
@@ -273,7 +362,7 @@ func (cs *changeSet) updated(r *row) (sets []op.Set) {
 	var cleared []int
 	for _, fk := range cs.lostKeys(r) {
 		holdsValue := func(n int) bool { return r.values[n].Type() != op.TypeNull }
-		if fk.Nulls() && !slices.ContainsFunc(fk.Columns, holdsValue) {
+		if fk.Nulls() && !slices.Contains(r.stated, fk) && !slices.ContainsFunc(fk.Columns, holdsValue) {
 			cleared = append(cleared, fk.Columns...)
 		}
 	}
@@ -306,7 +395,7 @@ func (cs *changeSet) savesCounterBack() bool {
 			return true
 		}
 		for n := range r.values {
-			if r.verb == op.Insert && r.isSavedBack(n) {
+			if r.verb == op.Insert && cs.isSavedBack(r, n) {
 				return true
 			}
 		}
@@ -317,14 +406,16 @@ func (cs *changeSet) savesCounterBack() bool {
 // isRecountToFirstValue reports whether a column is a counter whose written value is the
 // one that it held when the transaction began.
 func (r *row) isRecountToFirstValue(column int) bool {
-	if !r.existed || !r.table.Columns[column].Counter {
-		return false
-	}
+	return r.existed && r.table.Columns[column].Counter && r.values[column] == op.Int(r.firstCount(column))
+}
+
+// firstCount is what a counter held when the transaction began, in a row that existed then.
+func (r *row) firstCount(column int) int64 {
 	earlier := 0
 	for _, c := range r.table.Columns[:column] {
 		if c.Counter {
 			earlier++
 		}
 	}
-	return r.values[column] == op.Int(r.counters[earlier])
+	return r.counters[earlier]
 }

@@ -36,6 +36,8 @@ type update struct {
 	clauses [][]setKind   // each by column
 	// fedBack lists the counters that an insert reads in order to make its rows.
 	fedBack []int
+	// deletes says that the statement is a DELETE. Any other removes rows only by replacing them.
+	deletes bool
 }
 
 // A frame is a statement that is running: the client's, or one in a trigger.
@@ -95,6 +97,17 @@ func (s callStack) setsOf(t *schema.Table, depth int) []setKind {
 		return nil
 	}
 	return f.sets()
+}
+
+// removalOf says, after setsOf, why a row is being deleted.
+func (f *frame) removalOf(t *schema.Table, depth int) removal {
+	switch {
+	case f.depth != depth || f.update.table != t:
+		return byCascade
+	case f.update.deletes:
+		return byDelete
+	}
+	return byReplace
 }
 
 // checkReplacement is told of every insert and delete, after setsOf. It refuses to let REPLACE

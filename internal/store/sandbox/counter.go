@@ -31,7 +31,7 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 	if t == nil {
 		return update{}, nil
 	}
-	u := update{table: t}
+	u := update{table: t, deletes: !w.inserts && len(w.clauses) == 0}
 	for n, column := range t.Columns {
 		if column.Counter && newCounterUse(c, w, t, n).feedsBack() {
 			u.fedBack = append(u.fedBack, n)

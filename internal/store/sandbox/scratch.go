@@ -351,6 +351,11 @@ func (s *Scratch) Steps() ([]Step, error) {
 			if err := s.checkParents(&edits[i]); err != nil {
 				return err
 			}
+			ends, err := s.endsReferences(&edits[i])
+			if err != nil {
+				return err
+			}
+			edits[i].EndsReferences = ends
 		}
 		return s.checkChildren()
 	})

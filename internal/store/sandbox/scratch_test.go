@@ -110,7 +110,7 @@ var captures = [][2]string{
 	{`UPDATE bins SET n = 5, weight = 1; UPDATE bins SET n = n+2`, bin + `n+=2 weight=1`},
 	{`UPDATE bins SET n = 5; UPDATE bins SET n = 5, weight = 1`, bin + `n=5 weight=1`},
 	{`UPDATE bins SET n = n+1; SAVEPOINT s; UPDATE bins SET n = 0; DELETE FROM notes; ROLLBACK TO s`, bin + `n+=1`},
-	{`INSERT INTO bins (a, b, n) VALUES (0, 0, 1); UPDATE bins SET n = n+1, m = 4 WHERE a = 0`, `insert bins [0 0] n+=2 weight=NULL data=NULL m+=4`},
+	{`INSERT INTO bins (a, b, n) VALUES (0, 0, 1); UPDATE bins SET n = n+1, m = 4 WHERE a = 0`, `insert bins [0 0] n+=2 weight=NULL data=NULL m=4`},
 	{`DELETE FROM notes; INSERT INTO notes VALUES (1, 'new')`, `insert notes [1] replaced body="new"`},
 	{`INSERT INTO notes VALUES (2, 'x'); DELETE FROM notes WHERE id = 2`, ``},
 	{`REPLACE INTO notes VALUES (1, 'x'); DELETE FROM notes`, `delete notes [1]`},

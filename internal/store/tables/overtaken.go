@@ -95,17 +95,20 @@ func (m *meanwhile) touched(key string, matters func(merge.Item) bool) (found bo
 
 // clashes reports whether an edit and another write's item to the same row can replace one another.
 func clashes(e *merge.Edit, table *schema.Table, l *layout, it merge.Item) bool {
+	isOf := func(column int) bool {
+		return it.Slot >= merge.FirstSlot && it.Slot == l.knownSlot(table.Columns[column].ID)
+	}
+	replaces := func(s op.Set) bool { return !s.Add && isOf(s.Column) }
 	switch {
+	case e.Verb == op.Insert && e.Prior == merge.Absent && it.Effect == merge.Add:
+		// Two inserts of a new key add their counters up, unless this one recounts.
+		return slices.ContainsFunc(e.Sets, replaces)
 	case e.Verb == op.Insert && e.Prior == merge.Absent:
-		// Two inserts of a new key add their counters up.
 		return it.Ends() || it.Effect == merge.Recount || it.Effect == merge.Set && it.Slot != merge.Existence
 	case e.Verb != op.Update || it.Slot == merge.Existence:
 		return true
 	}
-	isOf := func(column int) bool {
-		return it.Slot >= merge.FirstSlot && it.Slot == l.knownSlot(table.Columns[column].ID)
-	}
-	return slices.ContainsFunc(e.Unchanged, isOf) || slices.ContainsFunc(e.Sets, func(s op.Set) bool { return !s.Add && isOf(s.Column) })
+	return slices.ContainsFunc(e.Unchanged, isOf) || slices.ContainsFunc(e.Sets, replaces)
 }
 
 // claimsOf lists the UNIQUE values that a change writes.

@@ -216,6 +216,10 @@ func (row *naiveRow) isEnded(o op.Origin) bool {
 func (row *naiveRow) admits(named []op.Seen, plain bool) bool {
 	replaces := func(by naiveWrite) bool { return by.Entry == op.Replace && !plain }
 	sound := slices.DeleteFunc(slices.Clone(row.inserts), naiveWrite.isStale)
+	if len(sound) > 0 && sound[0].Entry == op.Replace {
+		first := slices.IndexFunc(row.inserts, func(w naiveWrite) bool { return !w.stale })
+		sound = slices.Concat(row.inserts[:first], sound)
+	}
 	for i, insert := range sound {
 		isReplaced := slices.ContainsFunc(row.inserts, func(by naiveWrite) bool { return replaces(by) && by.Ends.Covers(insert.origin) })
 		stands := i == len(sound)-1 || !isReplaced && !row.isEnded(insert.origin)

@@ -73,6 +73,8 @@ type parentRow struct {
 	endings []ending // live ones first
 	// names has what each insert names under each identifying key, if there are several inserts.
 	names map[*foreignKey]map[merge.Stamp]op.Seen
+	// isNotReplaced holds while none of its inserts is a live REPLACE. It is set along with names.
+	isNotReplaced condition
 }
 
 // An ending is a delete, or an insert of a key that had been used.
@@ -449,6 +451,9 @@ func (r *removals) loadParent(t *table, key string) *parentRow {
 	for _, insert := range inserts {
 		byStamp[insert.Stamp], kinds[insert.Entry] = insert, append(kinds[insert.Entry], insert.Stamp)
 	}
+	if len(parent.names) > 0 {
+		parent.isNotReplaced = r.eachIsCancelledOr(slices.Clone(kinds[op.Replace]), func(merge.Stamp) condition { return never })
+	}
 	for _, s := range r.stretches(stampsOf(deletes)) {
 		parent.endings = append(parent.endings, ending{merge.Insert{Stamp: s.last}, true})
 	}
@@ -494,7 +499,7 @@ func (r *removals) isNotAdmitted(parent *parentRow, ref reference) condition {
 func (r *removals) isEnded(parent *parentRow, insert merge.Stamp, plain bool) condition {
 	log := r.fold.own
 	origin := log.Origin(insert.Pos)
-	c := r.isStale(parent, insert)
+	c := r.isStale(parent, insert).and(parent.isNotReplaced) // A REPLACE may let a stale insert stand.
 	for _, e := range parent.endings {
 		switch {
 		case e.isDelete && e.After(insert, log):

@@ -200,9 +200,11 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	case e.Verb != op.Insert:
 	case e.Prior == merge.Absent:
 		e.Entry, cause = s.entryOfAbsent(k, known, e.RemovedEarlier)
+	case e.EndsReferences:
+		e.Entry, cause = op.Again, always
 	case e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table):
 		e.Entry, e.Ends = op.Replace, s.withOwn(s.insertsSeen(k), known.insertDepth)
-	case e.Prior == merge.Replaced:
+	case e.Prior == merge.Replaced || e.UnderNewParent:
 		e.Entry = op.Replace
 	}
 	if len(cause) > 0 {

@@ -276,6 +276,9 @@ func (db database) admits(parent *row, named []op.Seen, fk schema.ForeignKey) bo
 		return len(present) > 0
 	}
 	inserts := slices.DeleteFunc(slices.Clone(present), func(w write) bool { return slices.Contains(stale, w) })
+	if len(inserts) > 0 && inserts[0].Entry == op.Replace {
+		inserts = slices.Concat(present[:slices.Index(present, inserts[0])], inserts)
+	}
 	for i, w := range inserts {
 		isReplaced := slices.ContainsFunc(present, func(by write) bool { return replaces(by) && w.isCoveredBy(by.Ends) })
 		stands := i == len(inserts)-1 || !isReplaced && !db.isEnded(parent, w)
