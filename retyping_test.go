@@ -477,6 +477,32 @@ func retypedUnderADeepTree(t *testing.T) (w *floodTown, coordinator tidewatch.Ke
 
 const selectRetypedStep = `SELECT hours FROM steps WHERE id = -1`
 
+func TestNoDepthOfATreeMakesARetypedRowInherit(t *testing.T) {
+	w, _ := retypedUnderADeepTree(t)
+	w.want(`[[5]]`, selectRetypedStep)
+}
+
+// The steps form a ring, and only the one that is furthest from the retyped row points at the shelter.
+func TestARowUnderAVeryLongCycleInheritsNothing(t *testing.T) {
+	w := newFloodTown(t, examples.Flood+`
+		CREATE TABLE steps (id INTEGER PRIMARY KEY, up INTEGER REFERENCES steps ON DELETE CASCADE, org TEXT, shelter TEXT,
+			hours COUNTER NOT NULL DEFAULT 0, FOREIGN KEY (org, shelter) REFERENCES shelters ON DELETE CASCADE);`)
+	const chain = `WITH RECURSIVE n(i) AS (SELECT ?1 UNION ALL SELECT i + 1 FROM n WHERE i < ?2) INSERT INTO steps (id, up) SELECT i, i - 1 FROM n`
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, `INSERT INTO steps VALUES (0, NULL, 'north', 'gym', 0)`)
+	w.exec(w.hq, chain, 1, 6000)
+	w.exec(w.hq, chain, 6001, 12_000)
+	w.exec(w.hq, `UPDATE steps SET up = 12000 WHERE id = 0`)
+	w.exec(w.hq, `INSERT INTO steps (id, up, hours) VALUES (-1, 12000, 400), (-2, 1, 400)`)
+	thief := w.forger("coordinator", "north")
+	thief.Time += 500
+	w.send(thief.Next(op.Rows{{Verb: op.Delete, Key: []op.Value{op.Text("north"), op.Text("gym")}}}))
+	w.exec(w.hq, `INSERT INTO steps (id, hours) VALUES (-1, 5), (-2, 5)`)
+	w.want(`[[5] [5]]`, `SELECT hours FROM steps WHERE id < 0`)
+	w.revoke(thief.Key())
+	w.want(`[[405] [405]]`, `SELECT hours FROM steps WHERE id < 0`)
+}
+
 func TestNoDepthOfATreeMakesAThiefsCascadeFinal(t *testing.T) {
 	w, thief := retypedUnderADeepTree(t)
 	w.revoke(thief)

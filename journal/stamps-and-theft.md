@@ -52,7 +52,6 @@ With generations it needed three more excuses, which are gone. To search further
 
 - [many-keys-clock-lasts](bugs/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [many-keys-row-inherits](bugs/many-keys-row-inherits.md).
-- [deep-tree-row-inherits](bugs/deep-tree-row-inherits.md).
 - [stale-insert-merges-by-column](bugs/stale-insert-merges-by-column.md), which is what is left of [stale-insert-adds-up](bugs/stale-insert-adds-up.md).
 - [retyped-total-adds-up](bugs/retyped-total-adds-up.md), which has no cure.
 

@@ -10,6 +10,6 @@
 
 **Test.** `TestNoDepthOfATreeMakesAThiefsCascadeFinal` in retyping_test.go. It fails without the fix with "got [[5]], want [[405]]".
 
-**Cost.** [deep-tree-row-inherits](deep-tree-row-inherits.md), which loses nothing, and so is the lesser harm.
+**Cost.** [deep-tree-row-inherits](deep-tree-row-inherits.md), which lost nothing, and has since been fixed by removing the bound.
 
 **Attempts to break it.** A tester had thieves remove chains of 900 to 20,010 rows, entered rows again at three depths, killed the replica and revoked them. Every count came back.

@@ -1,12 +1,19 @@
 # deep-tree-row-inherits: a row that is entered again under a very deep tree inherits its old counts
 
-**Status:** open. It is the cost of fixing [deep-cascade-is-final](deep-cascade-is-final.md).
+**Status:** fixed.
 
-**How it showed.** The root of a chain of 10,003 rows is deleted. The last row, which had 400 hours, is entered again with 5, and shows 405. A delete or a recount mends it.
+**Found by.** The engineer who fixed [deep-cascade-is-final](deep-cascade-is-final.md), of which it was the cost.
 
-**Cause.** The writer of a cause looks at no more than 10,000 hidden ancestors, so it does not find the delete.
+**How it showed.** The root of a chain of 10,003 rows is deleted. The last row, which had 400 hours, is entered again with 5, and shows 405.
 
-**What was tried.** Taking the row to be gone for certain at that bound, which lost data after a revocation. A search with no bound was not built: it holds every ancestor in memory
-while other writes wait, and a liar chooses how many there are. One that keeps only a condition for each stretch of a chain might do.
+**Cause.** The writer of a cause searched the hidden ancestors by recursion, and kept each one's whole history in memory. So it looked at no more than 10,000 above one another, and did not find the delete.
 
-**Test.** `TestBugARowUnderAVeryDeepTreeInherits` in bug_deep_tree_row_inherits_test.go, which is expected to fail.
+**Fix.** The search has no bound and no recursion. It keeps only a key and a condition for each ancestor, conditions share their alternatives, and at most 10,000 rows stay loaded.
+A condition still has a bound on its terms, so a chain in which over 256 operations have moved rows is a case of [many-keys-row-inherits](many-keys-row-inherits.md).
+
+**Test.** `TestNoDepthOfATreeMakesARetypedRowInherit`, which is the reproduction, and `TestARowUnderAVeryLongCycleInheritsNothing`, in retyping_test.go. Both give 405 without the fix.
+
+**Cost.** Each transaction that enters such a row reads all its hidden ancestors twice, while the device's other writes wait. Under a chain of 200,000 rows that took 16 s and 130 MB on a busy machine, where hiding them had taken 7 s.
+Only its allowance bounds how long a chain a liar builds. The old bound was on the height alone, so a liar could already do the same with a wide graph.
+
+**Attempts to break it.** None yet.

@@ -145,8 +145,23 @@ func (c condition) and(other condition) (both condition) {
 }
 
 func (a alternative) and(b alternative) (both alternative, possible bool) {
+	// A long chain of ancestors then shares one copy of an alternative.
+	switch {
+	case a.implies(b):
+		return a, true
+	case b.implies(a):
+		return b, true
+	}
+	return a.with(b)
+}
+
+// inOrder makes an alternative of terms that are in any order.
+func (a alternative) inOrder() (_ alternative, possible bool) { return alternative{}.with(a) }
+
+// with adds terms, which may be in any order, to a copy of a.
+func (a alternative) with(terms []term) (both alternative, possible bool) {
 	both = slices.Clone(a)
-	for _, t := range b {
+	for _, t := range terms {
 		place, found := slices.BinarySearchFunc(both, t, compareTerms)
 		switch {
 		case !found:

@@ -24,10 +24,10 @@ import (
 // These bound what is weighed, however much a liar has written.
 const (
 	chainEnds     = 4       // of one author's writes to a slot, so many first and last ones are weighed singly
-	mostAncestors = 10_000  // hidden rows above one row
 	mostLifts     = 4       // anchors by which one write could overtake another
 	mostWeighings = 1 << 15 // of a write, or one of its anchors, against another write to its row
 	mostOpBytes   = 8 << 20
+	mostParents   = 10_000 // that are kept loaded
 )
 
 // A removals works out the causes for one transaction.
@@ -39,11 +39,7 @@ type removals struct {
 	parents map[string]*parentRow
 	broken  map[reference]condition // by writes to the parent itself
 
-	// These belong to hiddenAncestor.
-	ancestors map[string]condition
-	stack     []string       // the rows whose cycles are not yet complete
-	heights   map[string]int // of those, in stack
-	lowest    int            // the least height that the present row is known to reach
+	ancestry ancestry
 
 	ops     map[Pos]rowsOp
 	opBytes int
@@ -385,7 +381,7 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 	if parent == nil || parent.Shown {
 		return broken
 	}
-	return broken.or(r.hiddenAncestor(parent.loadedRow))
+	return broken.or(r.hiddenAncestor(parent.key))
 }
 
 // isRefused holds while a reference would not hold even if its parent showed. It gives that parent too, unless
@@ -394,13 +390,7 @@ func (r *removals) isRefused(fk *foreignKey, ref reference) (condition, *parentR
 	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}, ref.plain) {
 		return always, nil
 	}
-	if r.parents == nil {
-		r.parents, r.broken = map[string]*parentRow{}, map[reference]condition{}
-	}
-	if r.parents[ref.parent] == nil {
-		r.parents[ref.parent] = r.loadParent(fk.parent, ref.parent[keyPrefix:])
-	}
-	parent := r.parents[ref.parent]
+	parent := r.parent(ref.parent)
 	broken, found := r.broken[ref]
 	if !found {
 		broken = r.isNotAdmitted(parent, ref)
@@ -428,6 +418,18 @@ func names(entries []merge.Entry) map[merge.Stamp]op.Seen {
 		named[e.Stamp] = op.Seen(e.Note)
 	}
 	return named
+}
+
+// parent takes a key with the table's number.
+func (r *removals) parent(key string) *parentRow {
+	if parent := r.parents[key]; parent != nil {
+		return parent
+	}
+	if r.parents == nil || len(r.parents) == mostParents {
+		r.parents, r.broken = map[string]*parentRow{}, map[reference]condition{}
+	}
+	r.parents[key] = r.loadParent(r.fold.numbered[tableNumber([]byte(key[:keyPrefix]))], key[keyPrefix:])
+	return r.parents[key]
 }
 
 func (r *removals) loadParent(t *table, key string) *parentRow {
@@ -519,39 +521,10 @@ func (r *removals) conditionOf(alternatives [][]merge.Term) (c condition) {
 		for i, t := range terms {
 			a[i] = r.termOf(t)
 		}
-		c = c.or(always.and(condition{a})) // That puts the terms in order.
-	}
-	return c
-}
-
-// hiddenAncestor is hidden, worked out once for each row. Rows in a cycle hide one another, and so share
-// one condition. It finds those by Tarjan's algorithm.
-func (r *removals) hiddenAncestor(row *loadedRow) condition {
-	if c, found := r.ancestors[row.key]; found {
-		return c
-	}
-	if height, found := r.heights[row.key]; found {
-		r.lowest = min(r.lowest, height)
-		return never
-	}
-	height, outer := len(r.stack), r.lowest
-	if height == mostAncestors {
-		return never
-	}
-	if r.ancestors == nil {
-		r.ancestors, r.heights = map[string]condition{}, map[string]int{}
-	}
-	r.stack = append(r.stack, row.key)
-	r.heights[row.key], r.lowest = height, height
-	c := r.hidden(row)
-	if r.lowest == height {
-		for _, key := range r.stack[height:] {
-			r.ancestors[key] = c
-			delete(r.heights, key)
+		if a, possible := a.inOrder(); possible {
+			c = c.or(condition{a})
 		}
-		r.stack = r.stack[:height]
 	}
-	r.lowest = min(r.lowest, outer)
 	return c
 }
 
