@@ -16,4 +16,8 @@ writer would who had run out of anchors. Honest writes take that anchor over, an
 To doubt a shared anchor once its write is no longer ahead was built too, and was worse: it hung the time on the honest write that carried the anchor, in a third of the histories of a search with two thieves.
 An anchor that named its carrier too would be exact, but every honest writer would then add more. Without any limit the fold would have to work out from the graph what each write had seen, at a cost that a liar chooses.
 
+One more design was reasoned about, and not built. In place of anchors, a change would carry a version vector of the row's writes, as an insert's ends are, and take the greatest time of the live writes that it covers.
+A dot for anyone would cover any number of keys, and no change would state a time for another to inherit, so the accomplice would have nothing to claim. It is a new rule for the order of writes, and two things stand in its way.
+That dot also covers shallower writes that the writer has not seen, which it would then beat. And the change stream places a write from the log alone, by reading the operations that its anchors name, whereas a vector needs the row's whole history.
+
 **Test.** `TestBugTheClocksOfManyThievesOutlastThem` and `TestBugAnAccompliceHangsAThiefsClockOnAKeptWrite` in bug_many_keys_clock_lasts_test.go are expected to fail.
