@@ -11,7 +11,7 @@
 **Fix.** The search has no bound and no recursion. It keeps only a key and a condition for each ancestor, conditions share their alternatives, and at most 10,000 rows stay loaded.
 A condition still has a bound on its terms, so a chain in which over 256 operations have moved rows is a case of [many-keys-row-inherits](many-keys-row-inherits.md).
 
-**Test.** `TestNoDepthOfATreeMakesARetypedRowInherit`, which is the reproduction, and `TestARowUnderAVeryLongCycleInheritsNothing`, in retyping_test.go. Both give 405 without the fix.
+**Test.** `TestNoDepthOfATreeMakesARetypedRowInherit`, which is the reproduction, and `TestARowUnderAVeryLongCycleInheritsNothing`, in retyping_test.go. Each has a count of 405 without the fix.
 
 **Cost.** Each transaction that enters such a row reads all its hidden ancestors twice, while the device's other writes wait. Under a chain of 200,000 rows that took 16 s and 130 MB on a busy machine, where hiding them had taken 7 s.
 Only its allowance bounds how long a chain a liar builds. The old bound was on the height alone, so a liar could already do the same with a wide graph.

@@ -20,7 +20,8 @@ And that child lost the children that SQLite had left it under a deferred key, s
 An update names no parent. So, as after any delete and insert, an addition goes to whichever row is there at its time: one that the volunteer makes after the founder's insert, by the clock, counts for the new row.
 A stale insert still sets the columns that are no counters, if it is the later.
 
-**Test.** Those in stale_test.go, which all fail without the fix. The first is the reproduction. `TestStaleInsertsAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.
+**Test.** Those in stale_test.go, which all fail without the fix. The first is the reproduction. `TestStaleInsertsAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys,
+and `TestStalenessSpreadsThroughAHiddenCycle` holds a case that it misses. The judge of thefts passed 2,000 seeds from 210000 and 1,500 from 220000, the slow model 150 from 210000, and the replays 20 from 100 for each schema.
 
 **Cost.** What shows has changed, and the format of operations has not. A row's state has a few bytes for each stale insert. Under a parent whose key has been used again, a look at a child's references reads all that child's inserts since its last delete.
 Honest stock at a shelter that only a thief had entered now goes with that shelter even if the same item has been entered at an honest one with its key. Other items always did.
