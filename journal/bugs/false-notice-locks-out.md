@@ -3,7 +3,7 @@
 **Status:** open.
 
 **How it showed.** A coordinator gives notice of a revocation that it never made. Devices of other groups refuse the volunteer until the coordinator is revoked, so one that has only such peers does not converge.
-The coordinator could revoke the volunteer anyway, but that would show in the group's log, and this does not. Nothing is lost, and the group's own devices and hubs still serve the volunteer.
+The coordinator could revoke the volunteer anyway, but that would show in the group's log, and this does not. A suspension does not end that. Nothing is lost, and the group's own devices and hubs still serve the volunteer.
 
 **Cause.** A [notice](notices-cross-groups.md) is taken on its issuer's word, and a follower answers only those about revocations that it holds.
 

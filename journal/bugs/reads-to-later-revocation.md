@@ -6,7 +6,11 @@
 
 **Cause.** These are the cases that [reads-to-repeated-revocation](reads-to-repeated-revocation.md) left, together with that of a key that thousands of barriers concern. A device learns of a revocation by reading its whole past. Here it may never be sent the first, or may have seen it undone, so it needs the second.
 
-**Fix.** The smaller answer was tried, by taking the three exceptions out of `endedThroughout`. This bug's test then passes, but `TestWhatAFormerMemberMayReadTellsItSoWhateverElseItHolds` fails with "seed 11: a device that has read up to 8 takes itself for a member". Such a device takes writes that are cancelled everywhere else, which is [old-lifting-unheard](old-lifting-unheard.md) again, so that was not kept. No limit on reading will do for both: a device that has got the lifting elsewhere needs the second revocation, and can take that only with its past. The cure is a message by which a device can believe its own revocation without that operation's past, and which a liar cannot use to stop an honest device. That was not built.
+**What was tried.** The smaller answer was tried, by taking the three exceptions out of `endedThroughout`. This bug's test then passes, but `TestWhatAFormerMemberMayReadTellsItSoWhateverElseItHolds` fails with "seed 11: a device that has read up to 8 takes itself for a member". Such a device takes writes that are cancelled everywhere else, which is [old-lifting-unheard](old-lifting-unheard.md) again, so that was not kept. No fixed limit on reading will do for both: a device that has got the lifting elsewhere needs the second revocation, and can take that only with its past.
+
+A second attempt was built in the ledger. It gave the smaller answer, and the larger only to a key whose credentials show a later barrier that concerns its grant, as a device's do once it has seen its revocation lifted. This bug's test passes with that. In 1,500 random histories a device took itself for a member 197 times, and was then told otherwise in all but one. It was not kept, because that one is the older bug again, and a thief can bring it about at will: a device cannot show a lifting whose author's grant was made in an operation of over 256 KiB, and so never hears. That was run. By reading, it would also need leftovers to be offered where the first revocation is one, and would do nothing for a member who has lost one of several groups.
+
+What is left is a message by which a device can believe its own revocation without that operation's past, and which a liar cannot use to stop an honest device. That was not built.
 
 **Test.** `TestBugAFormerMemberReadsNothingBeyondItsFirstRevocation` in internal/core/ledger/bug_reads_to_later_revocation_test.go is expected to fail.
 
