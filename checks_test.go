@@ -117,3 +117,45 @@ func TestAWriteThatACheckCouldHideIsChargedForTheChildren(t *testing.T) {
 		t.Errorf("the write cost %d", cost)
 	}
 }
+
+func TestNothingThatDependsOnRowsFollowsTheirReturn(t *testing.T) {
+	const (
+		drop    = `ALTER TABLE t DROP CHECK (cots <= 100)`
+		loosen  = `ALTER TABLE t ALTER CHECK (cots <= 100) TO (cots <= 900)`
+		refusal = "brings back hidden rows of t"
+	)
+	founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT CHECK (length(name) < 50), cots INTEGER CHECK (cots <= 1000));
+		CREATE TABLE c (id INTEGER PRIMARY KEY, t INTEGER REFERENCES t ON DELETE CASCADE, n INTEGER CHECK (n < 50));
+		CREATE TABLE s (id INTEGER PRIMARY KEY, t INTEGER REFERENCES t ON DELETE SET NULL)`)
+	play(t, founder, "INSERT INTO t VALUES (2, 'a long name', 10)\nINSERT INTO c VALUES (1, 2, 9)\nINSERT INTO s VALUES (1, 2)")
+	phone := volunteerOf(t, founder)
+	play(t, phone, `UPDATE t SET cots = 500`)
+	play(t, founder, `ALTER TABLE t ALTER CHECK (cots <= 1000) TO (cots <= 100)`)
+	exchange(t, founder, phone)
+	for _, then := range []string{
+		`ALTER TABLE c DROP FOREIGN KEY (t)`,
+		`ALTER TABLE s DROP FOREIGN KEY (t)`,
+		`ALTER TABLE t ALTER CHECK (length(name) < 50) TO (length(name) < 5)`,
+		`ALTER TABLE c ALTER CHECK (n < 50) TO (n < 5)`,
+		`CREATE UNIQUE INDEX i ON t (name)`,
+		`CREATE INDEX i ON t (json_extract(name, '$.a'))`,
+		`UPDATE t SET cots = 100 WHERE cots > 100`,
+		`DELETE FROM t WHERE id = 2`,
+		`SELECT count(*) FROM t`,
+	} {
+		for _, first := range []string{drop, loosen} {
+			play(t, founder, "BEGIN\n"+first+"\n"+then+"\nCOMMIT => !"+refusal)
+			if !strings.HasPrefix(then, "ALTER") && !strings.HasPrefix(then, "CREATE") {
+				continue
+			}
+			migration := tidewatch.Action{Schema: first + ";" + then}
+			_, done := founder.Do(t.Context(), migration)
+			_, tried := founder.DryRun(t.Context(), migration)
+			if !strings.Contains(fmt.Sprint(done), refusal) || !strings.Contains(fmt.Sprint(tried), refusal) {
+				t.Fatalf("%s: the migration gives %v, and its dry run %v", migration.Schema, done, tried)
+			}
+		}
+	}
+	must(founder.Do(t.Context(), tidewatch.Action{Schema: loosen + "; ALTER TABLE t ADD note TEXT; CREATE INDEX i ON t (name)"}))
+	play(t, founder, `SELECT t.cots, c.id, s.id FROM t JOIN c ON c.t = t.id JOIN s ON s.t = t.id => [[500 1 1]]`)
+}

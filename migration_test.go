@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 )
@@ -483,4 +484,45 @@ func TestRespellingMayMakeAViewLongerThanASchemaChange(t *testing.T) {
 	db := mergedTwins(t, `ALTER TABLE one ADD n TEXT DEFAULT '@'
 		CREATE VIEW of_@ AS SELECT n FROM one WHERE n IN (n`+strings.Repeat(",n", 25_000)+`)`)
 	play(t, db, `ALTER TABLE one ADD other TEXT`)
+}
+
+// An open transaction holds the write lock, so its row is saved after the migration has begun.
+func TestAMigrationIsVettedAgainstTheWritesBeforeIt(t *testing.T) {
+	for _, change := range []string{`ALTER TABLE t ADD UNIQUE (x)`, `ALTER TABLE t ALTER CHECK (x < 100) TO (x < 10)`} {
+		db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, x INTEGER CHECK (x < 100))`)
+		session := db.Session()
+		defer session.Close()
+		must(session.Run(t.Context(), `BEGIN`))
+		must(session.Run(t.Context(), `INSERT INTO t VALUES (1, 50)`))
+		migrated := make(chan error, 1)
+		go func() {
+			_, err := db.Do(t.Context(), tidewatch.Action{Schema: change})
+			migrated <- err
+		}()
+		for range 30 { // The pauses only give a migration that does not wait the time to show it.
+			time.Sleep(20 * time.Millisecond)
+			must(session.Run(t.Context(), `SELECT 1`))
+		}
+		_, committed := session.Run(t.Context(), `COMMIT`)
+		if err := <-migrated; committed != nil || err == nil {
+			t.Fatalf("%s: the commit gives %v, and the migration %v", change, committed, err)
+		}
+		play(t, db, `SELECT x FROM t => [[50]]`)
+	}
+}
+
+func TestAMigrationHidesNoWriteThatRacesWithIt(t *testing.T) {
+	db := found(t, `CREATE TABLE other (id INTEGER PRIMARY KEY)`)
+	for round := range 20 {
+		play(t, db, `CREATE TABLE t (id INTEGER PRIMARY KEY, x INTEGER)`)
+		migrated := make(chan error, 1)
+		go func() {
+			_, err := db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE t ADD UNIQUE (x)`})
+			migrated <- err
+		}()
+		time.Sleep(time.Duration(round) * 200 * time.Microsecond)
+		play(t, db, `INSERT INTO t VALUES (1, 50)`)
+		<-migrated // It is refused if the insert came first.
+		play(t, db, "SELECT x FROM t => [[50]]\nDROP TABLE t")
+	}
 }

@@ -342,30 +342,70 @@ func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, er
 func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
 	prepare := func(ctx context.Context) error { return n.prepare(ctx, a.After, false) }
 	return n.once(ctx, a.RequestID, prepare, func(ctx context.Context) (replica.Result, error) {
-		if err := n.vet(ctx, a); err != nil {
+		if _, raises := a.Raise(); a.Schema != "" && !raises {
+			return n.migrate(ctx, a)
+		}
+		if _, err := n.vet(ctx, a); err != nil {
 			return replica.Result{}, err
 		}
 		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.stageAction(now, a) })
 	})
 }
 
-// vet refuses a migration that would not work with the rows that are here.
-func (n *Node) vet(ctx context.Context, a replica.Action) error {
+// migrate vets a migration and saves it as one transaction, so no local write comes in between.
+// If another founder's schema change does, the migration is vetted again.
+func (n *Node) migrate(ctx context.Context, a replica.Action) (replica.Result, error) {
+	if err := n.writeLock.acquire(ctx, exclusive); err != nil {
+		return replica.Result{}, err
+	}
+	defer n.writeLock.release(exclusive)
+	for runs := 1; ; runs++ {
+		vetted, err := n.vet(ctx, a)
+		if err != nil {
+			return replica.Result{}, err
+		}
+		result, err := n.saveAct(ctx, func(now time.Time) (replica.Result, error) {
+			if err := n.projector.settle(); err != nil {
+				return replica.Result{}, err
+			}
+			if n.replica.Ledger.Catalog().Hash() != vetted {
+				return replica.Result{}, replica.ErrSchemaChanged
+			}
+			return n.stageAction(now, a)
+		})
+		if !errors.Is(err, replica.ErrSchemaChanged) || runs == limit.SlowWriteRuns {
+			return result, err
+		}
+	}
+}
+
+// vet refuses a migration that would not work with the rows that are here. It gives the hash of the schema that those had.
+func (n *Node) vet(ctx context.Context, a replica.Action) (vetted [32]byte, err error) {
 	if a.Schema == "" {
-		return nil
+		return vetted, nil
 	}
 	if rules, raises := a.Raise(); raises && rules > limit.Rules {
-		return fmt.Errorf("%w: it has rules %d, so it cannot raise them to %d; run this on a newer one", ErrOldBuild, limit.Rules, rules)
+		return vetted, fmt.Errorf("%w: it has rules %d, so it cannot raise them to %d; run this on a newer one", ErrOldBuild, limit.Rules, rules)
 	}
-	latest := n.shown.current()
-	defer latest.Release()
-	return latest.VetSchema(ctx, a.Schema)
+	vetOn := func(s *replica.Snapshot) ([32]byte, error) {
+		defer s.Release()
+		return s.View().Catalog.Hash(), s.VetSchema(ctx, a.Schema)
+	}
+	vetted, err = vetOn(n.shown.current())
+	if !errors.Is(err, tables.ErrUnflushed) {
+		return vetted, err
+	}
+	flushed, err := locked(n, n.projector.flushed)
+	if err != nil {
+		return vetted, err
+	}
+	return vetOn(flushed)
 }
 
 // DryRun says what Do would do.
 func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, error) {
 	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Effect, error) {
-		if err := n.vet(ctx, a); err != nil {
+		if _, err := n.vet(ctx, a); err != nil {
 			return replica.Effect{}, err
 		}
 		effect, err := locked(n, func() (replica.Effect, error) {
@@ -389,7 +429,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 // Propose drafts an action for the founders to sign.
 func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal, error) {
 	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Proposal, error) {
-		if err := n.vet(ctx, a); err != nil {
+		if _, err := n.vet(ctx, a); err != nil {
 			return replica.Proposal{}, err
 		}
 		draft := func() (replica.Proposal, error) {

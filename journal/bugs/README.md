@@ -336,6 +336,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [loans-slow-saves](loans-slow-saves.md): a thief with many puppets can slow a replica's saves by enlarging the file `loans` †
 - [long-causes-stop-fold](long-causes-stop-fold.md): a few megabytes of crafted causes stop the fold, or fill the disk
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
+- [loosened-check-still-unseen](loosened-check-still-unseen.md): what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children †
 - [loss-record-decays](loss-record-decays.md): a bad bit in `salvage.json` made a repair forget what it had lost, or wait for what never was
 - [lost-address-keeps-link](lost-address-keeps-link.md): a device that lost its address kept its dead links for 40 seconds
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
@@ -346,6 +347,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
+- [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it †
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children †
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out

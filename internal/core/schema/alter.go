@@ -258,7 +258,7 @@ func (t *Table) Rewordings(old *Table) (wordings []Wording) {
 	for _, each := range t.checks {
 		isSame := func(was check) bool { return was.id == each.id && was.latest().meaning() == each.latest().meaning() }
 		if each.reworded && !slices.ContainsFunc(old.checks, isSame) {
-			wordings = append(wordings, Wording{speller{table: t}.expr(each.latest().expr), t.numbers(each.latest().columns), each.latest()})
+			wordings = append(wordings, Wording{each.id, speller{table: t}.expr(each.latest().expr), t.numbers(each.latest().columns), each.latest()})
 		}
 	}
 	return wordings
@@ -266,6 +266,7 @@ func (t *Table) Rewordings(old *Table) (wordings []Wording) {
 
 // A Wording is one condition that a CHECK has had.
 type Wording struct {
+	Check   [16]byte // its id
 	SQL     string
 	Columns []int // It reads these.
 	rule    rule

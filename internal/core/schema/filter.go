@@ -17,20 +17,21 @@ type Filter struct {
 	ID      [16]byte
 	Columns []int // It reads these.
 
-	wording rule    // It has either this,
-	bounded *Column // or this.
+	rule    [16]byte // It is the id of the CHECK or the column, and outlasts the filter.
+	wording rule     // It has either this,
+	bounded *Column  // or this.
 }
 
 func (t *Table) layFilters() {
 	t.Filters = nil
 	for _, each := range t.checks {
 		if last := each.latest(); each.reworded {
-			t.Filters = append(t.Filters, Filter{ID: filterID(each.id, last.meaning()), Columns: t.numbers(last.columns), wording: last})
+			t.Filters = append(t.Filters, Filter{ID: filterID(each.id, last.meaning()), Columns: t.numbers(last.columns), rule: each.id, wording: last})
 		}
 	}
 	for _, c := range t.checkedColumns() {
 		if c.inputBytes != 0 {
-			t.Filters = append(t.Filters, Filter{ID: filterID(c.ID, c.inputBytes), Columns: t.numbers(c.generated.expr.columns), bounded: c})
+			t.Filters = append(t.Filters, Filter{ID: filterID(c.ID, c.inputBytes), Columns: t.numbers(c.generated.expr.columns), rule: c.ID, bounded: c})
 		}
 	}
 }
@@ -57,6 +58,34 @@ func (t *Table) Admits(row []op.Value) bool {
 		}
 	}
 	return true
+}
+
+// LosesFilter reports whether a later state of the table lacks one of its filters, or has changed it.
+func (t *Table) LosesFilter(next *Table) bool {
+	return slices.ContainsFunc(t.Filters, func(f Filter) bool {
+		return !slices.ContainsFunc(next.Filters, func(kept Filter) bool { return kept.ID == f.ID })
+	})
+}
+
+// Releases lists the ids of the CHECKs and the columns whose filters hide a row, provided
+// that none of those hides it in a later state of the table. Others may.
+func (t *Table) Releases(next *Table, row []op.Value) (rules [][16]byte) {
+	for _, f := range t.Filters {
+		if !f.Admits(row) {
+			rules = append(rules, f.rule)
+		}
+	}
+	nextRow := make([]op.Value, len(next.Columns))
+	for n, column := range next.Columns {
+		nextRow[n] = column.Default
+		if was := t.ColumnByID(column.ID); was >= 0 {
+			nextRow[n] = row[was]
+		}
+	}
+	if slices.ContainsFunc(next.Filters, func(f Filter) bool { return slices.Contains(rules, f.rule) && !f.Admits(nextRow) }) {
+		return nil
+	}
+	return rules
 }
 
 // IsFiltered reports whether one of the table's filters reads a column.

@@ -265,6 +265,9 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	}
 	if plan.catalog != nil {
 		r.tables.Forget()
+		if err := r.returnCheck().Change(r.Ledger.Catalog(), plan.catalog); err != nil {
+			return Result{}, err
+		}
 		if err := r.stagePurge(now, plan.catalog); err != nil {
 			return Result{}, err
 		}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -44,13 +43,8 @@ func (r *Replica) stagePurge(now time.Time, next *schema.Catalog) error {
 }
 
 func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition map[string][]merge.Edit, err error) {
-	state, err := r.tables.Flush()
-	if err != nil {
-		return nil, err
-	}
-	defer state.Release()
 	byPartition = map[string][]merge.Edit{}
-	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), t.ID, func(c merge.Conflict) bool {
+	err = r.visitConflicts(t.ID, func(c merge.Conflict) bool {
 		if change, needed := (conflict{c, t, dropped}).purge(); needed {
 			partition, _ := t.PartitionOf(c.Key)
 			byPartition[partition] = append(byPartition[partition], merge.Edit{Change: change})
@@ -60,52 +54,18 @@ func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition m
 	return byPartition, err
 }
 
-// refuseWritesAfterReturn refuses a transaction that writes after a schema change which brings back
-// rows that a filter hid. Its statements have not seen those rows. The tables must show the whole log.
-func (r *Replica) refuseWritesAfterReturn(steps []sandbox.Step) error {
-	for _, step := range steps {
-		if len(step.Edits) == 0 {
-			continue
-		}
-		for _, t := range r.Ledger.Catalog().Tables {
-			returns, err := r.hasReturningRow(t, step.Catalog.TableByID(t.ID))
-			if err != nil {
-				return err
-			}
-			if returns {
-				return fmt.Errorf("%w: this schema change brings back hidden rows of %s, which the writes after it have not seen; commit it first",
-					sandbox.ErrSyntax, t.Name)
-			}
-		}
-	}
-	return nil
+// returnCheck is for a change of the present schema. The tables must show the whole log.
+func (r *Replica) returnCheck() sandbox.ReturnCheck {
+	return sandbox.ReturnCheck{Base: r.Ledger.Catalog(), Conflicts: r.visitConflicts}
 }
 
-// hasReturningRow reports whether a row fails a table's filters, and passes those of its next state, which may be nil.
-func (r *Replica) hasReturningRow(t, next *schema.Table) (found bool, err error) {
-	isGone := func(f schema.Filter) bool {
-		return !slices.ContainsFunc(next.Filters, func(kept schema.Filter) bool { return kept.ID == f.ID })
-	}
-	if next == nil || !slices.ContainsFunc(t.Filters, isGone) {
-		return false, nil
-	}
+func (r *Replica) visitConflicts(table schema.TableID, visit func(merge.Conflict) bool) error {
 	state, err := r.tables.Flush()
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer state.Release()
-	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), t.ID, func(c merge.Conflict) bool {
-		values := make([]op.Value, len(next.Columns))
-		for n, column := range next.Columns {
-			values[n] = column.Default
-			if was := t.ColumnByID(column.ID); was >= 0 {
-				values[n] = c.Values[was]
-			}
-		}
-		found = !t.Admits(c.Values) && next.Admits(values)
-		return !found
-	})
-	return found, err
+	return tables.Conflicts(context.Background(), state, r.Log.Snapshot(), table, visit)
 }
 
 // A conflict is a row that some constraints hide or clear, in a table that is about to lose some.

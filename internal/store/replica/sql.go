@@ -133,6 +133,7 @@ func (s *Snapshot) Affects(reads sandbox.Reads) bool {
 }
 
 // VetSchema fails if the migration to a schema would not work with these rows, or with SQLite.
+// If it needs the hidden rows, it fails with tables.ErrUnflushed unless s comes from Flush.
 func (s *Snapshot) VetSchema(ctx context.Context, text string) error {
 	if _, raises := (&Action{Schema: text}).Raise(); raises {
 		return nil
@@ -149,5 +150,11 @@ func (s *Snapshot) VetSchema(ctx context.Context, text string) error {
 	if err := d.begin(); err != nil {
 		return err
 	}
-	return d.scratch.Migrate(ctx, m.Text)
+	if err := d.scratch.Migrate(ctx, m.Text); err != nil {
+		return err
+	}
+	conflicts := func(table schema.TableID, visit func(merge.Conflict) bool) error {
+		return tables.Conflicts(ctx, s.state, s.log, table, visit)
+	}
+	return sandbox.ReturnCheck{Base: s.view.Catalog, Conflicts: conflicts}.Transaction(d.scratch)
 }

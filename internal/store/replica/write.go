@@ -230,7 +230,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		return result, err
 	}
 	if len(steps) > 0 {
-		if err := r.refuseWritesAfterReturn(steps); err != nil {
+		if err := r.returnCheck().Transaction(d.scratch); err != nil {
 			return Result{}, err
 		}
 		if err := r.stagePurge(now, steps[len(steps)-1].Catalog); err != nil {

@@ -38,6 +38,7 @@ type Scratch struct {
 	changes    *changeSet                 // since then
 	catalog    *schema.Catalog            // with the transaction's schema changes
 	shaped     *schema.Catalog            // what the fork's tables fit
+	ranUnder   []*schema.Catalog          // the changed schemas under which statements have run; see ReturnCheck
 	copies     map[[2]schema.TableID]bool // see plan
 	defersKeys bool                       // PRAGMA defer_foreign_keys is on
 	savepoints []savepoint                // those that are open, outermost first
@@ -96,6 +97,7 @@ func (s *Scratch) Begin() error {
 		s.conn.broken = true // it is simpler to replace than to take back to the first schema
 	}
 	s.catalog, s.shaped, s.done, s.copies = s.version.Catalog, s.version.Catalog, nil, nil
+	s.ranUnder = nil
 	s.changes, s.savepoints = &changeSet{catalog: s.catalog}, s.savepoints[:0]
 	s.aborted = s.mend()
 	if s.aborted == nil {
@@ -198,6 +200,9 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	err = s.conn.guarded(ctx, func() (err error) {
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
+		}
+		if s.running.kind == Read || s.running.kind == Write {
+			s.noteRun()
 		}
 		s.noteCopies(s.running)
 		s.frames = append(s.frames, frame{update: s.running.own})

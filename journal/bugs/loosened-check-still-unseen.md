@@ -1,0 +1,17 @@
+# loosened-check-still-unseen: what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children
+
+**Status:** fixed.
+
+**Found by.** A tester of recent fixes, on real processes.
+
+**How it showed.** A reworded `CHECK` hid a row and its child. `DROP CHECK` and `DROP FOREIGN KEY`, in one transaction or migration, brought back the parent and deleted the child for good. An `UPDATE` that matched only the returning row changed nothing, and a tighter `CHECK` or a new `UNIQUE` hid it again.
+
+**Cause.** Rows return only once the change is saved. The fix of [returning-rows-unseen](returning-rows-unseen.md) refused only a transaction that had changed some other row, and migrations did not go through it.
+
+**Fix.** One check serves transactions, migrations, dry runs and the drafting of proposals (internal/store/sandbox/returning.go). Once a hidden row is let go, it refuses every statement that reads or writes rows, whatever that found, and every schema change that depends on rows: a dropped foreign key or `UNIQUE`, a new `UNIQUE`, an expression that could fail, or another `CHECK`'s new wording.
+
+**Test.** `TestNothingThatDependsOnRowsFollowsTheirReturn` in checks_test.go.
+
+**Cost.** The refusal is wider than it must be: it takes in statements on other tables, and two loosenings of which each brings back its own rows. It comes at the commit, so a query in an open transaction is first answered without those rows. With no row to bring back, nothing is refused.
+
+**Attempts to break it.** None yet.
