@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -314,4 +315,98 @@ func TestACopyWaitsForEveryPeerThatItRemembers(t *testing.T) {
 
 	must(0, errors.Join(r.hub.Resume(), r.hub.AddPeer(must(phone.Status()).Addrs[0]), phone.Ready(t.Context())))
 	must(phone.Op(t.Context(), *own.Op))
+}
+
+// keyOnly makes a folder that has only a device's key.
+func keyOnly(t *testing.T, dir string) string {
+	fresh := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(fresh, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	return fresh
+}
+
+// The relay has the phone's first write, and only the hub has its second.
+func TestADeviceThatIsRestoredFromItsKeyWaitsAsACopyDoes(t *testing.T) {
+	r := newRelayed(t)
+	hub := must(r.hub.Status()).Addrs
+	await(t, r.hub, must(addTask(t, r.phone, "north", "early")))
+	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
+	phone := r.open(r.phoneDir, tidewatch.Options{Peers: hub})
+	must(0, phone.Ready(t.Context()))
+	own := must(addTask(t, phone, "north", "own"))
+	await(t, r.hub, own)
+	must(0, errors.Join(phone.Close(), r.hub.Pause()))
+
+	r.relay = r.open(r.relayDir, tidewatch.Options{Peers: hub})
+	must(0, r.relay.Ready(t.Context()))
+	dir, options := keyOnly(t, r.phoneDir), tidewatch.Options{Peers: slices.Concat(hub, must(r.relay.Status()).Addrs)}
+	phone = r.open(dir, options)
+	eventually(t, "the phone has its first write", func() bool { return must(phone.Status()).Position == must(r.relay.Status()).Position })
+	wantWaiting(t, phone, limit.CatchUpPatience+2*time.Second, "it has yet to")
+	must(0, phone.Close())
+	phone = r.open(dir, options)
+	wantWaiting(t, phone, limit.CatchUpPatience+2*time.Second, "it has yet to")
+
+	must(0, errors.Join(r.hub.Resume(), phone.Ready(t.Context())))
+	must(phone.Op(t.Context(), *own.Op))
+}
+
+func TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	must(0, phone.Close())
+	old, hub := backUp(t, dir), must(c.hub.Status()).Addrs
+	// run opens a folder until it answers.
+	run := func(dir string, o tidewatch.Options) {
+		o.Peers = hub
+		phone = c.open(dir, o)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		must(0, phone.Ready(ctx))
+	}
+	run(dir, tidewatch.Options{})
+	own := must(addTask(t, phone, "south", "own"))
+	await(t, c.hub, own)
+	must(0, phone.Close())
+
+	run(old, tidewatch.Options{Copied: true, Follow: []string{"north"}})
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+	run(old, tidewatch.Options{Follow: []string{"north"}}) // It need not wait for that group again.
+	must(0, phone.Close())
+	phone = c.open(old, tidewatch.Options{Peers: hub})
+	wantWaiting(t, phone, limit.CatchUpPatience+2*time.Second, "is a copy")
+
+	must(0, errors.Join(c.hub.Resume(), phone.Ready(t.Context())))
+	must(phone.Op(t.Context(), *own.Op))
+	if phone.IsPartlyRestored() {
+		t.Error("it still counts as a copy")
+	}
+}
+
+// Only the relay has acknowledged the phone's writes. It comes back from a backup that lacks them.
+func TestASyncDoesNotGoByWhatAPeerAcknowledgedBeforeItLostItsDisk(t *testing.T) {
+	r := newRelayed(t)
+	must(0, errors.Join(r.phone.Close(), r.relay.Close(), r.hub.Pause()))
+	oldRelay := backUp(t, r.relayDir)
+	r.relay = r.open(r.relayDir, tidewatch.Options{})
+	r.openPhone(r.phoneDir)
+	must(0, r.phone.Ready(t.Context()))
+	var last tidewatch.Result
+	for i := range 300 {
+		last = must(addTask(t, r.phone, "north", strconv.Itoa(i)))
+	}
+	eventually(t, "the relay acknowledges the writes", func() bool { return must(r.phone.Status()).Unacknowledged == 0 })
+	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
+
+	r.relay = r.open(oldRelay, tidewatch.Options{})
+	must(0, errors.Join(r.hub.Resume(), r.hub.AddPeer(must(r.relay.Status()).Addrs[0]), r.relay.Ready(t.Context())))
+	r.openPhone(r.phoneDir)
+	var state tidewatch.SyncState
+	for !state.Done {
+		state = must(r.phone.CheckSync(t.Context(), state.Since))
+		time.Sleep(time.Millisecond)
+	}
+	must(0, r.phone.Close())
+	if _, err := r.relay.Op(t.Context(), *last.Op); err != nil {
+		t.Errorf("the sync is done, and the relay lacks the last write: %v", err)
+	}
 }

@@ -10,7 +10,8 @@ type SyncState struct {
 	// Since names the moment that it speaks of.
 	Since uint64 `json:"since"`
 	// Done is true if the replica is synced, shows all that each linked member and each named peer
-	// had then, and has an acknowledgement of each write of its own that peers would take.
+	// had then, and has an acknowledgement of each write of its own that peers would take. That
+	// must have come on a present link, if any linked member reads the write's group.
 	Done bool `json:"done"`
 	// Awaited is the peers that it has yet to catch up with.
 	Awaited []Key `json:"awaited"`
@@ -89,3 +90,7 @@ func (db *DB) changeConditions(change func(*conditions)) error {
 	db.conditions.current = next
 	return nil
 }
+
+// IsPartlyRestored reports whether the folder is a copy that has caught up only with [Options.Follow],
+// and so may still lack what this device wrote in its other groups.
+func (db *DB) IsPartlyRestored() bool { return db.node.Load().IsPartlyRestored() }

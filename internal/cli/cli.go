@@ -157,6 +157,9 @@ func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.
 	case err != nil || c.Local == nil:
 	case client.IsCopy(g.dir):
 		g.guardCopy(c)
+	case c.Local.IsPartlyRestored():
+		client.MarkOrigin(g.dir)
+		g.guardCopy(c)
 	default:
 		client.MarkOrigin(g.dir)
 	}
@@ -175,7 +178,7 @@ func (g *globals) guardCopy(c *client.Client) {
 		if confirmedAt.Load() != 0 {
 			return nil
 		}
-		err := g.confirmCopy(ctx)
+		err := g.confirmCopy(ctx, c.Local)
 		if err == nil {
 			confirmedAt.Store(position())
 		}
@@ -192,8 +195,8 @@ const copyWarning = "this folder has been copied or restored. If the original ha
 	"forks this device's history, and at five branches its work is cancelled"
 
 // confirmCopy asks before the first write from a folder that was copied, or warns if it cannot ask.
-func (g *globals) confirmCopy(ctx context.Context) error {
-	if !client.IsCopy(g.dir) {
+func (g *globals) confirmCopy(ctx context.Context, db *tidewatch.DB) error {
+	if !client.IsCopy(g.dir) && !db.IsPartlyRestored() {
 		return nil
 	}
 	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync.\n", copyWarning)

@@ -108,13 +108,28 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	return news
 }
 
-// takeBack forgets what a peer has acknowledged in a group, and reports whether any of that was the device's own.
+// takeBack forgets what a peer has acknowledged and lacks, and reports whether any of that was the device's own.
 func (b *ackBook) takeBack(r engine.Retraction) (news bool) {
-	b.marks = slices.DeleteFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == r.Peer && m.Scope.Has(r.Group) })
+	for i, m := range b.marks {
+		if m.Key == r.Peer && m.Scope.Has(r.Group) {
+			b.marks[i].Acked = min(m.Acked, max(r.From, 1)-1)
+		}
+	}
+	isKept := func(i history.Index) bool { return i < r.From }
+	isLost := func(a ack) bool { return a.Peer == r.Peer && !isKept(a.index) }
 	for chain, acks := range b.acks {
-		if b.history.PartitionOf(chain) == r.Group {
-			b.acks[chain] = slices.DeleteFunc(acks, func(a ack) bool { return a.Peer == r.Peer })
-			news = news || len(b.acks[chain]) < len(acks)
+		if b.history.PartitionOf(chain) != r.Group || !slices.ContainsFunc(acks, isLost) {
+			continue
+		}
+		news = true
+		b.acks[chain] = slices.DeleteFunc(slices.Clone(acks), isLost)
+		for _, a := range acks {
+			if !isLost(a) {
+				continue
+			}
+			if seq := b.coveredSeq(a.index, isKept); seq > 0 {
+				b.add(r.Peer, b.history.Ancestor(a.index, seq))
+			}
 		}
 	}
 	return news
@@ -243,10 +258,22 @@ func (b *ackBook) unacknowledgedByPartition() map[string]int {
 }
 
 // awaitsAck reports whether a peer may yet acknowledge more of the device's operations. None takes a leftover.
-func (b *ackBook) awaitsAck() bool {
+//
+// Whoever gave an earlier ack may have lost its disk since. So those count only where no linked member reads.
+func (b *ackBook) awaitsAck(linked []engine.PeerStatus) bool {
 	for tip := range b.ownTips {
 		entry := b.history.Entry(tip)
-		acked := b.coveredSeq(tip, func(i history.Index) bool { return b.anyCovers(b.acks[entry.Author], i) })
+		partition := b.history.PartitionOf(entry.Author)
+		isRead, markedUpTo := false, history.Index(0)
+		for _, p := range linked {
+			isRead = isRead || p.Member && p.Reads.Has(partition)
+			if p.Scope.Has(partition) {
+				markedUpTo = max(markedUpTo, p.Acked)
+			}
+		}
+		acked := b.coveredSeq(tip, func(i history.Index) bool {
+			return b.anyCovers(b.acks[entry.Author], i) && (!isRead || i <= markedUpTo)
+		})
 		if acked < entry.Seq && !b.history.Entry(b.history.Ancestor(tip, acked+1)).Leftover {
 			return true
 		}

@@ -8,6 +8,8 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 func TestAcknowledgementsOutlastTheLinkAndTheRun(t *testing.T) {
@@ -73,5 +75,30 @@ func TestAWriteThatWasCancelledBeforeItWasSentIsNotAcknowledged(t *testing.T) {
 	b.eventually("a has acknowledged all that b sent", func() bool { return len(must(b.Op(b.ctx(), later)).AckedBy) == 1 })
 	if acked := must(b.Op(b.ctx(), unsent)).AckedBy; len(acked) > 0 || must(b.Status()).Unacknowledged != 1 {
 		t.Errorf("it is acknowledged by %v", acked)
+	}
+}
+
+func TestAPeerThatLacksAWriteLosesItsAcknowledgementFromThereOn(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	kept, lost, later := a.note("a"), a.note("b"), a.note("c")
+	a.eventually("b has saved a's writes", func() bool { return must(a.Status()).Unacknowledged == 0 })
+	b.Close()
+	a.eventually("a has no peer", func() bool { return len(must(a.Status()).Peers) == 0 })
+
+	a.mu.Lock()
+	acks, silent := a.peers.acks, engine.PeerStatus{Key: op.Key{1}, Member: true, Reads: wire.Everything}
+	if acks.awaitsAck(nil) || !acks.awaitsAck([]engine.PeerStatus{silent}) {
+		t.Error("an old acknowledgement should count only where no linked member reads")
+	}
+	acks.takeBack(engine.Retraction{Peer: b.key, From: a.history.Find(lost)})
+	a.mu.Unlock()
+	for id, want := range map[op.ID]int{kept: 1, lost: 0, later: 0} {
+		if got := must(a.Op(a.ctx(), id)).AckedBy; len(got) != want {
+			t.Errorf("acknowledged by %v, want %d", got, want)
+		}
+	}
+	if got := must(a.Status()).Unacknowledged; got != 2 {
+		t.Errorf("%d writes are unacknowledged", got)
 	}
 }

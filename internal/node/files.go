@@ -182,9 +182,9 @@ func (n *Node) noteRestore(own []op.ID) error {
 	n.mu.Lock()
 	w := &n.peers
 	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
-	isNews := !w.restored && !n.readiness.get().isCut() && slices.ContainsFunc(own, isLacking)
+	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && slices.ContainsFunc(own, isLacking)
 	if isNews {
-		w.restored = true
+		w.restored, w.vouched = true, nil
 		n.readiness.update(func(s *readyState) { s.copied = s.copied || w.knewPeers && !s.waited })
 	}
 	n.mu.Unlock()

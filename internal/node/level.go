@@ -18,7 +18,8 @@ type SyncState struct {
 	// Since names that moment.
 	Since uint64 `json:"since"`
 	// Done is true if the replica is synced, shows all that each linked member and each named peer
-	// had then, and has an acknowledgement of each write of its own that peers would take.
+	// had then, and has an acknowledgement of each write of its own that peers would take. That
+	// must have come on a present link, if any linked member reads the write's partition.
 	Done bool `json:"done"`
 	// Awaited is the peers that it has yet to catch up with.
 	Awaited []op.Key `json:"awaited"`
@@ -77,7 +78,7 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 	}
 	n.noteAcks(time.Now(), peers)
 	isLevel := len(state.Awaited)+len(state.Unreached) == 0
-	state.Done = isLevel && n.CatchingUp() == nil && n.synced() && !n.peers.acks.awaitsAck()
+	state.Done = isLevel && n.CatchingUp() == nil && n.synced() && !n.peers.acks.awaitsAck(peers)
 	if state.Done {
 		heads = n.history.AppendIDs(nil, n.history.Heads())
 	}

@@ -38,6 +38,7 @@ type savedPeers struct {
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 
 	Restored   bool                 `json:"restored,omitempty"`    // see peerWatch
+	Vouched    []string             `json:"vouched,omitempty"`     // see peerWatch
 	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
@@ -61,8 +62,10 @@ type peerWatch struct {
 	saving  chan struct{}    // wakes rememberPeers
 
 	knewPeers bool // when it started
-	// restored is set from when a file brings operations of this device's that the log lacked, until the replica has caught up.
+	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
 	restored bool
+	// vouched is the groups in which it has caught up meanwhile, in runs that followed only those.
+	vouched []string
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
@@ -116,7 +119,8 @@ func (n *Node) watchPeers(damaged bool) {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
-	n.peers.knewPeers, n.peers.restored, n.peers.writing = knowsPeers, saved.Restored, new(sync.Mutex)
+	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
+	isCopy := n.recallRestore(saved)
 	patience := limit.CatchUpPatience
 	if n.config.Offline {
 		patience = 0
@@ -132,7 +136,7 @@ func (n *Node) watchPeers(damaged bool) {
 		n.peers.doubt = doubt{level: wire.MaxDoubt, remembered: saved.Keepers}
 	}
 	n.readiness.update(func(s *readyState) {
-		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, n.config.Copied || saved.Restored
+		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, isCopy
 		s.skippedWait = !alone && n.config.Offline && !n.config.AcceptOldDisk
 	})
 	n.engine.SetRounds(n.peers.gate.rounds)
@@ -146,6 +150,11 @@ func (n *Node) watchPeers(damaged bool) {
 	n.noteLeftOut()
 	n.peers.lastWrite = saved.LastWrite
 	n.replica.Ledger.RecallLastWrite(saved.LastWrite)
+	if n.config.Copied && n.peers.restored { // The owner stops saying so once this run has caught up.
+		if err := n.savePeers(true); err != nil {
+			n.peers.unsaid = true
+		}
+	}
 	n.busy.Go(n.rememberPeers)
 }
 
@@ -193,7 +202,7 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, LastWrite: w.lastWrite,
+		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, LastWrite: w.lastWrite, Vouched: w.vouched,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {
@@ -204,6 +213,7 @@ func (w *peerWatch) toSave() savedPeers {
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
+	n.noteRegained()
 	w, was := &n.peers, n.readiness.get()
 	w.changed = n.engine.TakeNews() || w.changed
 	if due := w.reviewed.Add(time.Second); w.gate == nil && n.synced() && !w.changed && now.Before(due) {
@@ -233,9 +243,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		return now
 	}
-	if w.restored && next.waited && (next.caughtUp || n.config.AcceptOldDisk) {
-		w.restored, w.unsaid = false, true
-	}
+	n.reviewRestore(next)
 	if next.waited && next.caughtUp {
 		w.gate = nil
 	}

@@ -1,28 +1,35 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // This file has how a device that drops a group takes back what it has acknowledged there.
 // A peer remembers acknowledgements after the link has closed, so it is told on every later link too.
+// A peer that has lost its disk cannot know what it had acknowledged, but it shows that by what it pulls.
 
 // A Retraction is a peer's word that it no longer holds what it has acknowledged in a group.
 type Retraction struct {
 	Peer  op.Key
 	Group string
+	// From is the first operation that it lacks there, or zero if it has dropped the group.
+	From dag.Index
 }
 
 // retracting is a link's part in that.
 type retracting struct {
 	droppedTold []string // the groups of which the peer has been told
 	droppedSeen int      // the number of the peer's Dropped messages
+	// firstPulled has the earliest operation that the peer has pulled in each partition.
+	firstPulled map[string]dag.Index
 }
 
 // SetDropped names the groups in which this replica takes back its acknowledgements. Each
@@ -39,8 +46,12 @@ func (e *Engine) SetDropped(now time.Time, groups []string) {
 func Receipt(group string) *Question { return Confirmation(group, []op.ID{{}}) }
 
 // TakeRetractions returns those that have come since the last call.
-func (e *Engine) TakeRetractions() []Retraction {
-	taken := e.retractions
+func (e *Engine) TakeRetractions() (taken []Retraction) {
+	for r, from := range e.retractions {
+		r.From = from
+		taken = append(taken, r)
+	}
+	slices.SortFunc(taken, func(a, b Retraction) int { return cmp.Or(a.Peer.Compare(b.Peer), cmp.Compare(a.Group, b.Group)) })
 	e.retractions = nil
 	return taken
 }
@@ -66,7 +77,33 @@ func (l *link) onDropped(m *wire.Dropped) error {
 	if l.droppedSeen > wire.MaxGroups || m.Group == schema.Root {
 		return errors.New("too many dropped groups, or the root among them")
 	}
-	l.engine.retractions = append(l.engine.retractions, Retraction{l.peer.Key, m.Group})
+	l.engine.retract(Retraction{Peer: l.peer.Key, Group: m.Group})
 	l.engine.news = true
 	return nil
+}
+
+// retract keeps a retraction for TakeRetractions, which has only one for each peer and partition.
+func (e *Engine) retract(r Retraction) {
+	key := Retraction{Peer: r.Peer, Group: r.Group}
+	if from, found := e.retractions[key]; found && from <= r.From {
+		return
+	}
+	if e.retractions == nil {
+		e.retractions = map[Retraction]dag.Index{}
+	}
+	e.retractions[key] = r.From
+}
+
+// notePulled takes a pull of an operation as the peer's word that it lacks that.
+func (l *link) notePulled(i dag.Index) {
+	e := l.engine
+	partition := e.history.PartitionOf(e.history.Entry(i).Author)
+	if first, found := l.firstPulled[partition]; found && first <= i {
+		return
+	}
+	if l.firstPulled == nil {
+		l.firstPulled = map[string]dag.Index{}
+	}
+	l.firstPulled[partition] = i
+	e.retract(Retraction{l.peer.Key, partition, i})
 }

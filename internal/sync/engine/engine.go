@@ -106,8 +106,9 @@ type Engine struct {
 	doubt     uint64 // see SetDoubt
 	probes    uint64 // the number of the latest Probe
 
-	dropped     []string     // see SetDropped
-	retractions []Retraction // see TakeRetractions
+	dropped     []string                 // see SetDropped
+	retractions map[Retraction]dag.Index // the From of each, for TakeRetractions
+	regained    []string                 // see TakeRegained
 
 	links    []*link // oldest first
 	byNumber [missing.MaxLinks]*link
@@ -293,6 +294,9 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 	e.observed = i
 	e.traffic.admitted++
 	entry := e.history.Entry(i)
+	if e.history.KeyOf(entry.Author) == e.config.Key {
+		e.noteRegained(e.history.PartitionOf(entry.Author))
+	}
 	e.directory.Update()
 	listers := 0
 	for _, l := range e.links {

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
@@ -290,4 +291,16 @@ func TestQuietReplicasThatDifferOpenTheirListsAgain(t *testing.T) {
 	}
 	a.Import(ghost)
 	atMost(t, "until it is found", net.Spread(time.Minute, ghost, b), 2*limit.QuietAfter)
+}
+
+func TestAPullTakesBackWhatThePeerOnceAcknowledged(t *testing.T) {
+	ops := chainOf(syncnet.NewAuthor("author"), 100)
+	net := syncnet.New(t, syncnet.Lossless)
+	sender, restored := net.Add(ops...), net.Add(ops[:40]...)
+	net.Link(sender, restored)
+	net.Spread(time.Minute, last(ops), restored)
+	want := engine.Retraction{Peer: restored.Author.Key(), From: sender.Find(ops[40].Op().ID)}
+	if got := sender.Engine.TakeRetractions(); len(got) != 1 || got[0] != want {
+		t.Errorf("the retractions are %v, want %v", got, want)
+	}
 }

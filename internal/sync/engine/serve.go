@@ -145,6 +145,7 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 			l.close(fmt.Errorf("reading the log for a peer: %w", err))
 			return
 		}
+		l.notePulled(next)
 		l.out.set(frame)
 		l.count(backlog)
 		if backlog {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -197,4 +198,17 @@ func (l *link) provedOurs() bool {
 		l.signed = nil
 	}
 	return l.signed != nil
+}
+
+// TakeRegained lists the partitions in which peers have brought operations of this device's own key since the last call.
+func (e *Engine) TakeRegained() []string {
+	taken := e.regained
+	e.regained = nil
+	return taken
+}
+
+func (e *Engine) noteRegained(partition string) {
+	if !slices.Contains(e.regained, partition) {
+		e.regained = append(e.regained, partition)
+	}
 }

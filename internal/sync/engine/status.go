@@ -44,6 +44,8 @@ type PeerStatus struct {
 	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
 	Acked dag.Index
 	Scope wire.Scope
+	// Reads is what it asks for of what it may read here, if it is a member.
+	Reads wire.Scope
 }
 
 // Peers describes every link.
@@ -70,6 +72,9 @@ func (l *link) status() PeerStatus {
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(l.permit.scope),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
+	}
+	if l.permit.member {
+		status.Reads = l.permit.scope.Intersect(l.wants)
 	}
 	if status.ProvedOwn {
 		status.Proof = *l.signed

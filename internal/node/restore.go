@@ -1,0 +1,75 @@
+package node
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file has how a replica remembers that its folder is old, and so may lack what the device wrote later.
+// It learns that from its owner, from an import (noteRestore), or from a peer that brings its own operations.
+// It waits as a copy in each run until it has caught up. A run that is narrowed to some groups settles only those.
+
+// isWhollyRestored reports whether the folder is known to be old, and has been brought up to date in no group.
+func (w *peerWatch) isWhollyRestored() bool { return w.restored && len(w.vouched) == 0 }
+
+// hasVouched reports whether the replica has caught up in all of some groups since it was restored.
+func (w *peerWatch) hasVouched(groups []string) bool {
+	return !slices.ContainsFunc(groups, func(group string) bool { return !slices.Contains(w.vouched, group) })
+}
+
+// recallRestore takes in what the last run knew, and reports whether this one must wait as a copy.
+func (n *Node) recallRestore(saved savedPeers) (isCopy bool) {
+	w, only := &n.peers, n.replica.Ledger.Narrowed()
+	if n.config.Copied {
+		w.restored = saved.Restored || len(only) > 0
+		return true
+	}
+	w.restored, w.vouched = saved.Restored, saved.Vouched
+	isSettled := len(only) > 0 && w.hasVouched(only)
+	return w.restored && !isSettled
+}
+
+// noteRegained makes a copy of a replica that is still waiting, once a peer has brought it an operation
+// of its own. A log that was cut, and a group that was dropped, have their own accounts of what they lack.
+func (n *Node) noteRegained() {
+	w := &n.peers
+	regained := slices.DeleteFunc(n.engine.TakeRegained(), func(partition string) bool {
+		_, wasDropped := w.ownDropped[partition]
+		return wasDropped
+	})
+	if len(regained) == 0 {
+		return
+	}
+	if s := n.readiness.get(); s.waited || !s.wary || s.copied || s.isCut() {
+		return
+	}
+	w.restored, w.vouched, w.unsaid = true, nil, true
+	w.doubt.level = wire.MaxDoubt // It may have become sure by the rules for an ordinary replica.
+	n.readiness.update(func(s *readyState) { s.copied = true })
+}
+
+// reviewRestore forgets that the folder was old, as far as this run has made up for that.
+func (n *Node) reviewRestore(s readyState) {
+	w := &n.peers
+	if !w.restored || !s.waited || !s.caughtUp && !n.config.AcceptOldDisk {
+		return
+	}
+	if only := n.replica.Ledger.Narrowed(); len(only) > 0 && !n.config.AcceptOldDisk {
+		if !w.hasVouched(only) {
+			w.vouched = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.vouched, only))))
+			w.unsaid = true
+		}
+		if granted := n.replica.Ledger.Access(n.key); granted.All || !w.hasVouched(granted.Groups) {
+			return
+		}
+	}
+	w.restored, w.vouched, w.unsaid = false, nil, true
+}
+
+// IsPartlyRestored reports whether the folder is a copy that has caught up only in some of its groups.
+func (n *Node) IsPartlyRestored() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.peers.vouched) > 0
+}
