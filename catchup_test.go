@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -408,5 +410,107 @@ func TestASyncDoesNotGoByWhatAPeerAcknowledgedBeforeItLostItsDisk(t *testing.T) 
 	must(0, r.phone.Close())
 	if _, err := r.relay.Op(t.Context(), *last.Op); err != nil {
 		t.Errorf("the sync is done, and the relay lacks the last write: %v", err)
+	}
+}
+
+// Only the hub and the phone have the last two writes, and the first of those decays on the phone.
+func TestAPeerThatHasGivenUpDoesNotVouchForACutLog(t *testing.T) {
+	r := newRelayed(t)
+	hub := must(r.hub.Status()).Addrs
+	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
+	phone := r.open(r.phoneDir, tidewatch.Options{Peers: hub})
+	must(0, phone.Ready(t.Context()))
+	await(t, phone, must(addTask(t, r.hub, "north", decaying)))
+	own := must(addTask(t, phone, "north", "own"))
+	eventually(t, "the hub acknowledges the write", func() bool { return must(phone.Status()).Unacknowledged == 0 })
+	must(0, errors.Join(phone.Close(), r.hub.Pause()))
+	decay(r.phoneDir, decaying)
+	must(0, os.Remove(filepath.Join(r.phoneDir, "tables.db"))) // so that the start reads the whole log
+
+	r.relay = r.open(r.relayDir, tidewatch.Options{Peers: hub})
+	must(0, r.relay.Ready(t.Context()))
+	r.openPhone(r.phoneDir)
+	wantWaiting(t, r.phone, 3*limit.CatchUpPatience+2*time.Second, r.hub.Key().Short())
+
+	must(0, errors.Join(r.hub.Resume(), r.hub.AddPeer(must(r.phone.Status()).Addrs[0]), r.phone.Ready(t.Context())))
+	eventually(t, "the phone has its write again", func() bool { return second(r.phone.Op(t.Context(), *own.Op)) == nil })
+}
+
+// stallingProxy passes one connection on to an address, but only the first so many bytes of what comes back.
+func stallingProxy(t *testing.T, to string, most int64) (addr string) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		near, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer near.Close()
+		far, err := net.Dial("tcp", to)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go io.CopyN(near, far, most)
+		io.Copy(far, near)
+	}()
+	return listener.Addr().String()
+}
+
+func TestAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory(t *testing.T) {
+	const notes, noteBytes = 200, 4000
+	dir, phoneDir := t.TempDir(), t.TempDir()
+	t.Parallel()
+	c := &county{t: t, id: must(tidewatch.Init(dir, clerksNotes))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	c.grant(must(tidewatch.DeviceKey(phoneDir)), "clerk", "*")
+	for i := range notes {
+		addNote(t, c.hub, i, strings.Repeat("x", noteBytes))
+	}
+	hub := must(c.hub.Status()).Addrs[0]
+	options := tidewatch.Options{Peers: []string{stallingProxy(t, hub, notes*noteBytes/2)}}
+	var phone *tidewatch.DB
+	for run := range 2 {
+		if run > 0 {
+			must(0, phone.Close())
+		}
+		phone = c.open(phoneDir, options)
+		eventually(t, "the phone has some notes", func() bool { return must(phone.Status()).Position > 10 })
+		brief, cancel := context.WithTimeout(t.Context(), limit.CatchUpPatience+3*time.Second)
+		defer cancel()
+		if phone.Ready(brief) == nil {
+			t.Fatalf("in run %d it answers with %d operations", run, must(phone.Status()).Position)
+		}
+	}
+	must(0, errors.Join(phone.AddPeer(hub), phone.Ready(t.Context())))
+	wantRows(t, `[[200]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
+
+// The first of two writes that no peer has decays, so the second waits in the salvage file.
+func TestASyncIsNotDoneWhileOwnWritesAreCutFromTheLog(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	must(0, phone.Pause())
+	must(addTask(t, phone, "north", decaying))
+	must(addTask(t, phone, "north", "stranded"))
+	must(0, phone.Close())
+	decay(dir, decaying)
+	must(0, os.Remove(filepath.Join(dir, "tables.db"))) // so that the start reads the whole log
+
+	phone = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	var state tidewatch.SyncState
+	eventually(t, "the phone is level with the hub", func() bool {
+		s, err := phone.Status()
+		if err != nil || !s.Synced {
+			return false
+		}
+		state = must(phone.CheckSync(t.Context(), state.Since))
+		return len(state.Awaited) == 0
+	})
+	for range 100 {
+		if must(phone.CheckSync(t.Context(), state.Since)).Done {
+			t.Fatalf("the sync is done, with %d unacknowledged", must(phone.Status()).Unacknowledged)
+		}
+		time.Sleep(20 * time.Millisecond)
 	}
 }

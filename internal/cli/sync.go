@@ -159,6 +159,9 @@ func stalledAt(s tidewatch.Status, state tidewatch.SyncState, patience time.Dura
 		message := fmt.Sprintf("no peer has answered at %s for %s; see that one is serving", state.Unreached[0], patience)
 		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
 	}
+	if s.Synced && s.Reason != "" {
+		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: "this device is not in sync: " + s.Reason}
+	}
 	return stalled(s, patience)
 }
 

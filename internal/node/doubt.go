@@ -29,7 +29,7 @@ import (
 type doubt struct {
 	level      int      // what the replica states; zero for good once it is sure
 	remembered []op.Key // the peers of its last run that had acknowledged something
-	isCopy     bool
+	isCopy     bool     // or its log was cut, which comes to the same
 
 	accompanied streak // of having enough company
 	seconded    streak // of being level with two members who miss no peer of their own

@@ -33,8 +33,11 @@ type gate struct {
 	// stays shut until a member has vouched for the root and for each group. Some groups may have
 	// nobody in them, so if followsAll is set it is enough to have reached every peer that it knows of.
 	isOld, followsAll bool
-	// isInDoubt is set while it is a copy that may lack what an absent peer has. The gate then stays shut.
+	// isInDoubt is set while such a disk may lack what an absent peer has. The gate then stays shut.
 	isInDoubt bool
+	// isFilling is set while the disk began empty, and has only what peers have brought so far. The
+	// gate then stays shut until it has had all that some member had.
+	isFilling bool
 
 	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
 	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
@@ -167,12 +170,12 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 	missesPeer := unreached > 0 || len(g.expected) > 0 || g.hasUnfinishedPeer(peers, unfed)
 	isVouchedFor := g.synced && (len(unfed) == 0 || g.followsAll && !missesPeer)
 	mayLackOwn := g.isInDoubt || g.lacksProvedWrite()
-	mustWait := g.isOld && !isVouchedFor || mayLackOwn
+	mustWait := g.isOld && !isVouchedFor || mayLackOwn || g.holdsOnlyPart()
 	if g.synced && !mustWait && g.vouchedAt.IsZero() {
 		g.vouchedAt = now
 	}
 	wait(g.awaitVouchers(now, peers, unfed, mustWait))
-	if isFetching || mayLackOwn || mustWait && missesPeer {
+	if isFetching || mayLackOwn || g.holdsOnlyPart() || mustWait && missesPeer {
 		g.rounds = wire.MaxRounds
 	}
 	g.lagsUntil = time.Time{}
@@ -201,6 +204,16 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 
 // lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
+
+// holdsOnlyPart reports whether a disk that began empty has yet to have all that any member had.
+func (g *gate) holdsOnlyPart() bool {
+	for _, w := range g.waits {
+		if w.done && w.known {
+			return false
+		}
+	}
+	return g.isFilling
+}
 
 // delivering lists the peers that the gate is waiting for because they deliver.
 func (g *gate) delivering(now time.Time) (keys []op.Key) {

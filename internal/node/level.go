@@ -78,7 +78,9 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 	}
 	n.noteAcks(time.Now(), peers)
 	isLevel := len(state.Awaited)+len(state.Unreached) == 0
-	state.Done = isLevel && n.CatchingUp() == nil && n.synced() && !n.peers.acks.awaitsAck(peers)
+	// Writes that were cut from the log, and are not back, have no acknowledgement to wait for.
+	isSafe := !n.readiness.get().lacksOwn && !n.peers.acks.awaitsAck(peers)
+	state.Done = isLevel && n.CatchingUp() == nil && n.synced() && isSafe
 	if state.Done {
 		heads = n.history.AppendIDs(nil, n.history.Heads())
 	}

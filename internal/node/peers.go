@@ -39,6 +39,7 @@ type savedPeers struct {
 
 	Restored   bool                 `json:"restored,omitempty"`    // see peerWatch
 	Vouched    []string             `json:"vouched,omitempty"`     // see peerWatch
+	Filling    bool                 `json:"filling,omitempty"`     // see peerWatch
 	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
@@ -66,6 +67,8 @@ type peerWatch struct {
 	restored bool
 	// vouched is the groups in which it has caught up meanwhile, in runs that followed only those.
 	vouched []string
+	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until the gate has opened.
+	filling, wasEmpty bool
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
@@ -120,6 +123,7 @@ func (n *Node) watchPeers(damaged bool) {
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
+	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0
 	isCopy := n.recallRestore(saved)
 	patience := limit.CatchUpPatience
 	if n.config.Offline {
@@ -202,7 +206,7 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, LastWrite: w.lastWrite, Vouched: w.vouched,
+		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, LastWrite: w.lastWrite, Vouched: w.vouched, Filling: w.filling,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {
@@ -274,7 +278,7 @@ func (n *Node) reviewDoubt(now time.Time, peers []engine.PeerStatus, s readyStat
 	if d.level == 0 {
 		return false
 	}
-	d.isCopy = !s.waited && s.wary && s.copied
+	d.isCopy = s.waitsAsOld()
 	d.remembered = slices.DeleteFunc(d.remembered, n.isRevoked)
 	d.review(now, peers, n.unreached(), n.following.Load().groups)
 	return n.engine.SetDoubt(d.level)
@@ -334,6 +338,8 @@ func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
 		return "it has yet to reach an address that it was given"
 	case g.isInDoubt && len(peers) > 0:
 		return "its peers have yet to catch up with peers of their own"
+	case g.holdsOnlyPart() && len(g.delivering(now)) == 0:
+		return "it has only a part of the database, and no peer is bringing the rest; to go on with that, start with --accept-old-disk"
 	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
 		return list(g.delivering(now)) + " is still delivering; if that is not to be trusted, start with --accept-old-disk"
 	}
@@ -354,8 +360,9 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
 	g.unsynced, g.followsAll = following.unsynced, following.All
 	g.isWary = !s.waited && s.wary
-	g.isOld = g.isWary && (s.copied || s.damaged)
-	g.isInDoubt = g.isWary && s.copied && n.peers.doubt.level > 0
+	g.isOld = s.waitsAsOld()
+	g.isInDoubt = g.isOld && n.peers.doubt.level > 0
+	g.isFilling = g.isWary && n.noteFilling(peers)
 	n.reviewProofs(peers)
 	again = g.review(now, peers, unreached, held)
 	s.awaited = n.whyWaiting(now, peers)

@@ -50,6 +50,9 @@ type readyState struct {
 // isCut reports whether the log may lack something that it had, and that no peer is going to bring.
 func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
 
+// waitsAsOld reports whether the replica is waiting for its peers, and knows that its disk lacks what it may once have had.
+func (s readyState) waitsAsOld() bool { return !s.waited && s.wary && (s.copied || s.damaged) }
+
 // whole reports whether the replica holds all that its key wrote in earlier runs, as far as it can tell.
 func (s readyState) whole() bool { return s.waited && (s.caughtUp || s.alone) && !s.damaged }
 
@@ -92,7 +95,7 @@ func (n *Node) CatchingUp() error {
 	case n.life.Err() != nil:
 		return context.Cause(n.life)
 	case s.damaged && !s.salvaged:
-		return errRepairing
+		return s.explain(errRepairing)
 	case s.waited:
 		return nil
 	case n.shown.position() == 0:

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -49,9 +50,23 @@ func (n *Node) noteRegained() {
 	n.readiness.update(func(s *readyState) { s.copied = true })
 }
 
+// noteFilling reports whether the folder began empty, and has only what peers have brought so far.
+// A device that knows itself to be revoked will be brought no more.
+func (n *Node) noteFilling(peers []engine.PeerStatus) bool {
+	w := &n.peers
+	hasBrought := func(p engine.PeerStatus) bool { return p.Fetched > 0 }
+	if w.wasEmpty && !w.filling && slices.ContainsFunc(peers, hasBrought) {
+		w.filling, w.unsaid = true, true
+	}
+	return w.filling && !n.isRevoked(n.key)
+}
+
 // reviewRestore forgets that the folder was old, as far as this run has made up for that.
 func (n *Node) reviewRestore(s readyState) {
 	w := &n.peers
+	if w.filling && s.waited && (s.wary || n.config.AcceptOldDisk) {
+		w.filling, w.unsaid = false, true
+	}
 	if !w.restored || !s.waited || !s.caughtUp && !n.config.AcceptOldDisk {
 		return
 	}

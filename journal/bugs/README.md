@@ -277,6 +277,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [csv-upgrade-changes-values](csv-upgrade-changes-values.md): the documented way across a change of format silently changed values †
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired †
+- [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced` †
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
 - [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md): after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again
@@ -297,6 +298,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that had been dropped had no `results`
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
+- [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused †
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent †
@@ -432,6 +434,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
+- [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did †
+- [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage` †
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
 - [sync-trusts-stale-ack](sync-trusts-stale-ack.md): `tidewatch sync` ended well though its peer had lost the device's writes †
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written

@@ -1,0 +1,18 @@
+# empty-disk-answers-part: a replica that came back with an empty disk answered from a part of the history, if its peer paused
+
+**Status:** fixed.
+
+**Found by.** A tester who recorded what clients were told while real processes failed.
+
+**How it showed.** A replica that had counted 3,000 rows lost its disk, and started from its key. Its peer was paused for 7 s during the download. It then said that it was ready, and counted 511, with `"synced": false`.
+
+**Cause.** It gave up on a peer that had stalled, as a replica with a good disk does. Only a proof of a write of its own kept it waiting.
+
+**Fix.** Once peers have begun to fill a folder that was empty at the start, it waits until it has had all that some member had. It remembers that in `peers.json`, which is written beside the log and not before it.
+That member may carry only the root. A group whose carrier has stalled is then still answered from, and is named as unsynced.
+
+**Test.** `TestAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory` in catchup_test.go fails without the fix with "in run 0 it answers".
+
+**Cost.** Availability: a device whose first download is cut off answers only `stale` reads until it meets a member again, or is started with `--accept-old-disk`. A field in `peers.json`.
+
+**Attempts to break it.** None yet.
