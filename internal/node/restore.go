@@ -31,15 +31,12 @@ func (n *Node) recallRestore(saved savedPeers) (isCopy bool) {
 	return w.restored && !isSettled
 }
 
-// noteRegained makes a copy of a replica that is still waiting, once a peer has brought it an operation
-// of its own. A log that was cut, and a group that was dropped, have their own accounts of what they lack.
+// noteRegained makes a copy of a replica that began empty and is still waiting, once a peer has brought it an
+// operation of its own. It has been restored from its key. A log that was cut has its own account of what it lacks.
 func (n *Node) noteRegained() {
 	w := &n.peers
-	regained := slices.DeleteFunc(n.engine.TakeRegained(), func(partition string) bool {
-		_, wasDropped := w.ownDropped[partition]
-		return wasDropped
-	})
-	if len(regained) == 0 {
+	hasRegained, beganEmpty := n.engine.TakeRegained(), w.wasEmpty || w.filling
+	if !hasRegained || !beganEmpty {
 		return
 	}
 	if s := n.readiness.get(); s.waited || !s.wary || s.copied || s.isCut() {

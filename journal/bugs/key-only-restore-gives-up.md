@@ -8,11 +8,12 @@
 
 **Cause.** The fixes of [given-up-peer-vouches](given-up-peer-vouches.md) and [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md) made a replica wait as a copy only on its owner's word, or after an import.
 
-**Fix.** A replica that is still waiting becomes a copy when a peer brings it an operation of its own key, unless its log was cut or it had dropped that group. It remembers that in `peers.json`.
+**Fix.** A replica that began empty, and is still waiting, becomes a copy when a peer brings it an operation of its own key. It remembers that in `peers.json`.
 The file is written beside the log and not before it, so a crash in those milliseconds forgets it. A device none of whose writes is with a peer that it reaches cannot be told from a new one.
+At first any folder became a copy in that way. A random run with groups, which restores old folders without saying so, then hung while a device waited, so that was taken back. An old folder that is not known for a copy waits as before, for the writes that members prove.
 
 **Test.** `TestADeviceThatIsRestoredFromItsKeyWaitsAsACopyDoes` in catchup_test.go fails without the fix with "the copy takes writes without its own acknowledged one".
 
-**Cost.** Availability: such a device waits for every address that it is given, as a copy does. So does one whose stolen key has written while it was off.
+**Cost.** Availability: such a device waits for every address that it is given, as a copy does.
 
 **Attempts to break it.** None yet.

@@ -108,7 +108,7 @@ type Engine struct {
 
 	dropped     []string                 // see SetDropped
 	retractions map[Retraction]dag.Index // the From of each, for TakeRetractions
-	regained    []string                 // see TakeRegained
+	regained    bool                     // see TakeRegained
 
 	links    []*link // oldest first
 	byNumber [missing.MaxLinks]*link
@@ -294,9 +294,7 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 	e.observed = i
 	e.traffic.admitted++
 	entry := e.history.Entry(i)
-	if e.history.KeyOf(entry.Author) == e.config.Key {
-		e.noteRegained(e.history.PartitionOf(entry.Author))
-	}
+	e.regained = e.regained || e.history.KeyOf(entry.Author) == e.config.Key
 	e.directory.Update()
 	listers := 0
 	for _, l := range e.links {

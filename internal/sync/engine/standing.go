@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -200,15 +199,9 @@ func (l *link) provedOurs() bool {
 	return l.signed != nil
 }
 
-// TakeRegained lists the partitions in which peers have brought operations of this device's own key since the last call.
-func (e *Engine) TakeRegained() []string {
-	taken := e.regained
-	e.regained = nil
-	return taken
-}
-
-func (e *Engine) noteRegained(partition string) {
-	if !slices.Contains(e.regained, partition) {
-		e.regained = append(e.regained, partition)
-	}
+// TakeRegained reports whether a peer has brought an operation of this device's own key since the last call.
+func (e *Engine) TakeRegained() bool {
+	regained := e.regained
+	e.regained = false
+	return regained
 }
