@@ -105,6 +105,8 @@ type peerWait struct {
 	vouched bool // it had itself caught up when it was done
 	refused bool
 	lists   wire.Scope
+	// hasDelivered is set once an operation has been admitted from it.
+	hasDelivered bool
 	// expected is set if it was a peer in an earlier run.
 	expected bool
 	// provedOwn is set if it has proved that it holds an operation of this device that the replica lacks.
@@ -205,10 +207,11 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 // lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
 
-// holdsOnlyPart reports whether a disk that began empty has yet to have all that any member had.
+// holdsOnlyPart reports whether a disk that began empty has yet to have all that any member had, or any
+// peer that has helped to fill it. A member of another group may not be known as one.
 func (g *gate) holdsOnlyPart() bool {
 	for _, w := range g.waits {
-		if w.done && w.known {
+		if w.done && (w.known || w.hasDelivered) {
 			return false
 		}
 	}
@@ -386,7 +389,7 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 	}
 	_, isExpected := g.expected[p.Key]
 	w.known, w.expected = w.known || p.Member || isExpected, w.expected || isExpected
-	w.member = p.Member
+	w.member, w.hasDelivered = p.Member, w.hasDelivered || p.Fetched > 0
 	// What it said on an earlier link stands until it has spoken on this one.
 	if p.Started || !w.started {
 		w.provedOwn, w.lists = p.ProvedOwn, p.Lists
