@@ -13,7 +13,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
+- [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
+- [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
@@ -434,7 +436,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
-- [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did †
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage` †
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
 - [sync-trusts-stale-ack](sync-trusts-stale-ack.md): `tidewatch sync` ended well though its peer had lost the device's writes †

@@ -15,6 +15,12 @@ and that is later than this device's own revocation. So the peer may not show it
 other history something from after its revocation. Only a secure computation between the two, in which neither shows anything unless both can, would get round that. The argument does not cover the three cases that
 cannot be judged, where one side does speak. There, what it shows could as well be shown by a key that is still revoked, unless it brought the whole cut or proof too. That was not built.
 
+A second look, by reasoning only, was for a cheap form of that computation. An *oblivious signature-based envelope* (Li, Du and Boneh, 2003) can be opened only by whoever holds a given key's signature on a given message, and works with Ed25519.
+Each side could seal its credentials for whoever holds the lifting of the other's revocation. But the sealer must know the signer and the message beforehand. What is signed here is an operation's id, which covers its parents and its time,
+and to tell those is the leak itself. A withdrawal could carry a second signature, on the revocation's id alone. That changes the format of operations, and serves only one way back of three: a new grant, and the fall
+of the revoker, may be signed by a key that the sealer has never heard of. So it would not close this bug.
+Nor may a device show a lifter just because it is concurrent with its peer's revocation. That would serve the first test, but a device that has not heard of a revocation can write such an operation days later.
+
 **Test.** `TestBugTwoDevicesThatTakeEachOtherForRevokedNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail, as is the test beside it, where a cut is not held.
 `TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne` in opening_test.go holds the promise.
 

@@ -21,6 +21,18 @@ Most who were cut off knew of no honest hub. In one run the honest hubs had not 
 
 The last was run on 8,000 devices too. It cut off 25% and 20% there, in place of 30% and 24%, for half as many dials again. And with no liars it left a device cut off, where there had been none. So none was kept.
 
+A second attempt found what is lacking: an honest device passes on only the hubs that it is linked to, so word of an honest hub hardly spreads among devices that liars surround. Three changes were built in the model.
+A device goes on asking for peers every 4 s. It moves towards its own random choice of hubs. And an introduction names six more hubs from the address book.
+
+| the six more hubs are | 1,200 devices, ten seeds: groups of 4 to 15; of 16 to 63 | 8,000 devices, one seed |
+| --- | --- | --- |
+| any that the teller has heard of | 1.2%; 1.4% | 1.3%; 0.4% |
+| those that the teller has itself reached | 6.6%; 4.9% | 12%; 10% |
+
+Both leave nobody cut off among 1,200 devices with no liars. Both double the dials, and fill every hub, so that a sixth to a quarter of the devices have no link to one. On the four worst seeds, hearsay alone left 16% and 14%, and with the asking 10% and 9%.
+The second row would pass the test, and still misses the bound in a larger network. The first is a cure in the model, but its liars give no false addresses. In truth honest devices would pass those on, and so hide honest hubs
+and aim everyone's calls at a victim. It needs addresses that the hubs have signed, and a hub often does not know its own. That was not built, so neither was kept.
+
 **Test.** `TestBugLiarsCutOffManyDevicesOfSmallGroups` in internal/transport/peering/bug_lying_hubs_cut_off_groups_test.go is expected to fail.
 
 **Cost.** None.
