@@ -207,15 +207,18 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 // lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
 
-// holdsOnlyPart reports whether a disk that began empty has yet to have all that any member had, or any
-// peer that has helped to fill it. A member of another group may not be known as one.
-func (g *gate) holdsOnlyPart() bool {
+// holdsOnlyPart reports whether a disk that began empty must wait for the rest of the database.
+func (g *gate) holdsOnlyPart() bool { return g.isFilling && !g.hasHadAll() }
+
+// hasHadAll reports whether the replica has had all that some member had, or some peer that has
+// brought it anything. A member of another group may not be known as one.
+func (g *gate) hasHadAll() bool {
 	for _, w := range g.waits {
 		if w.done && (w.known || w.hasDelivered) {
-			return false
+			return true
 		}
 	}
-	return g.isFilling
+	return false
 }
 
 // delivering lists the peers that the gate is waiting for because they deliver.

@@ -301,6 +301,7 @@ func (n *Node) noteJoin(t invite.Ticket, e invite.Enrolment) error {
 	}
 	n.mu.Lock()
 	n.accept(j.Enrolments[len(j.Enrolments)-1])
+	n.peers.joinedBy = e.Op
 	n.mu.Unlock()
 	for _, text := range t.Addrs {
 		if addr, err := transport.ParsePeer(text); err == nil {

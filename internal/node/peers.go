@@ -67,8 +67,10 @@ type peerWatch struct {
 	restored bool
 	// vouched is the groups in which it has caught up meanwhile, in runs that followed only those.
 	vouched []string
-	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until the gate has opened.
-	filling, wasEmpty bool
+	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until it isFilled or the gate has opened.
+	filling, wasEmpty, isFilled bool
+	// joinedBy is the operation that made the grant which a ticket has given in this run, or zero.
+	joinedBy op.ID
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
@@ -518,6 +520,7 @@ func (n *Node) savePeers(again bool) error {
 		w.addrs, w.lost = addrs, lost
 	}
 	n.noteAdded()
+	n.reviewFilling()
 	now := time.Now()
 	n.noteAcks(now, n.engine.Peers())
 	synced := n.synced()

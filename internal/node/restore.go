@@ -3,6 +3,8 @@ package node
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -52,10 +54,28 @@ func (n *Node) noteRegained() {
 func (n *Node) noteFilling(peers []engine.PeerStatus) bool {
 	w := &n.peers
 	hasBrought := func(p engine.PeerStatus) bool { return p.Fetched > 0 }
-	if w.wasEmpty && !w.filling && slices.ContainsFunc(peers, hasBrought) {
+	if w.wasEmpty && !w.filling && !w.isFilled && slices.ContainsFunc(peers, hasBrought) {
 		w.filling, w.unsaid = true, true
 	}
+	n.reviewFilling()
 	return w.filling && !n.isRevoked(n.key)
+}
+
+// reviewFilling ends the filling once the log has all that a peer had, even if the gate has yet to open. So it
+// has if it holds the grant that a ticket has given in this run, which descends from all that the inviter had.
+func (n *Node) reviewFilling() {
+	w, saved := &n.peers, n.history.Saved()
+	if !w.filling {
+		return
+	}
+	var grant history.Index
+	if w.joinedBy != (op.ID{}) {
+		grant = n.history.Find(w.joinedBy)
+	}
+	hasJoined := grant != 0 && grant <= saved
+	if hasJoined || w.gate != nil && w.gate.hasHadAll() && saved == n.history.Len() {
+		w.filling, w.isFilled, w.unsaid = false, true, true
+	}
 }
 
 // reviewRestore forgets that the folder was old, as far as this run has made up for that.

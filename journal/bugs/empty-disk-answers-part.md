@@ -9,7 +9,8 @@
 **Cause.** It gave up on a peer that had stalled, as a replica with a good disk does. Only a proof of a write of its own kept it waiting.
 
 **Fix.** Once peers have begun to fill a folder that was empty at the start, it waits until it has had all that one of those or some member had. It remembers that in `peers.json`, which is written beside the log and not before it.
-That peer may carry only the root. A group whose carrier has stalled is then still answered from, and is named as unsynced.
+A `join` ends as soon as it has its grant, which descends from all that the inviter had, so that ends the wait too. At first it did not, and the outside check found a joined device that would not answer offline.
+The peer may carry only the root. A group whose carrier has stalled is then still answered from, and is named as unsynced.
 
 **Test.** `TestAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory` in catchup_test.go fails without the fix with "in run 0 it answers".
 

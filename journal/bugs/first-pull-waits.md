@@ -9,7 +9,7 @@ Eight runs of `tidewatch-lab bench rejoin --history 200000` on a busy machine, w
 
 **Cause.** Every trace had three exchanges: `Locate`, `Open` and `Pull`. Saving and showing took 5 to 35 ms. The rest was the connection's.
 The list starts up to 516 entries before the first that is lacking, and its first step sends fewer than 400. The rest of the first window, which is 22 KB, follows 20 ms later. A cold connection takes about 85 ms for that,
-and the first pull and its answer queue behind it, one in each direction. At 2% loss, about half of all meetings lose one of those packets too. The runs of over eight round trips stalled for 200 to 450 ms at a time, as a timeout of TCP's does.
+and the first pull and its answer queue behind it, one in each direction. At 2% loss, about half of all meetings lose one of those packets too. Two of the runs of over eight round trips stalled for 200 to 450 ms at a time, as a timeout of TCP's does.
 The simulator, which saves nothing, takes 3.8 round trips without loss. With loss its median was 3.8, and 2 meetings of 15 took over 5.
 
 **What was tried.** No fix has been built. One would list only a thousand entries until the reader has answered, and send answers ahead of entries. But a guess may be 5,000 entries early, and
