@@ -125,7 +125,7 @@ func (n *Node) watchPeers(damaged bool) {
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
-	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0
+	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0 && !damaged
 	isCopy := n.recallRestore(saved)
 	patience := limit.CatchUpPatience
 	if n.config.Offline {
@@ -219,6 +219,7 @@ func (w *peerWatch) toSave() savedPeers {
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
+	defer n.saveIfChanged(n.peers.restoreState())
 	n.noteRegained()
 	w, was := &n.peers, n.readiness.get()
 	w.changed = n.engine.TakeNews() || w.changed

@@ -99,6 +99,31 @@ func (n *Node) reviewRestore(s readyState) {
 	w.restored, w.vouched, w.unsaid = false, nil, true
 }
 
+// A restoreState sums up what decides whether the next run must wait.
+type restoreState struct {
+	restored, filling bool
+	vouched           int
+}
+
+func (w *peerWatch) restoreState() restoreState {
+	return restoreState{w.restored, w.filling, len(w.vouched)}
+}
+
+// saveIfChanged has that saved at once, since rememberPeers may rest for a second, and a crash meanwhile
+// would have the next run answer too soon, or wait for no reason. The caller holds the step's lock.
+func (n *Node) saveIfChanged(before restoreState) {
+	if n.peers.restoreState() == before {
+		return
+	}
+	n.busy.Go(func() {
+		if n.savePeers(true) != nil {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.peers.unsaid = true // for rememberPeers, which warns and keeps trying
+		}
+	})
+}
+
 // IsPartlyRestored reports whether the folder is a copy that has caught up only in some of its groups.
 func (n *Node) IsPartlyRestored() bool {
 	n.mu.Lock()
