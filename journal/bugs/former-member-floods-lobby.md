@@ -13,4 +13,7 @@ A prototype of the lobby alone ranked guests by a proof of work, as Tor's onion 
 It did so in none against a caller who went round 4,097 dearer knocks, since only 4,096 are remembered and so the work is paid once. The work would have to answer a fresh challenge from the listener,
 which changes the handshake and was not built. The prototype was not kept.
 
+It was also reasoned that a knock could prove an operation from after the caller's neighbour was revoked. But the listener does not know who that neighbour is, and a member who has been away may hold nothing so late.
+That member differs from the former one only by its credentials, so this would narrow the bug and not close it. It was not built.
+
 **Test.** `TestBugAFormerMembersFloodKeepsAnUnknownMemberOut` in internal/transport is expected to fail, with "none of the member's handshakes was left to finish".
