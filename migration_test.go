@@ -526,3 +526,44 @@ func TestAMigrationHidesNoWriteThatRacesWithIt(t *testing.T) {
 		play(t, db, "SELECT x FROM t => [[50]]\nDROP TABLE t")
 	}
 }
+
+func TestARenameLeavesViewsAndTriggersWhatTheyAre(t *testing.T) {
+	const derived = `SELECT name FROM sqlite_master WHERE type IN ('view', 'trigger') ORDER BY 1 => `
+	const all = derived + `[["notes"] ["other"] ["total"]]`
+	for second, transcript := range map[string]string{
+		`ALTER TABLE sales RENAME memo TO details`: all + "\nUPDATE sales SET remark = 'r'\nUPDATE sales SET details = 'd'\n" +
+			`SELECT * FROM totals, notes => [[1 205 "r" "d"]]`,
+		`ALTER TABLE sales RENAME note TO remark`: all + "\n" + `SELECT * FROM totals, notes => [[1 5 "n" "m"]]`,
+		`ALTER TABLE sales RENAME note TO text`:   all + "\n" + `SELECT * FROM totals, notes => [[1 5 "n" "m"]]`,
+		`ALTER TABLE sales RENAME memo TO remark`: all + "\n" + `SELECT * FROM totals, notes => [[1 5 "n" "m"]]`,
+		`ALTER TABLE sales RENAME TO deals; CREATE VIEW sales AS SELECT * FROM deals; ` +
+			`CREATE TRIGGER pass INSTEAD OF INSERT ON sales BEGIN INSERT INTO deals VALUES (new.id, new.amount, 'n', 'm'); END`: `SELECT * FROM totals, notes => [[1 5 "n" "m"]]`,
+		`DROP TRIGGER total`: derived + `[["notes"] ["other"]]` + "\nSELECT n FROM totals => [[0]]",
+		`DROP TRIGGER other`: derived + `[["notes"] ["total"]]`,
+		`DROP VIEW notes`:    derived + `[["other"] ["total"]]`,
+		`CREATE TRIGGER clear INSTEAD OF DELETE ON notes BEGIN DELETE FROM sales; END`: "DELETE FROM notes\nSELECT count(*) FROM sales => [[0]]",
+	} {
+		t.Run(second, func(t *testing.T) {
+			t.Parallel()
+			a, b := twoFounders(t, `CREATE TABLE sales (id TEXT PRIMARY KEY, amount INT, note TEXT, memo TEXT);
+				CREATE TABLE totals (id INT PRIMARY KEY, n COUNTER);
+				CREATE VIEW notes AS SELECT note, memo FROM sales;
+				CREATE TRIGGER total AFTER INSERT ON sales BEGIN UPDATE totals SET n = n + new.amount; END;
+				CREATE TRIGGER other AFTER UPDATE OF note, memo ON sales BEGIN UPDATE totals SET n = n + 100; END`)
+			play(t, a, `ALTER TABLE sales RENAME note TO remark -- with a comment`)
+			play(t, b, strings.ReplaceAll(second, "; CREATE", "\nCREATE"))
+			exchange(t, a, b)
+			play(t, a, "INSERT INTO totals VALUES (1, 0)\nINSERT INTO sales VALUES ('s', 5, 'n', 'm')\n"+transcript)
+		})
+	}
+}
+
+func TestARenameReachesAViewThatAMergeHasRespelt(t *testing.T) {
+	for _, rename := range []string{`RENAME line TO line_@`, `RENAME line TO text`, `RENAME id TO number`} {
+		db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+			CREATE VIEW of_@ AS SELECT line FROM one WHERE id = 1
+			ALTER TABLE one `+rename)
+		play(t, db, `INSERT INTO one (rowid) VALUES (1)
+			SELECT * FROM of_a, of_b => [["a" "b"]]`)
+	}
+}

@@ -56,6 +56,7 @@ func (c *compiler) renameTable(t *Table) {
 		t.catalog.tableNames[fold(t.Name)] = t
 	})
 	c.bindForeignKeys(t)
+	c.renameInTexts(referent{name: fold(name.text), object: t.ID}, false)
 }
 
 // declaredColumn reads the name of one of the table's own columns.
@@ -79,6 +80,7 @@ func (c *compiler) renameColumn(t *Table) {
 		col.Name = ""
 		col.Name = t.freeColumnName(name.text, col.ID)
 	})
+	c.renameInTexts(referent{fold(name.text), t.ID, old.ID}, name.kind == tokenWord)
 }
 
 func (c *compiler) editColumn(t *Table, col *Column, e func(*Table, *Column)) {

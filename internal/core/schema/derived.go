@@ -156,7 +156,7 @@ func (c *compiler) trigger(d triggerDecl) {
 	c.referents[trigger.ID] = referents
 	c.edit(func(c *Catalog) {
 		added := trigger
-		added.respell(c.respelling(referents))
+		c.respelling(referents).applyTo(&added)
 		added.Name = freeName(d.name.text, added.ID, c.hasTrigger)
 		if c.Target(&added) != "" {
 			c.Triggers = append(c.Triggers, &added)

@@ -75,7 +75,7 @@ func (c *Catalog) viewReferents(v *View) []referent {
 }
 
 func (c *Catalog) triggerReferents(t *Trigger) []referent {
-	return c.referents(c.Target(t), append([]string{t.Event, t.When}, t.Body...)...)
+	return c.referents(c.Target(t), t.texts()...)
 }
 
 // allReferents has those of each view and trigger, by its id.
@@ -114,7 +114,7 @@ func (c *compiler) respellOlder() {
 		if id, gained := t.ID, gainedBy(t.ID); len(gained) > 0 {
 			c.edit(func(c *Catalog) {
 				if trigger := find(c.Triggers, func(t *Trigger) bool { return t.ID == id }); trigger != nil {
-					trigger.respell(trigger.late.add(c, gained))
+					trigger.late.add(c, gained).applyTo(trigger)
 				}
 			})
 		}
@@ -149,12 +149,12 @@ func (c *Catalog) nameOf(r referent) string {
 	return ""
 }
 
-func (t *Trigger) respell(r respelling) {
-	target := r.catalog.Target(t)
-	t.Event, t.When, t.Body = r.apply(t.Event, target), r.apply(t.When, target), slices.Clone(t.Body)
-	for i, statement := range t.Body {
-		t.Body[i] = r.apply(statement, target)
+func (r respelling) applyTo(d dependent) {
+	texts := d.texts()
+	for i, text := range texts {
+		texts[i] = r.apply(text, d.targetIn(r.catalog))
 	}
+	d.setTexts(texts)
 }
 
 func isName(t token) bool { return t.kind == tokenWord || t.kind == tokenQuoted }

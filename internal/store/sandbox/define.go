@@ -164,48 +164,27 @@ func refusal(name string, err error) error {
 }
 
 // withDependents has SQLite carry out a RENAME on the outline. It gives the statement
-// with others that replace the views and the triggers that SQLite has rewritten.
+// with a clause that says where SQLite has put the new name in views and triggers.
 func (s *Scratch) withDependents(ctx context.Context, alter string) (string, error) {
 	if len(s.catalog.Views)+len(s.catalog.Triggers) == 0 {
 		return alter, nil
 	}
-	var before, after map[[2]string]string
+	var rewritten map[[2]string]string
 	err := s.box.withOutline(ctx, s.catalog, func(o *outline) error {
 		o.conn.swollen = true // so that it is not kept
 		return o.conn.guardedOwn(ctx, func() (err error) {
-			if before, err = o.definitions(); err != nil {
-				return err
-			}
 			if err = execOne(o.conn.db.Conn, alter); err != nil {
 				return err
 			}
-			after, err = o.definitions()
+			rewritten, err = o.definitions()
 			return err
 		})
 	})
-	var drops, creations string
-	hasChanged := func(key [2]string) bool { return after[key] != before[key] }
-	replace := func(key [2]string) {
-		drops = "DROP " + key[0] + " " + Quote(key[1]) + ";\n" + drops
-		creations += ";\n" + after[key]
+	if err != nil {
+		return "", err
 	}
-	for _, v := range s.catalog.Views {
-		if key := [2]string{"VIEW", v.Name}; hasChanged(key) {
-			replace(key)
-		}
-	}
-	// The triggers of one table or view are replaced together, so that they fire in the same order.
-	targets := map[string]bool{}
-	for _, t := range s.catalog.Triggers {
-		target := s.catalog.Target(t)
-		targets[target] = targets[target] || hasChanged([2]string{"TRIGGER", t.Name}) || hasChanged([2]string{"VIEW", target})
-	}
-	for _, t := range s.catalog.Triggers {
-		if key := [2]string{"TRIGGER", t.Name}; targets[s.catalog.Target(t)] && after[key] != "" {
-			replace(key)
-		}
-	}
-	return drops + alter + "\n" + creations, err
+	clause, err := s.catalog.RenameClause(func(kind, name string) string { return rewritten[[2]string{kind, name}] })
+	return alter + clause, err
 }
 
 // refuseUnseenRows refuses a change that depends on a table's rows, if the device lacks some groups' rows.
