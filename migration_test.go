@@ -567,3 +567,146 @@ func TestARenameReachesAViewThatAMergeHasRespelt(t *testing.T) {
 			SELECT * FROM of_a, of_b => [["a" "b"]]`)
 	}
 }
+
+// twinLines has two founders each add one.line while apart, and make a view of a query. In it, "@" is the founder's letter.
+// It gives a replica that has both, and what each view gave on its author's device.
+func twinLines(t *testing.T, query string) (merged *tidewatch.DB, before map[string]string) {
+	t.Helper()
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (n INTEGER PRIMARY KEY, line TEXT); CREATE TABLE plain (word TEXT)`)
+	play(t, a, "INSERT INTO one VALUES (1), (2)\nINSERT INTO log VALUES (7, 'a1'), (8, 'b1'), (9, 'b2')\nINSERT INTO plain VALUES ('a15')")
+	exchange(t, a, b)
+	before = map[string]string{}
+	for letter, db := range map[string]*tidewatch.DB{"a": a, "b": b} {
+		play(t, db, strings.ReplaceAll("ALTER TABLE one ADD line TEXT\nUPDATE one SET line = '@' || id\nCREATE VIEW of_@ AS "+query, "@", letter))
+		before["of_"+letter] = fmt.Sprint(must(db.Query(t.Context(), "SELECT * FROM of_"+letter)).Rows)
+	}
+	exchange(t, a, b)
+	return a, before
+}
+
+func TestARespeltViewAnswersAsItDidForItsAuthor(t *testing.T) {
+	for _, query := range []string{
+		`SELECT count(*) FILTER (WHERE line = '@1') FROM one`,
+		`SELECT n FROM log WHERE line IN (SELECT line FROM (SELECT DISTINCT(line) FROM one))`,
+		`SELECT line FROM (SELECT line COLLATE NOCASE FROM one)`,
+		`SELECT line FROM one UNION ALL SELECT word FROM plain ORDER BY line`,
+		`WITH one AS (SELECT * FROM main.one) SELECT line FROM one`,
+		`SELECT line FROM one WHERE id IN (WITH one AS (SELECT 1 id) SELECT id FROM one)`,
+		`SELECT (WITH c AS (SELECT * FROM one) SELECT max(line) FROM c), (WITH c AS (SELECT * FROM log) SELECT max(line) FROM c)`,
+		`SELECT -id AS line FROM one ORDER BY (line)`,
+		`SELECT one.'line', o.line FROM one, one 'o'`,
+		`SELECT j.line FROM (one JOIN plain ON 1) j`,
+		`SELECT id FROM one WHERE EXISTS (SELECT 1 FROM plain one WHERE one.line = '@1')`,
+		`WITH c AS (SELECT id, line FROM one) SELECT * FROM c JOIN log USING (line)`,
+		`SELECT one.rowid, main.one.id FROM main.one NOT INDEXED JOIN log USING ('line')`,
+		`SELECT line, has_role('founder'), tidewatch_time('one', id) > 0 FROM one`,
+	} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			db, before := twinLines(t, query)
+			for view, rows := range before {
+				play(t, db, "SELECT * FROM "+view+" => "+rows)
+			}
+		})
+	}
+}
+
+func TestARespeltTriggerDoesWhatItDidForItsAuthor(t *testing.T) {
+	for _, body := range []string{
+		`INSERT INTO log SELECT max(line) FILTER (WHERE line = '@') FROM one`,
+		`INSERT INTO one AS o (id) VALUES (1) ON CONFLICT DO UPDATE SET line = o.line; INSERT INTO log SELECT line FROM one`,
+		`INSERT INTO log VALUES ('@'); UPDATE one SET id = 1 FROM log JOIN one o USING (line)`,
+		`INSERT INTO signed_@ (line) SELECT line FROM one; INSERT INTO log SELECT line FROM signed_@`,
+		`INSERT INTO passed_@ SELECT line FROM one`,
+	} {
+		t.Run(body, func(t *testing.T) {
+			t.Parallel()
+			db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+				CREATE TABLE signed_@ (line TEXT NOT NULL UNIQUE CHECK (line <> ''), by TEXT DEFAULT (author()), n COUNTER, loud AS (upper(line)))
+				CREATE VIEW passed_@ AS SELECT line FROM one
+				CREATE TRIGGER pass_@ INSTEAD OF INSERT ON passed_@ BEGIN INSERT INTO log VALUES (new.line); END
+				CREATE TABLE inbox_@ (id INTEGER PRIMARY KEY)
+				CREATE TRIGGER on_@ AFTER INSERT ON inbox_@ BEGIN `+body+`; END`)
+			play(t, db, `INSERT INTO one (id) VALUES (1)
+				INSERT INTO inbox_a VALUES (1)
+				INSERT INTO inbox_b VALUES (1)
+				SELECT line FROM log ORDER BY line => [["a"] ["b"]]`)
+		})
+	}
+}
+
+func TestARespeltViewMayReadTheEnginesTables(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`)
+	query := `SELECT line FROM one`
+	for _, table := range strings.Fields("grants issued revocations forks names hidden") {
+		columns := must(db.Query(t.Context(), "SELECT * FROM tidewatch_"+table)).Columns
+		query += fmt.Sprintf(` WHERE NOT EXISTS (SELECT "%s" FROM tidewatch_%s e WHERE 0) UNION SELECT line FROM one`, strings.Join(columns, `" || "`), table)
+	}
+	db, before := twinLines(t, query)
+	for view, rows := range before {
+		play(t, db, "SELECT * FROM "+view+" => "+rows)
+	}
+}
+
+// The respelling cannot join this subquery by the column's old name, and leave its * as it was.
+const misreadLines = `SELECT line FROM (SELECT * FROM (SELECT * FROM one) JOIN log USING (line))`
+
+func TestAViewThatCannotBeRespeltFailsClearly(t *testing.T) {
+	db, before := twinLines(t, `SELECT n FROM log WHERE line IN (`+misreadLines+`)`)
+	var refused []string
+	for view, rows := range before {
+		result, err := db.Query(t.Context(), "SELECT * FROM "+view)
+		if err != nil {
+			refused = append(refused, view)
+		} else if fmt.Sprint(result.Rows) != rows {
+			t.Fatalf("%s gives %v, and gave %s", view, result.Rows, rows)
+		}
+	}
+	if len(refused) != 1 {
+		t.Fatalf("the refused views are %v, though one column has a suffix", refused)
+	}
+	playEverywhere(t, db, "SELECT * FROM "+refused[0]+" => !could not be respelt")
+	var export bytes.Buffer
+	must(0, db.ExportSQLite(t.Context(), &export))
+	if !bytes.Contains(export.Bytes(), []byte(refused[0]+"it is left out, since it could not be respelt")) {
+		t.Errorf("the export does not list %s as left out", refused[0])
+	}
+	play(t, db, strings.ReplaceAll(`ALTER TABLE log RENAME n TO number
+		SELECT * FROM @ => !could not be respelt
+		DROP VIEW @
+		CREATE VIEW @ AS SELECT 1
+		SELECT * FROM @ => [[1]]`, "@", refused[0]))
+}
+
+func TestATriggerThatCannotBeRespeltRefusesItsWrites(t *testing.T) {
+	db := mergedTwins(t, `ALTER TABLE one ADD line TEXT DEFAULT '@'
+		CREATE TABLE inbox_@ (id INTEGER PRIMARY KEY)
+		CREATE TRIGGER on_@ AFTER INSERT ON inbox_@ BEGIN DELETE FROM log WHERE line IN (`+misreadLines+`); END`)
+	play(t, db, "INSERT INTO one (id) VALUES (1)\nINSERT INTO log VALUES ('a'), ('b')")
+	session := db.Session()
+	defer session.Close()
+	var kept string
+	for _, letter := range []string{"a", "b"} {
+		_, err := session.Run(t.Context(), "INSERT INTO inbox_"+letter+" VALUES (1)")
+		if err != nil && strings.Contains(err.Error(), "could not be respelt") {
+			kept += letter
+		}
+	}
+	play(t, db, `SELECT line FROM log => [["`+kept+`"]]`)
+}
+
+// Longer names move SQLite's pages, which must not count as another meaning.
+func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
+	var tables, change, reading string
+	for i := range 60 {
+		number := strings.NewReplacer("#", fmt.Sprint(i))
+		tables += number.Replace("CREATE TABLE t# (id INTEGER PRIMARY KEY);")
+		change += number.Replace("ALTER TABLE t# ADD line TEXT; CREATE VIEW of_@# AS SELECT line FROM t#;")
+		reading += number.Replace("SELECT a.line, b.line FROM of_a# a, of_b# b => []\n")
+	}
+	a, b := twoFounders(t, tables)
+	must(a.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "a")}))
+	must(b.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "b")}))
+	exchange(t, a, b)
+	play(t, a, reading)
+}

@@ -397,6 +397,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reset-clock-never-raises-quota](reset-clock-never-raises-quota.md): a replica whose clock starts at the same time in every short run can refuse a valid operation for good †
 - [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
+- [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed †
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning

@@ -12,4 +12,4 @@
 
 **Cost.** Compiling a view or a trigger that names a view looks at every table's columns. Joins by a column's name were still wrong: see [using-join-not-respelt](using-join-not-respelt.md).
 
-**Attempts to break it.** A tester compared over a hundred views and 27 triggers before and after a merge. `FILTER (WHERE line ...)`, `DISTINCT(line)` in a subquery, a `WITH` that shadows a name and some aliases silently read the wrong column, and a compound query's `ORDER BY` failed.
+**Attempts to break it.** A tester compared over a hundred views and 27 triggers before and after a merge. `FILTER (WHERE line ...)`, `DISTINCT(line)` in a subquery, a `WITH` that shadows a name and some aliases silently read the wrong column, and a compound query's `ORDER BY` failed. See [respelling-misses-filter](respelling-misses-filter.md).

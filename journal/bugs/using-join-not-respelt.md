@@ -12,4 +12,4 @@
 
 **Cost.** The subquery lists the columns that a table has at the merge. The view must be replaced to see a later column or the `rowid` of that table, or to do without a column. Around a view or a subquery it gives the joined column first, which changes the order of `*`; if both sides of a `NATURAL` join are of that kind and pass on both founders' columns, the other founder's are compared too. These limits were reasoned about, and have no test.
 
-**Attempts to break it.** A tester compared two dozen such joins before and after a merge, and outer joins and self-joins held, as did the agreement of replicas in 36 random histories. `*` over a subquery gained a column, `USING ('line')` compared the other's, and `rowid`, `main.one.id`, `NOT INDEXED` and `UPDATE ... FROM` failed.
+**Attempts to break it.** A tester compared two dozen such joins before and after a merge, and outer joins and self-joins held, as did the agreement of replicas in 36 random histories. `*` over a subquery gained a column, `USING ('line')` compared the other's, and `rowid`, `main.one.id`, `NOT INDEXED` and `UPDATE ... FROM` failed. See [respelling-misses-filter](respelling-misses-filter.md).

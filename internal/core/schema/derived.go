@@ -16,7 +16,8 @@ type View struct {
 	Name string
 	Rest string // what follows the name in CREATE VIEW
 
-	late lateReferents
+	late      lateReferents
+	originals []original
 }
 
 // A Trigger runs on the device that writes, and its effects are ordinary changes.
@@ -27,8 +28,9 @@ type Trigger struct {
 	When  string   // what stands between the table's name and BEGIN
 	Body  []string // its statements
 
-	target [16]byte // a table or a view
-	late   lateReferents
+	target    [16]byte // a table or a view
+	late      lateReferents
+	originals []original
 }
 
 // A FullText is an FTS5 index of a table's columns, which every device keeps by itself.
@@ -116,12 +118,9 @@ func (c *compiler) view(d viewDecl) {
 // respellView comes after all the views of a run are declared, since one may read another that is further down.
 func (c *compiler) respellView(d viewDecl) {
 	declared := c.catalog.View(d.name.text)
-	id, referents := declared.ID, c.catalog.viewReferents(declared)
-	c.referents[id] = referents
-	c.edit(func(c *Catalog) {
-		view := find(c.Views, func(v *View) bool { return v.ID == id })
-		view.Rest = c.respelling(referents).apply(d.rest, "")
-	})
+	id, seen := declared.ID, c.sight(declared)
+	c.referents[id] = seen.referents
+	c.edit(func(c *Catalog) { seen.respell(c.dependent(id), c.respelling(seen.referents)) })
 }
 
 type triggerDecl struct {
@@ -152,11 +151,11 @@ func (c *compiler) trigger(d triggerDecl) {
 	}
 	checkNewName(d.name)
 	trigger.ID = c.declare(d.name, "trigger", c.catalog.hasTrigger(d.name.text), len(c.catalog.Triggers), limit.SchemaTables)
-	referents := c.catalog.triggerReferents(&trigger)
-	c.referents[trigger.ID] = referents
+	seen := c.sight(&trigger)
+	c.referents[trigger.ID] = seen.referents
 	c.edit(func(c *Catalog) {
 		added := trigger
-		c.respelling(referents).applyTo(&added)
+		seen.respell(&added, c.respelling(seen.referents))
 		added.Name = freeName(d.name.text, added.ID, c.hasTrigger)
 		if c.Target(&added) != "" {
 			c.Triggers = append(c.Triggers, &added)

@@ -3,7 +3,6 @@ package schema
 import (
 	"maps"
 	"slices"
-	"strings"
 )
 
 // A NATURAL or USING join needs one name on both sides. So a source whose column has gained a suffix
@@ -29,6 +28,7 @@ func (o *outlinedText) noteJoin(s *scope, i int) {
 		s.isNatural = true
 	}
 	if o.at(i).is("USING") {
+		o.declareColumns(i + 1)
 		for each := i + 2; each < o.closers[i+1]; each += 2 {
 			s.using = append(s.using, fold(o.at(each).text))
 		}
@@ -43,10 +43,10 @@ func (o *outlinedText) startOf(from source) int {
 	return from.at
 }
 
-// joinWrappers returns the text to put before and after some tokens, so that joins by name keep their columns.
-func (r respelling) joinWrappers(o *outlinedText, search func(name string) *columnSearch) (before, after map[int]string) {
-	before, after = map[int]string{}, map[int]string{}
-	names, seen := slices.Sorted(maps.Keys(r.columns)), map[*scope]bool{}
+// wrapJoins adds the subqueries by which joins by name keep their columns.
+func (w *rewriting) wrapJoins() {
+	o := w.text
+	names, seen := slices.Sorted(maps.Keys(w.columns)), map[*scope]bool{}
 	for _, s := range o.scopes {
 		if seen[s] || !s.isNatural && len(s.using) == 0 {
 			continue
@@ -55,53 +55,129 @@ func (r respelling) joinWrappers(o *outlinedText, search func(name string) *colu
 		for _, from := range s.sources {
 			oldNames := map[string]string{}
 			for _, name := range names {
-				c := search(name)
+				c := w.search(name)
 				if now := c.ofBareSource(o, from); now != "" && now != name && c.isJoinedBy(o, from) {
 					oldNames[now] = name
 				}
 			}
-			if len(oldNames) == 0 {
-				continue
-			}
-			before[o.startOf(from)] = "(SELECT " + r.columnsUnder(oldNames, o, from) + " FROM "
-			after[from.end] = ")"
-			if from.name != "" && !from.isAliased {
-				after[from.end] += " AS " + quote(r.presentName(o, from), `"`)
+			if len(oldNames) > 0 {
+				w.wrapSource(from, oldNames)
 			}
 		}
 	}
-	return before, after
 }
 
-// presentName is what a source that has a name is called now.
-func (r respelling) presentName(o *outlinedText, from source) string {
-	if now := r.ofTableName(o, from.at); now != "" {
-		return now
+// wrapSource puts a source in a subquery. OldNames has some of its columns' old names, by their present ones.
+// If the subquery's own columns would show, it does nothing, and the text then fails its Trial.
+func (w *rewriting) wrapSource(from source, oldNames map[string]string) {
+	o, s := w.text, w.text.scopes[from.at]
+	name := from.name
+	if now := w.ofTableName(o, from.at); now != "" {
+		name = now
 	}
-	return from.name
-}
-
-// columnsUnder lists a source's columns, some under their old names, which are given by their present ones.
-func (r respelling) columnsUnder(oldNames map[string]string, o *outlinedText, from source) string {
-	var list []string
-	renamed := func(now string) string { return quote(now, `"`) + " AS " + quote(oldNames[now], `"`) }
 	var t *Table
-	if _, isCommon := o.common[from.name]; from.name != "" && !isCommon {
-		t = r.catalog.Table(r.presentName(o, from))
+	if _, isCommon := o.commonTable(from.at); from.name != "" && !isCommon {
+		t = w.catalog.Table(name)
 	}
-	if t == nil { // Of two columns with one name, SQLite finds the first.
-		for _, now := range slices.Sorted(maps.Keys(oldNames)) {
-			list = append(list, renamed(now))
+	var columns []template
+	if t == nil {
+		if o.selectsAll(s, from) {
+			return
 		}
-		return strings.Join(append(list, "*"), ", ")
+		columns = w.columnsOfQuery(oldNames)
+	} else {
+		rowIDs := o.rowIDsOf(t)
+		if len(rowIDs) > 0 && (s.isNatural || o.selectsAll(s, from)) {
+			return
+		}
+		columns = append(w.columnsOfTable(t, oldNames), rowIDs...)
 	}
+	opening := plain("(SELECT ")
+	for i, column := range columns {
+		if i > 0 {
+			opening = append(opening, piece{text: ", "})
+		}
+		opening = append(opening, column...)
+	}
+	w.before[o.startOf(from)] = append(opening, piece{text: " FROM "})
+	closing := ")"
+	if w.keepsNames {
+		name = from.name
+	}
+	if from.name != "" && !from.isAliased {
+		closing += " AS " + quote(name, `"`)
+	}
+	w.after[from.end] = plain(closing)
+	w.dropTableOnlyWords(from)
+}
+
+// selectsAll reports whether a scope has a * that takes in a source.
+func (o *outlinedText) selectsAll(s *scope, from source) bool {
+	return slices.ContainsFunc(s.results, func(i int) bool {
+		return o.at(i).is("*") && (!o.at(i-1).is(".") || fold(o.at(i-2).text) == from.qualifier)
+	})
+}
+
+// rowIDsOf lists the names for a table's rowid that the text uses, which a subquery has only if it selects them.
+func (o *outlinedText) rowIDsOf(t *Table) (columns []template) {
+	for _, name := range []string{"rowid", "oid", "_rowid_"} {
+		isUsed := slices.ContainsFunc(o.tokens, func(each token) bool { return sameName(each.text, name) })
+		isListed := slices.ContainsFunc(t.listed(), func(c *Column) bool { return sameName(c.Name, name) })
+		if isUsed && !isListed && t.hasRowID() {
+			columns = append(columns, plain(name+" AS "+name))
+		}
+	}
+	return columns
+}
+
+// dropTableOnlyWords removes what may be said of a table, and not of a subquery: a choice of index, and "main" before a qualifier.
+func (w *rewriting) dropTableOnlyWords(from source) {
+	o, hint := w.text, from.end+1
+	if o.at(hint).is("AS") {
+		hint++
+	}
+	if from.isAliased {
+		hint++
+	}
+	switch {
+	case o.at(hint).is("NOT") && o.at(hint+1).is("INDEXED"):
+		w.instead[hint], w.instead[hint+1] = " ", " "
+	case o.at(hint).is("INDEXED") && o.at(hint+1).is("BY"):
+		w.instead[hint], w.instead[hint+1], w.instead[hint+2] = " ", " ", " "
+	}
+	for i, t := range o.tokens {
+		if !t.is("main") || !o.at(i+1).is(".") || !o.at(i+3).is(".") {
+			continue
+		}
+		if sources := o.qualified(i + 2); len(sources) > 0 && sources[0] == from {
+			w.instead[i], w.instead[i+1] = " ", " "
+		}
+	}
+}
+
+func (w *rewriting) underOldName(now, old string) template {
+	if w.keepsNames {
+		now = old
+	}
+	return plain(quote(now, `"`) + " AS " + quote(old, `"`))
+}
+
+// columnsOfQuery relies on SQLite to find the first of two columns that have one name.
+func (w *rewriting) columnsOfQuery(oldNames map[string]string) (columns []template) {
+	for _, now := range slices.Sorted(maps.Keys(oldNames)) {
+		columns = append(columns, w.underOldName(now, oldNames[now]))
+	}
+	return append(columns, plain("*"))
+}
+
+func (w *rewriting) columnsOfTable(t *Table, oldNames map[string]string) (columns []template) {
 	taken := slices.Collect(maps.Values(oldNames))
 	for _, column := range t.listed() {
-		if oldNames[column.Name] != "" {
-			list = append(list, renamed(column.Name))
+		if old := oldNames[column.Name]; old != "" {
+			columns = append(columns, w.underOldName(column.Name, old))
 		} else if !slices.Contains(taken, fold(column.Name)) {
-			list = append(list, quote(column.Name, `"`))
+			columns = append(columns, template{{column: referent{object: t.ID, column: column.ID}}})
 		}
 	}
-	return strings.Join(list, ", ")
+	return columns
 }

@@ -8,7 +8,7 @@ import "strings"
 var (
 	// neverNames can stand where a column could, and must be quoted to name one.
 	neverNames = strings.Fields(`ALL CASE CAST CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP DEFAULT DELETE DISTINCT EXISTS FROM
-		IN INSERT NOT NULL ON ORDER RAISE SELECT UPDATE VALUES WHEN`)
+		IN INSERT NOT NULL ON ORDER RAISE SELECT UPDATE VALUES WHEN WHERE`)
 	// beforeOperand are the keywords that an expression, a column or an alias follows.
 	beforeOperand = strings.Fields(`ALL AND AS BETWEEN BY CASE DISTINCT ELSE ESCAPE FROM GLOB HAVING IS LIKE LIMIT MATCH
 		OF OFFSET ON OR REGEXP RETURNING SELECT SET THEN WHEN WHERE`)
@@ -29,7 +29,8 @@ func columnPlaces(tokens []token) []bool {
 			continue
 		}
 		isCollation := i > 0 && tokens[i-1].is("COLLATE")
-		places[i] = isName(t) && !isCollation && !tokens[i+1].is("(")
+		isQualified := i > 0 && tokens[i-1].is(".")
+		places[i] = (isName(t) || isQualified && mayBeName(t)) && !isCollation && !tokens[i+1].is("(")
 		isStar := t.is("*") && wantsOperand
 		wantsOperand = t.kind == tokenSymbol && !t.is(")") && !isStar
 	}

@@ -2,12 +2,11 @@ package schema
 
 import (
 	"slices"
-	"strings"
 )
 
 // A view or a trigger is kept as text. If a concurrent version takes a name that the text uses, the thing that its
 // author meant shows under a suffix, and SQLite would find the other. So the merge respells such names.
-// It does not parse the text, but follows its scopes: see scope.go.
+// It does not parse the text, but follows its scopes: see scope.go. SQLite has the last word: see original.go.
 
 // A referent is what a name in a view or a trigger meant to its author.
 type referent struct {
@@ -29,11 +28,9 @@ func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	names := []string{fold(target)}
 	isNatural := false // A NATURAL join uses columns that it does not name.
 	for _, text := range texts {
-		tokens := tokenize(text)
-		isTable := tablePlaces(tokens)
-		for i, t := range tokens {
+		for _, t := range tokenize(text) {
 			isNatural = isNatural || t.is("NATURAL")
-			if isName(t) || isTable[i] && t.kind == tokenString {
+			if mayBeName(t) {
 				names = append(names, fold(t.text))
 			}
 		}
@@ -103,18 +100,20 @@ func (c *compiler) respellOlder() {
 	}
 	for _, v := range c.catalog.Views {
 		if id, gained := v.ID, gainedBy(v.ID); len(gained) > 0 {
+			seen := c.sight(v)
 			c.edit(func(c *Catalog) {
 				if view := find(c.Views, func(v *View) bool { return v.ID == id }); view != nil {
-					view.Rest = view.late.add(c, gained).apply(view.Rest, "")
+					seen.respell(view, view.late.add(c, gained))
 				}
 			})
 		}
 	}
 	for _, t := range c.catalog.Triggers {
 		if id, gained := t.ID, gainedBy(t.ID); len(gained) > 0 {
+			seen := c.sight(t)
 			c.edit(func(c *Catalog) {
 				if trigger := find(c.Triggers, func(t *Trigger) bool { return t.ID == id }); trigger != nil {
-					trigger.late.add(c, gained).applyTo(trigger)
+					seen.respell(trigger, trigger.late.add(c, gained))
 				}
 			})
 		}
@@ -185,54 +184,108 @@ func (c *Catalog) respelling(referents []referent) respelling {
 	return r
 }
 
+func (r respelling) isEmpty() bool { return len(r.objects)+len(r.columns) == 0 }
+
+// A rewriting is the changes to a text, by token.
+type rewriting struct {
+	respelling
+	text *outlinedText
+	// keepsNames asks for only the subqueries of join.go, in a form that changes no name.
+	keepsNames bool
+
+	views         map[*View]*outlinedText
+	searches      map[string]*columnSearch
+	before, after map[int]template
+	instead       map[int]string
+}
+
 // apply respells one text. Target is the present name of a trigger's table or view, or "".
 func (r respelling) apply(text, target string) string {
-	if len(r.objects)+len(r.columns) == 0 {
-		return text
+	return r.rewrite(text, target, false).spell(r.catalog)
+}
+
+// wrap gives what apply's text must be equivalent to, under the names that its author knew.
+func (r respelling) wrap(text, target string) template { return r.rewrite(text, target, true) }
+
+func (r respelling) rewrite(text, target string, keepsNames bool) (result template) {
+	if r.isEmpty() {
+		return plain(text)
 	}
-	o, views, searches := outline(text, target), map[*View]*outlinedText{}, map[string]*columnSearch{}
-	search := func(name string) *columnSearch {
-		if searches[name] == nil {
-			searches[name] = &columnSearch{r, name, views, map[*scope]string{}}
-		}
-		return searches[name]
+	w := &rewriting{respelling: r, text: outline(text, target), keepsNames: keepsNames, views: map[*View]*outlinedText{},
+		searches: map[string]*columnSearch{}, before: map[int]template{}, after: map[int]template{}, instead: map[int]string{}}
+	w.renameArguments()
+	if !keepsNames {
+		w.renameTokens()
 	}
-	before, after := r.joinWrappers(o, search)
-	var b strings.Builder
+	w.wrapJoins()
 	copied := 0
+	for i, t := range w.text.tokens {
+		spelt, isReplaced := w.instead[i]
+		if !isReplaced && w.before[i] == nil && w.after[i] == nil {
+			continue
+		}
+		if !isReplaced {
+			spelt = text[t.at:t.end]
+		}
+		result = append(result, slices.Concat(plain(text[copied:t.at]), w.before[i], plain(spelt), w.after[i])...)
+		copied = t.end
+	}
+	return append(result, piece{text: text[copied:]})
+}
+
+func (w *rewriting) search(name string) *columnSearch {
+	if w.searches[name] == nil {
+		w.searches[name] = &columnSearch{w.respelling, name, w.views, map[*scope]string{}}
+	}
+	return w.searches[name]
+}
+
+// renameTokens gives tables and columns their present names. A result column keeps the name that it had.
+func (w *rewriting) renameTokens() {
+	o := w.text
 	for i, t := range o.tokens {
 		name, now := fold(t.text), ""
 		switch {
 		case o.isTable[i]:
-			now = r.ofTableName(o, i)
-		case o.isColumn[i] && (r.columns[name] != nil || r.objects[name] != ""):
-			now = search(name).ofToken(o, i)
+			now = w.ofTableName(o, i)
+		case o.isColumn[i] && (w.columns[name] != nil || w.objects[name] != ""):
+			now = w.search(name).ofToken(o, i)
 		}
-		if before[i] != "" {
-			b.WriteString(text[copied:t.at] + before[i])
-			copied = t.at
+		if now == "" || sameName(now, name) {
+			continue
 		}
-		if now != "" && !sameName(now, name) {
-			b.WriteString(text[copied:t.at] + quote(now, `"`))
-			copied = t.end
-		}
-		if after[i] != "" && t.kind != tokenEnd {
-			b.WriteString(text[copied:t.end] + after[i])
-			copied = t.end
+		w.instead[i] = quote(now, `"`)
+		if _, last := o.termAround(i); o.wholeResults[last] == i && i > 0 {
+			w.after[last] = plain(" AS " + quote(t.text, `"`))
 		}
 	}
-	return b.String() + text[copied:]
+}
+
+// renameArguments is for the functions that take a table's name as a string.
+func (w *rewriting) renameArguments() {
+	o := w.text
+	for i, t := range o.tokens {
+		isArgument := t.kind == tokenString && o.at(i-1).is("(") && o.at(i-2).is("tidewatch_author", "tidewatch_time")
+		if now := w.objects[fold(t.text)]; isArgument && now != "" {
+			w.instead[i] = quote(now, "'")
+		}
+	}
 }
 
 // ofTableName gives the new name for the token at i, which stands where a table's name does, or "".
 func (r respelling) ofTableName(o *outlinedText, i int) string {
 	t := o.at(i)
 	now := r.objects[fold(t.text)]
-	isNamed := isName(t) || t.kind == tokenString // SQLite takes a string there for a name.
-	if _, isCommon := o.common[fold(t.text)]; now == "" || isCommon || !isNamed {
+	if now == "" || !mayBeName(t) {
 		return ""
 	}
-	if from, _ := o.qualified(i); from.isAliased && o.at(i+1).is(".") {
+	if sources := o.qualified(i); o.at(i+1).is(".") && len(sources) > 0 {
+		if sources[0].isAliased {
+			return ""
+		}
+		i = sources[0].at
+	}
+	if _, isCommon := o.commonTable(i); isCommon {
 		return ""
 	}
 	return now

@@ -17,17 +17,20 @@ type dependent interface {
 	// targetIn is the name of a trigger's table or view, or "".
 	targetIn(*Catalog) string
 	referentsIn(*Catalog) []referent
+	originalsOf() *[]original
 }
 
 func (v *View) texts() []string                   { return []string{v.Rest} }
 func (v *View) setTexts(texts []string)           { v.Rest = texts[0] }
 func (v *View) targetIn(*Catalog) string          { return "" }
 func (v *View) referentsIn(c *Catalog) []referent { return c.viewReferents(v) }
+func (v *View) originalsOf() *[]original          { return &v.originals }
 
 func (t *Trigger) texts() []string                   { return append([]string{t.Event, t.When}, t.Body...) }
 func (t *Trigger) setTexts(texts []string)           { t.Event, t.When, t.Body = texts[0], texts[1], texts[2:] }
 func (t *Trigger) targetIn(c *Catalog) string        { return c.Target(t) }
 func (t *Trigger) referentsIn(c *Catalog) []referent { return c.triggerReferents(t) }
+func (t *Trigger) originalsOf() *[]original          { return &t.originals }
 
 // dependent finds a view or a trigger by its id, or returns nil.
 func (c *Catalog) dependent(id [16]byte) dependent {
@@ -82,19 +85,21 @@ func (c *compiler) renameIn(id [16]byte, renamed referent, places namePlaces) {
 	before := own.texts()
 	after := places.fill(before, c.catalog.nameOf(renamed))
 	own.setTexts(after)
-	referents := own.referentsIn(c.catalog)
+	seen := c.sight(own)
 	own.setTexts(before)
 	c.referents[id] = append(c.referents[id], renamed)
 	c.edit(func(c *Catalog) {
 		d, name := c.dependent(id), c.nameOf(renamed)
 		switch {
 		case d == nil || name == "":
+			return
 		case slices.EqualFunc(d.texts(), before, differOnlyInNames):
 			d.setTexts(places.fill(d.texts(), name))
 		default: // A respelling has moved the places, so it is done afresh.
 			d.setTexts(after)
-			c.respelling(referents).applyTo(d)
+			c.respelling(seen.referents).applyTo(d)
 		}
+		seen.keepOriginal(c, d, !slices.Equal(d.texts(), after))
 	})
 }
 
@@ -123,7 +128,7 @@ func (p namePlaces) fill(texts []string, name string) (replaced []string) {
 
 // spell gives the text that replaces a token. It does not run into a neighbour.
 func (p namePlaces) spell(text string, t token, name string) string {
-	if p.isBare && t.kind == tokenWord {
+	if p.isBare && t.kind == tokenWord && byteAt(text, t.end) != '\'' {
 		return name
 	}
 	quoted := quote(name, `"`)

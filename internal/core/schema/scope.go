@@ -12,22 +12,28 @@ import (
 type outlinedText struct {
 	tokens            []token
 	isTable, isColumn []bool
-	scopes            []*scope       // by token
-	closers           map[int]int    // of each opening parenthesis
-	queries           map[int]*scope // the first in each pair of parentheses, or at wholeText outside all
-	common            map[string]int // where a WITH defines each name
-	isDeclared        map[int]bool   // The token is in a list that names a query's columns.
-	isOrdering        map[int]bool   // The token is in a query's ORDER BY.
+	scopes            []*scope                // by token
+	closers           map[int]int             // of each opening parenthesis
+	queries           map[int]*scope          // the first in each pair of parentheses, or at wholeText outside all
+	common            map[string][]commonName // where a WITH defines each name, and how far that holds
+	wholeResults      map[int]int             // the name in each result that is nothing but a column, by its last token
+	isDeclared        map[int]bool            // The token is in a list that names a query's columns, or those of a join.
+	isOrdering        map[int]bool            // The token is in a query's ORDER BY.
 }
+
+// A commonName is a name that a WITH defines at a token. It holds between the tokens first and last.
+type commonName struct{ first, last, at int }
 
 // wholeText stands for the parenthesis that is open outside all others.
 const wholeText = -1
 
 // A scope is one SELECT, or a statement that writes.
 type scope struct {
-	outer   *scope
-	sources []source
-	results []int // the last token of each result column
+	outer     *scope
+	previous  *scope // the SELECT before it in a compound, or nil
+	sources   []source
+	regrouped []source // those in parentheses that have an alias, under that alias
+	results   []int    // the last token of each result column
 
 	isNatural bool     // It has a NATURAL join.
 	using     []string // the folded names in its USING clauses
@@ -48,7 +54,7 @@ var endsResults = strings.Fields(`FROM WHERE GROUP HAVING ORDER LIMIT UNION INTE
 func outline(text, target string) *outlinedText {
 	tokens := tokenize(text)
 	o := &outlinedText{tokens: tokens, isTable: tablePlaces(tokens), isColumn: columnPlaces(tokens), scopes: make([]*scope, len(tokens)),
-		closers: closersOf(tokens), queries: map[int]*scope{}, common: map[string]int{}, isDeclared: map[int]bool{}, isOrdering: map[int]bool{}}
+		closers: closersOf(tokens), queries: map[int]*scope{}, common: map[string][]commonName{}, wholeResults: map[int]int{}, isDeclared: map[int]bool{}, isOrdering: map[int]bool{}}
 	trigger := &scope{}
 	if target != "" {
 		trigger.sources = []source{{fold(target), wholeText, "new", true, wholeText}, {fold(target), wholeText, "old", true, wholeText}}
@@ -56,6 +62,7 @@ func outline(text, target string) *outlinedText {
 		o.declareColumns(0)
 	}
 	o.findScopes(&scope{outer: trigger})
+	o.findWholeResults()
 	return o
 }
 
@@ -92,16 +99,21 @@ func (o *outlinedText) findScopes(statement *scope) {
 		o.scopes[i], o.isOrdering[i] = l.inner, l.isOrdering
 		o.noteSource(l.inner, i)
 		o.noteJoin(l.inner, i)
-		o.noteCommonTable(i)
+		o.noteCommonTable(i, l.opener)
 		switch {
 		case t.is("(") && o.isTable[i]: // A subquery in FROM does not see the tables beside it.
 			levels = append(levels, level{opener: i, outer: l.inner.outer, inner: l.inner})
 		case t.is("("):
 			levels = append(levels, level{opener: i, outer: l.inner, inner: l.inner})
 		case t.is(")") && len(levels) > 1:
+			o.noteGroupAlias(l.inner, l.opener)
 			levels = levels[:len(levels)-1]
 		case t.is("SELECT"):
-			l.inner = &scope{outer: l.outer, results: o.resultsAfter(i)}
+			next := &scope{outer: l.outer, results: o.resultsAfter(i)}
+			if o.at(i-1).is("UNION", "ALL", "INTERSECT", "EXCEPT") && len(l.inner.results) > 0 {
+				next.previous = l.inner
+			}
+			l.inner = next
 			if o.queries[l.opener] == nil {
 				o.queries[l.opener] = l.inner
 			}
@@ -119,36 +131,72 @@ func (o *outlinedText) noteSource(s *scope, i int) {
 	if !o.isTable[i] || before.is("IN", "OR") || o.at(after).is(".") || t.is("SELECT", "VALUES", "WITH", "SET", "OF", "OR") {
 		return
 	}
-	found := source{at: i}
+	from := source{at: i}
 	switch {
 	case t.is("(") && o.at(after).is("SELECT", "VALUES", "WITH"):
 		after = o.closers[i] + 1
-	case isName(t) || t.kind == tokenString:
-		found.name, found.qualifier = fold(t.text), fold(t.text)
+	case mayBeName(t):
+		from.name, from.qualifier = fold(t.text), fold(t.text)
 		if o.at(after).is("(") {
 			after = o.closers[after] + 1
 		}
 	default:
 		return
 	}
-	found.end = after - 1
-	if o.at(after).is("AS") {
-		after++
+	from.end = after - 1
+	if alias, found := o.aliasAt(after); found {
+		from.qualifier, from.isAliased = alias, true
 	}
-	if after < len(o.tokens) && o.isColumn[after] {
-		found.qualifier, found.isAliased = fold(o.at(after).text), true
-	}
-	s.sources = append(s.sources, found)
+	s.sources = append(s.sources, from)
 	if before.is("INTO") {
-		s.sources = append(s.sources, source{found.name, i, "excluded", true, found.end})
+		s.sources = append(s.sources, source{from.name, i, "excluded", true, from.end})
 	}
 }
 
-func (o *outlinedText) noteCommonTable(i int) {
-	if isName(o.at(i)) && o.at(i-1).is("WITH", "RECURSIVE", ",") && o.bodyAfter(i) != 0 {
-		o.common[fold(o.at(i).text)] = i
-		o.declareColumns(i + 1)
+// aliasAt gives the folded alias that begins at i, just after a source.
+func (o *outlinedText) aliasAt(i int) (alias string, found bool) {
+	if o.at(i).is("AS") {
+		return fold(o.at(i + 1).text), true
 	}
+	return fold(o.at(i).text), i < len(o.tokens) && o.isColumn[i] || o.at(i).kind == tokenString
+}
+
+// noteGroupAlias is for the end of a pair of parentheses, which may hold a join that has an alias.
+func (o *outlinedText) noteGroupAlias(s *scope, opener int) {
+	alias, found := o.aliasAt(o.closers[opener] + 1)
+	if !found || !o.isTable[opener] || o.queries[opener] != nil {
+		return
+	}
+	for _, from := range s.sources {
+		if from.at > opener {
+			from.qualifier, from.isAliased = alias, true
+			s.regrouped = append(s.regrouped, from)
+		}
+	}
+}
+
+// noteCommonTable is for the token at i, which is within the parenthesis at opener.
+func (o *outlinedText) noteCommonTable(i, opener int) {
+	if !mayBeName(o.at(i)) || !o.at(i-1).is("WITH", "RECURSIVE", ",") || o.bodyAfter(i) == 0 {
+		return
+	}
+	reach, name := commonName{first: opener, last: len(o.tokens), at: i}, fold(o.at(i).text)
+	if opener != wholeText {
+		reach.last = o.closers[opener]
+	}
+	o.common[name] = append(o.common[name], reach)
+	o.declareColumns(i + 1)
+}
+
+// commonTable finds where a WITH defines the table's name at i, if one does.
+func (o *outlinedText) commonTable(i int) (at int, found bool) {
+	innermost := commonName{first: wholeText - 1}
+	for _, reach := range o.common[fold(o.at(i).text)] {
+		if innermost.first < reach.first && reach.first < i && i < reach.last {
+			innermost, found = reach, true
+		}
+	}
+	return innermost.at, found && !o.at(i-1).is(".", "INTO", "UPDATE")
 }
 
 // bodyAfter is the parenthesis around the query that a WITH names at i, or zero.
@@ -199,23 +247,54 @@ func (o *outlinedText) isAlias(i int) bool {
 	return o.isDeclared[i] || isValue || before.is("AS", ")", "END", "NULL")
 }
 
-// isWholeResult reports whether a result column that ends at i is nothing but a column.
-func (o *outlinedText) isWholeResult(i int) bool {
-	for o.at(i - 1).is(".") {
-		i -= 2
+// termAround gives the first and the last token of the column at i, with its qualifiers, parentheses and collations.
+func (o *outlinedText) termAround(i int) (first, last int) {
+	first, last = i, i
+	for o.at(first - 1).is(".") {
+		first -= 2
 	}
-	return o.at(i-1).is("SELECT", "DISTINCT", "ALL", ",")
-}
-
-// qualified finds the source that the qualifier at i names.
-func (o *outlinedText) qualified(i int) (source, bool) {
-	name := fold(o.at(i).text)
-	for s := o.scopes[max(i, 0)]; s != nil; s = s.outer {
-		if n := slices.IndexFunc(s.sources, func(each source) bool { return each.qualifier == name }); n >= 0 {
-			return s.sources[n], true
+	for {
+		switch {
+		case o.at(last + 1).is("COLLATE"):
+			last += 2
+		case o.at(first-1).is("(") && o.at(last+1).is(")"):
+			first, last = first-1, last+1
+		default:
+			return first, last
 		}
 	}
-	return source{}, false
+}
+
+func (o *outlinedText) findWholeResults() {
+	for i, isColumn := range o.isColumn {
+		if !isColumn || o.at(i+1).is(".") {
+			continue
+		}
+		first, last := o.termAround(i)
+		if _, endsResult := slices.BinarySearch(o.scopes[i].results, last); endsResult && o.at(first-1).is("SELECT", "DISTINCT", "ALL", ",") {
+			o.wholeResults[last] = i
+		}
+	}
+}
+
+// isOrderingTerm reports whether the column at i is a whole term of a query's ORDER BY.
+func (o *outlinedText) isOrderingTerm(i int) bool {
+	first, last := o.termAround(i)
+	next := o.at(last + 1)
+	return first > 0 && o.isOrdering[first] && o.at(first-1).is("BY", ",") && (next.kind == tokenEnd || next.is(",", ")", "ASC", "DESC", "NULLS", "LIMIT"))
+}
+
+// qualified lists the sources that the qualifier at i may name, innermost first.
+func (o *outlinedText) qualified(i int) (sources []source) {
+	name := fold(o.at(i).text)
+	for s := o.scopes[max(i, 0)]; s != nil; s = s.outer {
+		for _, from := range slices.Concat(s.sources, s.regrouped) {
+			if from.qualifier == name {
+				sources = append(sources, from)
+			}
+		}
+	}
+	return sources
 }
 
 // A columnSearch finds what one column name should be now, wherever it stands. Its methods give "" if there is no such column.
@@ -231,13 +310,9 @@ var jsonTableColumns = strings.Fields(`key value type atom id parent fullkey pat
 // ofToken is for the name at i.
 func (c *columnSearch) ofToken(o *outlinedText, i int) string {
 	if o.at(i - 1).is(".") {
-		if from, found := o.qualified(i - 2); found {
-			return c.ofSource(o, from)
-		}
-		return ""
+		return c.ofSources(o, o.qualified(i-2))
 	}
-	isTerm := o.at(i-1).is("BY", ",") && (o.at(i+1).kind == tokenEnd || o.at(i+1).is(",", ")", "ASC", "DESC", "NULLS", "COLLATE", "LIMIT"))
-	if o.isAlias(i) || o.isOrdering[i] && isTerm && c.isAliasIn(o, o.scopes[i]) {
+	if o.isAlias(i) || o.isOrderingTerm(i) && c.ordersByResult(o, o.scopes[i]) {
 		return c.name
 	}
 	for s := o.scopes[i]; s != nil; s = s.outer {
@@ -249,6 +324,23 @@ func (c *columnSearch) ofToken(o *outlinedText, i int) string {
 		}
 	}
 	return ""
+}
+
+// ordersByResult reports whether the name, as a term of a query's ORDER BY, is that of one of its results.
+func (c *columnSearch) ordersByResult(o *outlinedText, last *scope) bool {
+	for s := last; s != nil; s = s.previous {
+		isResult := slices.ContainsFunc(s.results, func(i int) bool { return c.isWholeResult(o, i) })
+		if c.isAliasIn(o, s) || isResult && last.previous != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// isWholeResult reports whether the result that ends at i is nothing but a column with the name.
+func (c *columnSearch) isWholeResult(o *outlinedText, i int) bool {
+	at, isWhole := o.wholeResults[i]
+	return isWhole && sameName(o.at(at).text, c.name)
 }
 
 func (o *outlinedText) isPastResults(s *scope, i int) bool {
@@ -282,7 +374,7 @@ func (c *columnSearch) ofBareSource(o *outlinedText, from source) string {
 	if from.name == "" {
 		return c.ofQuery(o, o.queries[from.at])
 	}
-	if at, isCommon := o.common[from.name]; isCommon && from.at != wholeText {
+	if at, isCommon := o.commonTable(from.at); isCommon {
 		return c.ofNamedQuery(o, at+1, o.bodyAfter(at))
 	}
 	name := from.name
@@ -359,8 +451,10 @@ func (c *columnSearch) ofResult(o *outlinedText, s *scope, i int) string {
 	switch {
 	case t.is("*") && !o.at(i-1).is("."):
 		return c.ofSources(o, s.sources)
-	case t.is("*"), sameName(t.text, c.name) && (o.isAlias(i) || o.isWholeResult(i)):
+	case t.is("*"):
 		return c.ofToken(o, i)
+	case c.isWholeResult(o, i), sameName(t.text, c.name) && o.isAlias(i):
+		return c.name
 	}
 	for _, now := range c.columns[c.name] { // A view may have been respelt already.
 		if sameName(t.text, now) {

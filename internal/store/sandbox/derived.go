@@ -37,14 +37,26 @@ func DropDerived(db *sqlite3.Conn) error {
 }
 
 // CreateDerived gives a database that has none a catalog's views and triggers, and calls
-// FeedFullTexts. What this SQLite cannot read is left out.
+// FeedFullTexts. What this SQLite cannot read is left out, and what is misspelt fails when it is used.
 func CreateDerived(db *sqlite3.Conn, catalog *schema.Catalog) error {
+	misspelt, err := findMisspelt(catalog)
+	if err != nil {
+		return err
+	}
 	var statements []string
 	for _, v := range catalog.Views {
-		statements = append(statements, "CREATE VIEW "+Quote(v.Name)+" "+v.Rest)
+		if misspelt[v.ID] {
+			statements = append(statements, failingView(v))
+		} else {
+			statements = append(statements, "CREATE VIEW "+Quote(v.Name)+" "+v.Rest)
+		}
 	}
 	for _, t := range catalog.Triggers {
-		statements = append(statements, createTrigger(catalog, t))
+		if misspelt[t.ID] {
+			statements = append(statements, failingTrigger(catalog, t))
+		} else {
+			statements = append(statements, createTrigger(catalog, t))
+		}
 	}
 	for _, sql := range statements {
 		if err := execOne(db, sql); err != nil && !errors.Is(err, sqlite3.ERROR) {

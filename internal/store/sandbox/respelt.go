@@ -1,0 +1,235 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A merge respells a view or a trigger whose names have come to mean other things. Here SQLite checks that work. It compiles
+// the new text under the present names, and the author's text under the author's. Unless the programs are the same, the text is not used.
+
+// trialHeapBytes bounds the memory of one side of a trial.
+const trialHeapBytes = 64 << 20
+
+// misspeltReason says why such a view or trigger cannot be used. It follows the name.
+const misspeltReason = "could not be respelt after concurrent schema changes; drop it and create it again"
+
+// findMisspelt gives the ids of the views and triggers that cannot be shown to mean what their authors meant.
+func findMisspelt(catalog *schema.Catalog) (ids map[[16]byte]bool, err error) {
+	ids = map[[16]byte]bool{}
+	for trial := range catalog.Trials {
+		merged, err := programsOf(trial.Merged)
+		var original []string
+		if err == nil {
+			original, err = programsOf(trial.Original)
+		}
+		if err != nil && !errors.Is(err, errNoProgram) {
+			return nil, err
+		}
+		if err != nil || !slices.Equal(merged, original) {
+			ids[trial.ID] = true
+		}
+	}
+	return ids, nil
+}
+
+// WithoutMisspelt takes out of some definitions of a catalog those that are misspelt, and lists them.
+func WithoutMisspelt(catalog *schema.Catalog, definitions []schema.Definition) (kept []schema.Definition, omitted []schema.Omission, err error) {
+	misspelt, err := findMisspelt(catalog)
+	for _, d := range definitions {
+		isView := strings.HasPrefix(d.SQL, "CREATE VIEW") && misspelt[catalog.View(d.Name).ID]
+		isTrigger := strings.HasPrefix(d.SQL, "CREATE TRIGGER") && misspelt[catalog.Trigger(d.Name).ID]
+		if isView || isTrigger {
+			omitted = append(omitted, schema.Omission{Definition: d, Reason: "it is left out, since it " + misspeltReason})
+		} else {
+			kept = append(kept, d)
+		}
+	}
+	return kept, omitted, err
+}
+
+// failingView stands in for a misspelt view. SQLite's error for it quotes the name of the table that it lacks.
+func failingView(v *schema.View) string {
+	return "CREATE VIEW " + Quote(v.Name) + " AS SELECT * FROM " + Quote("the view "+v.Name+" "+misspeltReason)
+}
+
+// failingTrigger stands in for a misspelt trigger. It fires for every column, since the list of those may be misspelt too.
+func failingTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
+	event, timing := "UPDATE", "BEFORE"
+	for word := range tokens(t.Event) {
+		if word.is("INSERT", "UPDATE", "DELETE") {
+			event = word.text
+			break
+		}
+	}
+	if catalog.View(catalog.Target(t)) != nil {
+		timing = "INSTEAD OF"
+	}
+	message := literal(op.Text("the trigger " + t.Name + " " + misspeltReason))
+	return fmt.Sprintf("CREATE TRIGGER %s %s %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", Quote(t.Name), timing, event, Quote(catalog.Target(t)), message)
+}
+
+var errNoProgram = errors.New("SQLite cannot compile it")
+
+// engineTables stand in for those that a view or a trigger may read beside the app's.
+const engineTables = `
+	CREATE TABLE tidewatch_issued (id, op, key, role, scope, granted_by, time, status, role_id, allowance, local);
+	CREATE TABLE tidewatch_grants (id, op, key, role, scope, granted_by, time, status, name, allowance, spent);
+	CREATE TABLE tidewatch_revocations (op, grant_id, key, role, scope, revoked_by, time, keep_through, status);
+	CREATE TABLE tidewatch_forks (key, branches, suspended, partition);
+	CREATE TABLE tidewatch_names (key, role, scope, partition, name, asked);
+	CREATE TABLE tidewatch_hidden (table_name, key, hidden, reason, row)`
+
+// programsOf lists the instructions of the statements that use the subject of one side of a trial.
+func programsOf(side schema.TrialSide) (instructions []string, err error) {
+	db, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), trialHeapBytes), ":memory:")
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if r := recover(); r != nil { // SQLite has run out of heap or of stack.
+			err = errNoProgram
+		} else if err != nil {
+			err = fmt.Errorf("%w: %w", errNoProgram, err)
+		}
+		_ = db.Close()
+	}()
+	if err := defineSide(db, side); err != nil {
+		return nil, err
+	}
+	statements := []string{"SELECT * FROM " + Quote(side.Subject)}
+	if side.Trigger != "" {
+		if statements, err = writesTo(db, side); err != nil {
+			return nil, err
+		}
+	}
+	trees, err := treesOf(db)
+	if err != nil {
+		return nil, err
+	}
+	for _, sql := range statements {
+		program, err := programOf(db, sql, trees)
+		if err != nil {
+			return nil, err
+		}
+		instructions = append(instructions, program...)
+	}
+	return instructions, nil
+}
+
+func defineSide(db *sqlite3.Conn, side schema.TrialSide) error {
+	if err := cmp.Or(fts5.Register(db), db.Exec("PRAGMA foreign_keys = OFF; PRAGMA trusted_schema = ON; BEGIN;"+engineTables)); err != nil {
+		return err
+	}
+	for _, d := range side.Definitions {
+		if err := execOne(db, d.SQL); err != nil && !errors.Is(err, sqlite3.ERROR) {
+			return err
+		}
+	}
+	for i, view := range side.WrittenViews { // A write to a view compiles only if that has a trigger for it.
+		for _, event := range []string{"INSERT", "UPDATE", "DELETE"} {
+			sql := fmt.Sprintf("CREATE TRIGGER _tw_%s_%d INSTEAD OF %[1]s ON %[3]s BEGIN SELECT 1; END", event, i, Quote(view))
+			if err := execUnlessRefused(db, sql); err != nil {
+				return err
+			}
+		}
+	}
+	if side.Trigger == "" {
+		return nil
+	}
+	return execOne(db, side.Trigger)
+}
+
+// writesTo lists statements that fire a trigger in every way. An update of each column alone tries its UPDATE OF.
+func writesTo(db *sqlite3.Conn, side schema.TrialSide) ([]string, error) {
+	target := Quote(side.Subject)
+	statements := []string{"INSERT INTO " + target + " DEFAULT VALUES", "DELETE FROM " + target}
+	columns, err := prepareWithAnyFunction(db, "PRAGMA table_info("+target+")")
+	if err != nil {
+		return nil, err
+	}
+	const name = 1 // one of the pragma's columns
+	for columns.Step() {
+		statements = append(statements, "UPDATE "+target+" SET "+Quote(columns.ColumnText(name))+" = NULL")
+	}
+	return statements, columns.Close()
+}
+
+// opcodesWithNames are those whose fourth operand is a name, a text with one, an address, or a hint.
+var opcodesWithNames = strings.Fields(`Init Trace Explain OpenRead Halt HaltIfNull Insert Delete TypeCheck VOpen VBegin VUpdate`)
+
+// rootOperands says which operand of an opcode is the root page of a table or an index.
+var rootOperands = map[string]int{"OpenRead": explainP2, "OpenWrite": explainP2, "ReopenIdx": explainP2, "TableLock": explainP2, "Clear": explainP1}
+
+// These are the columns of EXPLAIN.
+const explainOpcode, explainP1, explainP2, explainP3, explainP4, explainP5 = 1, 2, 3, 4, 5, 6
+
+// treesOf numbers the tables and indexes in the order of their creation, by root page. The pages
+// themselves depend on how long the names are, since the schema's own pages lie between them.
+func treesOf(db *sqlite3.Conn) (map[string]string, error) {
+	roots, _, err := db.Prepare("SELECT rootpage, rowid FROM sqlite_schema")
+	if err != nil {
+		return nil, err
+	}
+	trees := map[string]string{}
+	for roots.Step() {
+		trees[roots.ColumnText(0)] = roots.ColumnText(1)
+	}
+	return trees, roots.Close()
+}
+
+// programOf lists a statement's instructions, with those of its triggers, and leaves out all names.
+func programOf(db *sqlite3.Conn, sql string, trees map[string]string) (instructions []string, err error) {
+	program, err := prepareWithAnyFunction(db, "EXPLAIN "+sql)
+	if err != nil {
+		return nil, err
+	}
+	for program.Step() {
+		instruction := ""
+		for _, column := range []int{explainOpcode, explainP1, explainP2, explainP3, explainP5} {
+			operand := program.ColumnText(column)
+			if column == rootOperands[program.ColumnText(explainOpcode)] {
+				operand = trees[operand]
+			}
+			instruction += operand + " "
+		}
+		if !slices.Contains(opcodesWithNames, program.ColumnText(explainOpcode)) {
+			instruction += program.ColumnText(explainP4)
+		}
+		instructions = append(instructions, instruction)
+	}
+	return instructions, program.Close()
+}
+
+var lackingFunction = regexp.MustCompile(`(?:no such|unknown) function: (\w+)`)
+
+// prepareWithAnyFunction defines each function that a statement lacks. The statement never calls it.
+func prepareWithAnyFunction(db *sqlite3.Conn, sql string) (*sqlite3.Stmt, error) {
+	var defined []string
+	for {
+		stmt, _, err := db.Prepare(sql)
+		if err == nil {
+			return stmt, nil
+		}
+		match := lackingFunction.FindStringSubmatch(err.Error())
+		if match == nil || slices.Contains(defined, match[1]) {
+			return nil, err
+		}
+		function := match[1]
+		defined = append(defined, function)
+		if err := db.CreateFunction(function, -1, sqlite3.INNOCUOUS, func(sqlite3.Context, ...sqlite3.Value) {}); err != nil {
+			return nil, err
+		}
+	}
+}
