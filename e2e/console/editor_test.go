@@ -84,3 +84,40 @@ func TestTheEditorKeepsNumbersInUntypedColumns(t *testing.T) {
 		})
 	}
 }
+
+// runSQL runs a statement in the SQL box, and waits for the page to say something.
+func runSQL(page *browser.Tab, statement, said string) {
+	page.Enter("Statements", statement)
+	page.Press("Run")
+	page.See(said)
+}
+
+func TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE shelters (id INTEGER PRIMARY KEY, closed INTEGER)`)
+	r.exec(`INSERT INTO shelters VALUES (1, 0)`)
+	page.Open(r.link()).Press("SQL")
+	loseAnAnswer(page)
+	runSQL(page, "UPDATE shelters SET closed = 1", "does not answer")
+	runSQL(page, "UPDATE shelters SET closed = 0", "Saved: 1 row")
+	runSQL(page, "UPDATE shelters SET closed = 1", "Saved: 1 row")
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT closed FROM shelters`)).Rows); got != "[[1]]" {
+		t.Errorf("the page says that the shelter is closed, and the table has %s", got)
+	}
+}
+
+// The page cannot know of the write in between, so it must say that it took the statement for a retry.
+func TestTheSQLBoxSaysWhenItRepeatsAnEarlierTry(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE shelters (id INTEGER PRIMARY KEY, closed INTEGER)`)
+	r.exec(`INSERT INTO shelters VALUES (1, 0)`)
+	page.Open(r.link()).Press("SQL")
+	loseAnAnswer(page)
+	runSQL(page, "UPDATE shelters SET closed = 1", "does not answer")
+	r.exec(`UPDATE shelters SET closed = 0`)
+	runSQL(page, "UPDATE shelters SET closed = 1", "nothing more was written now")
+	runSQL(page, "UPDATE shelters SET closed = 1", "Saved: 1 row")
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT closed FROM shelters`)).Rows); got != "[[1]]" {
+		t.Errorf("the page says that the shelter is closed, and the table has %s", got)
+	}
+}

@@ -73,18 +73,26 @@ export async function records(sql, params) {
 /** requestID names a write, so that sending it twice saves it once. */
 export const requestID = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+/** mayHaveSaved lists the codes after which a write may have been saved all the same. */
+export const mayHaveSaved = ["unreachable", "internal", "disk_full"];
+
 /**
- * writer returns a function that posts the writes of one form to path. A write keeps its request id
- * until it has succeeded, so that sending it again after a lost answer saves it once.
+ * writer returns a function that posts the writes of one form to path. A write that may have been saved
+ * keeps its request id, so that sending it again saves it once, and the answer then has `repeated` set.
+ * Once any write has succeeded the user has moved on, and the same text is a new write.
  */
 export function writer(path) {
   const unanswered = new Map(); // the request ids, by the bodies that were sent under them
   return async (body) => {
-    const text = stringify(body);
-    if (!unanswered.has(text)) unanswered.set(text, requestID());
-    const answer = await post(path, { ...body, request_id: unanswered.get(text) });
-    unanswered.delete(text);
-    return answer;
+    const text = stringify(body), repeated = unanswered.has(text);
+    const id = unanswered.get(text) ?? requestID();
+    unanswered.set(text, id);
+    const answer = await post(path, { ...body, request_id: id }).catch((error) => {
+      if (!repeated && !mayHaveSaved.includes(error.code)) unanswered.delete(text);
+      throw error;
+    });
+    unanswered.clear();
+    return { ...answer, repeated };
   };
 }
 

@@ -1,10 +1,7 @@
 // Adding, changing and deleting one row.
 
-import { Exact, quote, stringify, writer } from "./api.js";
+import { Exact, mayHaveSaved, quote, stringify, writer } from "./api.js";
 import { dialog, field, fill, form, h, problem } from "./dom.js";
-
-/** The failures after which a write may turn out to be saved. */
-const mayHaveSaved = ["unreachable", "internal", "disk_full"];
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
 

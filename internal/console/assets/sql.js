@@ -44,7 +44,11 @@ function results(signal, sql) {
 const execute = writer("/v1/execute");
 
 async function write(statements) {
-  const { op, rows_affected: rows } = await execute({ statements });
+  const { op, rows_affected: rows, repeated } = await execute({ statements });
+  if (op && repeated) {
+    return h("p.notice", { role: "status" }, `Saved once: ${plural(rows, "row")}, as operation `, opLink(op),
+      ". This repeated a try that got no answer. If that one was saved, nothing more was written now. Run it again to write anew.");
+  }
   return op ? h("p.notice.good", { role: "status" }, `Saved: ${plural(rows, "row")}, as operation `, opLink(op))
     : h("p.notice", { role: "status" }, "No row was written.");
 }

@@ -1,0 +1,17 @@
+# console-says-saved-writes-nothing: the console said "Saved" of a statement that it took for a retry, and wrote nothing
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients and streams, on real processes.
+
+**How it showed.** In the SQL box, `SET closed = 1` was saved and its answer lost. `SET closed = 0` followed. Any time later, `SET closed = 1` said "Saved: 1 row", and the value stayed 0.
+
+**Cause.** The page kept the request id of an unanswered write, by its text, for as long as it was open.
+
+**Fix.** A form forgets its unanswered ids once any of its writes has succeeded. It cannot know of a write made elsewhere meanwhile, so the SQL box says when it has sent an earlier id, and that nothing more may have been written.
+
+**Test.** `TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite` and `TestTheSQLBoxSaysWhenItRepeatsAnEarlierTry`, in e2e/console.
+
+**Cost.** A statement that is run again after another has succeeded is a new write, even if it was meant as a retry.
+
+**Attempts to break it.** None yet.
