@@ -80,9 +80,12 @@ func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapsh
 		return Rows{}, nil, err
 	}
 	defer snapshot.Release()
-	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
-	defer cancel()
-	result, reads, err := snapshot.Query(ctx, q.Statement)
+	var result sandbox.Result
+	var reads sandbox.Reads
+	err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
+		result, reads, err = snapshot.Query(ctx, q.Statement)
+		return err
+	})
 	if err != nil {
 		return Rows{}, nil, err
 	}
@@ -128,9 +131,12 @@ func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error)
 		return nil, err
 	}
 	defer latest.Release()
-	ctx, cancel := context.WithTimeout(ctx, limit.PastViewTime)
-	defer cancel()
-	return latest.Past(ctx, past)
+	var snapshot *replica.Snapshot
+	err = whileAwake(ctx, limit.PastViewTime, func(ctx context.Context) (err error) {
+		snapshot, err = latest.Past(ctx, past)
+		return err
+	})
+	return snapshot, err
 }
 
 // An Update is a live query's whole answer, and how it differs from the last.
@@ -193,7 +199,12 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 				return Update{}, err
 			}
 			last, began := s.last, time.Now()
-			if s.last, s.outdated, err = n.run(ctx, &s.query); err != nil {
+			s.last, s.outdated, err = n.run(ctx, &s.query)
+			for errors.Is(err, sandbox.ErrCrowded) && ctx.Err() == nil { // It has not had its whole time.
+				began = time.Now()
+				s.last, s.outdated, err = n.run(ctx, &s.query)
+			}
+			if err != nil {
 				return Update{}, err
 			}
 			if err := s.holdLast(); err != nil {

@@ -34,16 +34,20 @@ export class Tidewatch {
     return this.#transport.call({ method: "GET", path, query, signal });
   }
 
+  /** Makes a call that writes, under the caller's request id or a new one. */
+  #write<A>({ signal, requestId: given }: T.WriteOptions, request: (request_id: string) => Request): Promise<A> {
+    const requestId = given || newRequestId();
+    return this.#transport.call({ ...request(requestId), signal, requestId, mayRepeat: Boolean(given) });
+  }
+
   /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
   execute(sql: string, params?: Params, options?: T.ExecuteOptions): Promise<T.Executed> {
     return this.transaction([{ sql, params }], options);
   }
 
   /** Saves all of the statements as one operation, or none of them. */
-  transaction(statements: T.Statement[], { after, stale, signal, requestId }: T.ExecuteOptions = {}): Promise<T.Executed> {
-    requestId ||= newRequestId();
-    const body = { statements, after, stale, request_id: requestId };
-    return this.#transport.call({ method: "POST", path: "/v1/execute", body, signal, requestId });
+  transaction(statements: T.Statement[], { after, stale, ...options }: T.ExecuteOptions = {}): Promise<T.Executed> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/execute", body: { statements, after, stale, request_id } }));
   }
 
   /** Runs a SELECT. Each row is an object, so columns of one name are refused, except with `arrays`. `R` is not checked. */
@@ -100,9 +104,8 @@ export class Tidewatch {
     });
   }
 
-  #act(action: T.Action, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
-    requestId ||= newRequestId();
-    return this.#transport.call({ ...actionRequest(action, { request_id: requestId }, after), signal, requestId });
+  #act(action: T.Action, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
+    return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));
   }
 
   /** Gives roles to devices, as one operation. */
@@ -111,15 +114,13 @@ export class Tidewatch {
   }
 
   /** Gives a device another allowance. Let only a person ask for that: a thief spends one fast. */
-  topUp(key: T.Key, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
-    requestId ||= newRequestId();
-    return this.#transport.call({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id: requestId }, signal, requestId });
+  topUp(key: T.Key, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id } }));
   }
 
   /** Gives a device a name, or corrects it. */
-  rename(key: T.Key, name: string, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
-    requestId ||= newRequestId();
-    return this.#transport.call({ method: "POST", path: "/v1/names", body: { key, name, after, request_id: requestId }, signal, requestId });
+  rename(key: T.Key, name: string, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/names", body: { key, name, after, request_id } }));
   }
 
   /** Finds the devices that bear a name, and says who named each. */
@@ -163,10 +164,8 @@ export class Tidewatch {
   }
 
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement: T.Revocation & T.TicketOptions, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
-    requestId ||= newRequestId();
-    const body = { ...replacement, after, request_id: requestId };
-    return this.#transport.call({ method: "POST", path: "/v1/replacements", body, signal, requestId });
+  replace(replacement: T.Revocation & T.TicketOptions, { after, ...options }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
   }
 
   async schema(options?: T.CallOptions): Promise<string> {

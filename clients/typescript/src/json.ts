@@ -45,7 +45,10 @@ export function encode(v: unknown): string {
   }
   if (v instanceof Real) return encodeReal(v.real);
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
-  if (v instanceof Date) return JSON.stringify(v);
+  if (v instanceof Date) {
+    if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
+    return JSON.stringify(v);
+  }
   if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
   const given = Object.entries(v).filter(([, field]) => field !== undefined);

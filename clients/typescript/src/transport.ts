@@ -23,6 +23,8 @@ export interface Request {
   signal?: AbortSignal;
   /** Set for a write, which must also carry it in its body or its query. */
   requestId?: string;
+  /** The caller gave the id, so an earlier call may have saved the write. */
+  mayRepeat?: boolean;
 }
 
 /** A retry may cure these. */
@@ -30,6 +32,9 @@ export const passing: ErrorCode[] = ["unreachable", "catching_up", "overloaded"]
 
 /** After any other failure of a write, that try is known to have saved nothing. */
 const inDoubt: ErrorCode[] = ["unreachable", "aborted", "internal", "disk_full"];
+
+/** A replica gives these only after it has looked the request id up, and found no write. */
+const verdicts: ErrorCode[] = ["syntax", "forbidden", "constraint", "allowance_spent", "cross_partition"];
 
 export interface Failure {
   error: { code: ErrorCode; message: string };
@@ -116,7 +121,8 @@ export class Transport {
         const error = classify(cause, request.signal);
         // A refusal of this try says nothing about an earlier one that got no answer.
         maybeSaved ||= request.requestId !== undefined && inDoubt.includes(error.code);
-        Object.assign(error, { maybeSaved, requestId: request.requestId });
+        const mayBeSavedBefore = request.mayRepeat === true && !verdicts.includes(error.code);
+        Object.assign(error, { maybeSaved: maybeSaved || mayBeSavedBefore, requestId: request.requestId });
         if (!passing.includes(error.code) || performance.now() >= deadline) throw error;
         onRetry?.(error);
         await backOff(failures, request.signal);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { setMaxListeners } from "node:events";
 import { test as nodeTest, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
 import { type Change, real, Tidewatch, TidewatchError } from "../src/index.js";
@@ -116,6 +117,33 @@ test("a write that is given up says that it may be saved, and can be repeated", 
   const impatient = await a.client({ retryForMs: 100 });
   await a.kill();
   assert.equal((await failureOf(impatient.status())).code, "unreachable");
+});
+
+test("the repeat of a write stays in doubt until the replica has looked its id up", async (t) => {
+  const a = await Replica.found(t);
+  await a.db.execute(add, [1, "rope"]);
+  await a.db.execute(restock, [], { requestId: "saved" });
+  for (const code of ["catching_up", "overloaded", "timeout", "unauthorized"]) {
+    const refuse = async () => Response.json({ error: { code, message: "" } }, { status: 503 });
+    const db = new Tidewatch({ url: a.url, token: a.token, retryForMs: 0, fetch: refuse });
+    assert.equal((await failureOf(db.execute(restock, [], { requestId: "saved" }))).maybeSaved, true, code);
+    assert.equal((await failureOf(db.topUp(a.key, { requestId: "saved" }))).maybeSaved, true, code);
+    assert.equal((await failureOf(db.execute(restock))).maybeSaved, false, code);
+  }
+  const { code, maybeSaved } = await failureOf(a.db.execute(add, [1, "rope"], { requestId: "never saved" }));
+  assert.deepEqual([code, maybeSaved], ["constraint", false]);
+});
+
+test("a live query outlasts a suspension of its replica that is longer than a statement may take", async (t) => {
+  const a = await Replica.found(t);
+  const live = a.db.subscribe(`WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT (SELECT 1 + total(id) FROM items))
+    SELECT count(*) AS n FROM n`);
+  t.after(() => live.return());
+  await next(live);
+  await a.db.execute(add, [1_000_000, "rope"]);
+  await sleep(30); // so that the query is running
+  await a.suspend(10_500);
+  assert.deepEqual((await next(live)).rows, [{ n: 1_000_001 }]);
 });
 
 test("writes under repeated crashes all count, once each", async (t) => {

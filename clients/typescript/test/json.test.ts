@@ -23,3 +23,8 @@ test("what would arrive changed is refused", () => {
     assert.throws(() => encode([value]), { code: "bad_request" });
   }
 });
+
+test("an invalid date is refused, and not sent as null", () => {
+  assert.throws(() => encode({ since: new Date("14:00") }), { code: "bad_request" });
+  assert.equal(encode(new Date(0)), '"1970-01-01T00:00:00.000Z"');
+});

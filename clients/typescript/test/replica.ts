@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Connection, Tidewatch } from "../src/index.js";
 import { fromFolder } from "../src/node.js";
@@ -70,6 +71,13 @@ export class Replica {
 
   async kill(signal: NodeJS.Signals = "SIGKILL") {
     if (this.#process?.kill(signal)) await once(this.#process, "exit");
+  }
+
+  /** Stops the process for a time, as a phone does with an app in the background. */
+  async suspend(ms: number) {
+    this.#process!.kill("SIGSTOP");
+    await sleep(ms);
+    this.#process!.kill("SIGCONT");
   }
 
   client(options?: Omit<Connection, "url" | "token">) {

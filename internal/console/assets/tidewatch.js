@@ -48,7 +48,10 @@ function encode(v) {
   }
   if (v instanceof Real) return encodeReal(v.real);
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
-  if (v instanceof Date) return JSON.stringify(v);
+  if (v instanceof Date) {
+    if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
+    return JSON.stringify(v);
+  }
   if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
   const given = Object.entries(v).filter(([, field]) => field !== void 0);
@@ -150,6 +153,7 @@ var FateQueue = class {
 // src/transport.ts
 var passing = ["unreachable", "catching_up", "overloaded"];
 var inDoubt = ["unreachable", "aborted", "internal", "disk_full"];
+var verdicts = ["syntax", "forbidden", "constraint", "allowance_spent", "cross_partition"];
 var failure = ({ error }) => new TidewatchError(error.code, error.message);
 function classify(cause, signal) {
   if (cause instanceof TidewatchError) return cause;
@@ -220,7 +224,8 @@ var Transport = class {
       } catch (cause) {
         const error = classify(cause, request.signal);
         maybeSaved ||= request.requestId !== void 0 && inDoubt.includes(error.code);
-        Object.assign(error, { maybeSaved, requestId: request.requestId });
+        const mayBeSavedBefore = request.mayRepeat === true && !verdicts.includes(error.code);
+        Object.assign(error, { maybeSaved: maybeSaved || mayBeSavedBefore, requestId: request.requestId });
         if (!passing.includes(error.code) || performance.now() >= deadline) throw error;
         onRetry?.(error);
         await backOff(failures, request.signal);
@@ -405,15 +410,18 @@ var Tidewatch = class {
   #get(path, { signal } = {}, query) {
     return this.#transport.call({ method: "GET", path, query, signal });
   }
+  /** Makes a call that writes, under the caller's request id or a new one. */
+  #write({ signal, requestId: given }, request) {
+    const requestId = given || newRequestId();
+    return this.#transport.call({ ...request(requestId), signal, requestId, mayRepeat: Boolean(given) });
+  }
   /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
   execute(sql, params, options) {
     return this.transaction([{ sql, params }], options);
   }
   /** Saves all of the statements as one operation, or none of them. */
-  transaction(statements, { after, stale, signal, requestId } = {}) {
-    requestId ||= newRequestId();
-    const body = { statements, after, stale, request_id: requestId };
-    return this.#transport.call({ method: "POST", path: "/v1/execute", body, signal, requestId });
+  transaction(statements, { after, stale, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/execute", body: { statements, after, stale, request_id } }));
   }
   /** Runs a SELECT. Each row is an object, so columns of one name are refused, except with `arrays`. `R` is not checked. */
   async query(sql, params, { signal, arrays, ...options } = {}) {
@@ -463,23 +471,20 @@ var Tidewatch = class {
       }
     });
   }
-  #act(action, { after, signal, requestId } = {}) {
-    requestId ||= newRequestId();
-    return this.#transport.call({ ...actionRequest(action, { request_id: requestId }, after), signal, requestId });
+  #act(action, { after, ...options } = {}) {
+    return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));
   }
   /** Gives roles to devices, as one operation. */
   grant(grants, options) {
     return this.#act({ grants: [grants].flat() }, options);
   }
   /** Gives a device another allowance. Let only a person ask for that: a thief spends one fast. */
-  topUp(key, { after, signal, requestId } = {}) {
-    requestId ||= newRequestId();
-    return this.#transport.call({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id: requestId }, signal, requestId });
+  topUp(key, { after, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id } }));
   }
   /** Gives a device a name, or corrects it. */
-  rename(key, name, { after, signal, requestId } = {}) {
-    requestId ||= newRequestId();
-    return this.#transport.call({ method: "POST", path: "/v1/names", body: { key, name, after, request_id: requestId }, signal, requestId });
+  rename(key, name, { after, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/names", body: { key, name, after, request_id } }));
   }
   /** Finds the devices that bear a name, and says who named each. */
   async named(name, options) {
@@ -514,10 +519,8 @@ var Tidewatch = class {
     await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
   }
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement, { after, signal, requestId } = {}) {
-    requestId ||= newRequestId();
-    const body = { ...replacement, after, request_id: requestId };
-    return this.#transport.call({ method: "POST", path: "/v1/replacements", body, signal, requestId });
+  replace(replacement, { after, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
   }
   async schema(options) {
     return (await this.#get("/v1/schema", options)).schema;

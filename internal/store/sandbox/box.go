@@ -16,6 +16,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -130,12 +131,24 @@ func (b *Box) Close() {
 
 // Query runs a SELECT or a PRAGMA on a version that the caller holds.
 func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
+	hasWaited := len(b.turns) == cap(b.turns)
 	select {
 	case b.turns <- struct{}{}:
 		defer func() { <-b.turns }()
 	case <-ctx.Done():
-		return Result{}, Reads{}, fmt.Errorf("waiting for other queries: %w", ctx.Err())
+		return Result{}, Reads{}, fmt.Errorf("%w: %w", ErrCrowded, ctx.Err())
 	}
+	result, reads, err := b.queryInTurn(ctx, v, st)
+	if hasWaited && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		err = fmt.Errorf("%w, %w", ErrCrowded, err)
+	}
+	return result, reads, err
+}
+
+// ErrCrowded comes with the context's error if a query spent some of its time waiting for a turn.
+var ErrCrowded = errors.New("after waiting for other queries")
+
+func (b *Box) queryInTurn(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
 	if asksForOutline(v.Catalog, st.SQL) {
 		var result Result
 		err := b.describeSchema(ctx, v, st, &result)

@@ -1,0 +1,17 @@
+# live-query-dies-on-pause: a live query ended for good if its replica was suspended while it ran
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients and streams, on real processes.
+
+**How it showed.** A replica was stopped for 11 s while a query of some milliseconds was running. The subscription ended with `timeout`.
+
+**Cause.** A query's 10 s were a deadline, which a suspension uses up. So did a wait behind other queries.
+
+**Fix.** A query's time limit, and that for building a past view, is ten timers in a row, of which a suspension can use up only one. A live query that runs out of time after waiting for its turn runs again. Both are in the replica, so they hold for every client.
+
+**Test.** "a live query outlasts a suspension of its replica that is longer than a statement may take", in clients/typescript/test/client.test.ts, and `TestALiveQueryOutlastsAWaitForOtherQueries`.
+
+**Cost.** A live query that is too slow in itself is refused only once it has had a turn without waiting.
+
+**Attempts to break it.** None yet.

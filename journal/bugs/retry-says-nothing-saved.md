@@ -1,0 +1,17 @@
+# retry-says-nothing-saved: the repeat of a saved write failed with `maybeSaved` false
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients and streams, on real processes.
+
+**How it showed.** A write's answer was lost in a crash. The app repeated it with the error's `requestId` while the replica rebuilt its tables, and got `catching_up` with `maybeSaved: false`.
+
+**Cause.** The TypeScript client counted only the tries of the present call, although an id that the caller gives may have been used before.
+
+**Fix.** With the caller's id, `maybeSaved` is true unless the failure is one that the replica gives only after looking the id up: `syntax`, `forbidden`, `constraint`, `allowance_spent` or `cross_partition`.
+
+**Test.** "the repeat of a write stays in doubt until the replica has looked its id up", in clients/typescript/test/client.test.ts.
+
+**Cost.** An app that makes its own ids hears `maybeSaved` on a first try too, after any other failure.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,33 @@
+package tidewatch_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// Endless queries hold every turn until just before the live query's own time is up.
+func TestALiveQueryOutlastsAWaitForOtherQueries(t *testing.T) {
+	const count = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT count(*) FROM n`
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, `CREATE TABLE t (id INTEGER PRIMARY KEY)`))
+	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+	defer db.Close()
+	must(0, db.Ready(t.Context()))
+	var others sync.WaitGroup
+	defer others.Wait()
+	for range 2 * limit.Queries {
+		others.Go(func() { db.Query(t.Context(), count, -1) })
+	}
+	time.Sleep(10 * time.Millisecond)
+	for update, err := range db.Subscribe(t.Context(), tidewatch.Query{SQL: count, Args: []any{100_000}}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantRows(t, "[[100000]]", update.Answer)
+		break
+	}
+}
