@@ -303,3 +303,73 @@ func TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother(t *testing.T) {
 		})
 	}
 }
+
+// In each story, "mine" is overwritten by "winner" if there is one, and by nothing else. A stream that is
+// open must say just that, and so must one that was resumed at any moment before, and a replay from there.
+func TestAWriterHearsOfNoOverwriteThatNeverShowed(t *testing.T) {
+	const (
+		again    = `other DELETE FROM t; hear other; me INSERT INTO t (id) VALUES ('k'); `
+		reopened = `other DELETE FROM t; third DELETE FROM t; third INSERT INTO t (id) VALUES ('k'); hear third; `
+	)
+	for name, story := range map[string]string{
+		"a revived delete of an earlier row": again + `mine UPDATE t SET a = 'x'; revoke other; withdraw`,
+		"a winner after that":                again + `tell third; mine UPDATE t SET a = 'x'; revoke other; withdraw; winner UPDATE t SET a = 'y'; hear third`,
+		"a late delete of an earlier row":    reopened + `mine UPDATE t SET a = 'x'; hear other`,
+		"a late delete of this row":          again + `tell third; winner DELETE FROM t; mine UPDATE t SET a = 'x'; hear third`,
+		"a loser after an informed write":    `mine UPDATE t SET a = 'x'; tell third; other UPDATE t SET a = 'y'; third UPDATE t SET a = 'z'; hear third; hear other`,
+		"a loser after the same value":       `mine UPDATE t SET a = 'x'; other UPDATE t SET a = 'y'; third UPDATE t SET a = 'x'; hear third; hear other; winner UPDATE t SET a = 'z'; hear third`,
+		"an informed loser in between":       `mine UPDATE t SET a = 'x'; tell other; other UPDATE t SET a = 'y'; third UPDATE t SET a = 'x'; hear third; hear other; winner UPDATE t SET a = 'z'; hear third`,
+		"a UNIQUE value that was given up":   `mine UPDATE t SET u = 'x'; tell third; third UPDATE t SET u = 'y'; hear third; other UPDATE t SET b = 1; other UPDATE t SET b = 2; other INSERT INTO t (id, u) VALUES ('l', 'x'); hear other`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			me, other := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT, b INTEGER, u TEXT UNIQUE)`, `INSERT INTO t (id) VALUES ('k')`)
+			third := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(me.Status()).DB, Offline: true}))
+			defer third.Close()
+			must(me.Grant(ctx, tidewatch.Grant{Key: third.Key(), Role: "member", Scope: "*"}))
+			for _, db := range []*tidewatch.DB{third, other} {
+				carry(t, me, db)
+				must(0, db.Ready(ctx))
+			}
+			devices := map[string]*tidewatch.DB{"me": me, "mine": me, "other": other, "third": third, "winner": third}
+			ops, streams := map[string]*tidewatch.ID{}, map[int64]*openStream{}
+			for step := range strings.SplitSeq(story, "; ") {
+				if now := must(me.Status()).Position; streams[now] == nil {
+					streams[now] = newOpenStream(t, me)
+				}
+				switch verb, rest, _ := strings.Cut(step, " "); verb {
+				case "hear":
+					carry(t, devices[rest], me)
+				case "tell":
+					carry(t, me, devices[rest])
+				case "revoke":
+					ops[verb] = must(me.Revoke(ctx, tidewatch.Revocation{Key: devices[rest].Key(), KeepNone: true})).Op
+				case "withdraw":
+					must(me.Do(ctx, tidewatch.Action{Withdraw: ops["revoke"]}))
+				default:
+					time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+					ops[verb] = must(devices[verb].Exec(ctx, rest)).Op
+				}
+				for _, stream := range streams {
+					stream.catchUp()
+				}
+			}
+			var want [][2]tidewatch.ID
+			if ops["winner"] != nil {
+				want = append(want, [2]tidewatch.ID{*ops["mine"], *ops["winner"]})
+			}
+			ofMine := func(heard [][2]tidewatch.ID) [][2]tidewatch.ID {
+				return slices.DeleteFunc(heard, func(pair [2]tidewatch.ID) bool { return pair[0] != *ops["mine"] })
+			}
+			for after, stream := range streams {
+				if heard := ofMine(stream.heard); !slices.Equal(heard, want) {
+					t.Errorf("a stream opened at %d told of %v, want %v", after, heard, want)
+				}
+				if heard := ofMine(overwrites(t, me, after)); !slices.Equal(heard, want) {
+					t.Errorf("a replay from %d told of %v, want %v", after, heard, want)
+				}
+			}
+		})
+	}
+}

@@ -48,7 +48,7 @@ type Cursor struct {
 
 // Changes makes a cursor that starts after a position, or now if that is negative.
 func (n *Node) Changes(after int64) *Cursor {
-	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key, &anchorFinder{find: n.positionOf})}
+	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key, &anchorFinder{find: n.positionOf}, n.insertsOf)}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid
@@ -146,9 +146,14 @@ func (c *Cursor) lineOf(o overwrite, at replica.Pos) Change {
 // which beat it. The batch's new operations start at from.
 func (c *Cursor) addOverwrites(from replica.Pos) error {
 	log := c.to.Log()
-	found, err := c.watch.scan(log, c.to.View(), from, min(c.told, c.to.Position()))
+	watch, found, err := c.watch.advance(log, c.to.View(), from, min(c.told, c.to.Position()), c.ownTips)
+	c.watch = watch
 	for _, o := range found {
-		c.batch = append(c.batch, c.lineOf(o, o.by))
+		at := o.by
+		if at < from { // An earlier insert, whose cause has just come.
+			at = c.told
+		}
+		c.batch = append(c.batch, c.lineOf(o, at))
 	}
 	if err == nil {
 		var recaused []overwrite
@@ -159,7 +164,7 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 	}
 	if err == nil && len(c.revived) > 0 && c.told >= c.to.Position() {
 		var late []overwrite
-		late, err = c.watch.takeEarlier(c.revived)
+		c.watch, late, err = c.watch.takeRevived(c.revived, c.ownTips)
 		for _, o := range late {
 			c.batch = append(c.batch, c.lineOf(o, c.told))
 		}

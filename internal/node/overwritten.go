@@ -16,7 +16,7 @@ import (
 
 // An overwriteWatch finds out when a concurrent write beats one of this device's.
 //
-// It reads only the log, in order, and remembers what this device's latest changes
+// It reads the log, in order, and remembers what this device's latest changes
 // wrote. So it costs the fold nothing, stores nothing, and tells a reader who resumes
 // from a position the same as one who was there.
 type overwriteWatch struct {
@@ -34,6 +34,15 @@ type overwriteWatch struct {
 	unawareFrom oplog.Pos
 
 	anchors *anchorFinder
+	inserts insertFinder
+	err     error // the first failure of inserts
+
+	// taken is the position up to which the watch knows the log.
+	taken oplog.Pos
+	// recalled is the position at which the watch was resumed, or zero. Up to there it has read only this
+	// device's operations, so it does not know what is left of them. Other devices' writes take nothing from
+	// those, and whatever seems to beat one must be confirmed.
+	recalled oplog.Pos
 
 	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
 	mentioned map[oplog.Pos]bool   // those in the causes of inserts of watched rows
@@ -74,6 +83,8 @@ type ownChange struct {
 	done   bool // nothing of it is left to beat
 	// echo is the latest delete of the same row, if the change is a delete.
 	echo merge.Stamp
+	// inserted is the latest live insert of the row that has been looked up, or zero.
+	inserted merge.Stamp
 }
 
 // An ownClaim is a UNIQUE value that one of this device's changes wrote.
@@ -94,9 +105,9 @@ func (c ownClaim) matters() bool {
 // An overwrite says that the operation by has beaten some of the operation own.
 type overwrite struct{ own, by oplog.Pos }
 
-func newOverwriteWatch(self op.Key, anchors *anchorFinder) *overwriteWatch {
+func newOverwriteWatch(self op.Key, anchors *anchorFinder, inserts insertFinder) *overwriteWatch {
 	return &overwriteWatch{
-		self: self, anchors: anchors, awareness: awarenessIndex{remembered: rememberedOps},
+		self: self, anchors: anchors, inserts: inserts, awareness: awarenessIndex{remembered: rememberedOps},
 		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{},
 		mentioned: map[oplog.Pos]bool{}, awaited: map[op.ID]bool{},
 	}
@@ -117,8 +128,46 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 			return err
 		}
 	}
-	w.isStale = false
+	w.isStale, w.taken, w.recalled = false, upto, upto
 	return log.Err()
+}
+
+// isTentative reports whether a write only seems to beat one of this device's changes, and so must leave it watched.
+func (w *overwriteWatch) isTentative(write merge.Stamp, own *ownChange) bool {
+	return own.stamp.Pos <= w.recalled && !w.isOwn(write.Pos)
+}
+
+// needsConfirming reports whether any of some overwrites is of a write that was only recalled.
+func (w *overwriteWatch) needsConfirming(found []overwrite) bool {
+	return slices.ContainsFunc(found, func(o overwrite) bool { return o.own <= w.recalled })
+}
+
+// advance is scan, with what that finds confirmed. It returns the watch to go on with.
+//
+// Confirming reads the log from the oldest watched write. That is too much for each stream that
+// is resumed, so it waits for the first conflict.
+func (w *overwriteWatch) advance(log *oplog.Reader, view *ledger.View, from, to oplog.Pos, tips func() []oplog.Pos) (*overwriteWatch, []overwrite, error) {
+	found, err := w.scan(log, view, from, to)
+	if err != nil || !w.needsConfirming(found) {
+		return w, found, err
+	}
+	isNews := func(p oplog.Pos) bool { return p >= from }
+	again, found, err := w.reread(tips(), from-1, to, isNews)
+	return again, slices.DeleteFunc(found, func(o overwrite) bool { return !isNews(o.by) && !again.recaused[o] }), err
+}
+
+// takeRevived is takeEarlier, with what that finds confirmed. It returns the watch to go on with.
+func (w *overwriteWatch) takeRevived(ops []oplog.Pos, tips func() []oplog.Pos) (*overwriteWatch, []overwrite, error) {
+	found, err := w.takeEarlier(ops)
+	if err != nil || !w.needsConfirming(found) {
+		return w, found, err
+	}
+	again, _, err := w.reread(tips(), w.taken, w.taken, nil)
+	if err != nil {
+		return w, nil, err
+	}
+	found, err = again.takeEarlier(ops)
+	return again, found, err
 }
 
 // latestOwn lists, ascending, as many of this device's operations up to a position as can be watched.
@@ -149,7 +198,7 @@ func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudg
 	for _, p := range rejudged {
 		isRejudged[p] = true
 	}
-	again, found, err := w.reread(tips(), upto, func(p oplog.Pos) bool { return isRejudged[p] })
+	again, found, err := w.reread(tips(), upto, upto, func(p oplog.Pos) bool { return isRejudged[p] })
 	if err != nil || again == w {
 		return w, nil, err
 	}
@@ -158,13 +207,14 @@ func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudg
 	return again, slices.DeleteFunc(append(found, earlier...), isOld), err
 }
 
-// reread returns a watch that has read the log from the oldest watched write, and what that found.
-func (w *overwriteWatch) reread(tips []oplog.Pos, upto oplog.Pos, isNews func(oplog.Pos) bool) (*overwriteWatch, []overwrite, error) {
-	own := latestOwn(w.log, tips, upto)
+// reread returns a watch that has read the log up to a position, and what that found.
+// It begins with the oldest write that was watched at watchedAt.
+func (w *overwriteWatch) reread(tips []oplog.Pos, watchedAt, upto oplog.Pos, isNews func(oplog.Pos) bool) (*overwriteWatch, []overwrite, error) {
+	own := latestOwn(w.log, tips, watchedAt)
 	if len(own) == 0 {
 		return w, nil, w.log.Err()
 	}
-	again := newOverwriteWatch(w.self, w.anchors)
+	again := newOverwriteWatch(w.self, w.anchors, w.inserts)
 	again.awareness.forgotten = own[0] - 1
 	again.isNews, again.recaused = isNews, map[overwrite]bool{}
 	found, err := again.scan(w.log, w.view, own[0], upto)
@@ -223,7 +273,7 @@ func (w *overwriteWatch) takeEarlier(ops []oplog.Pos) (found []overwrite, err er
 			}
 		}
 	}
-	return found, err
+	return found, cmp.Or(err, w.err)
 }
 
 // readChanges visits the row changes of the operation at p, unless nothing is watched.
@@ -280,12 +330,13 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 			found = append(found, overwrite{own, p})
 		}
 	}
-	return found, log.Err()
+	return found, cmp.Or(w.err, log.Err())
 }
 
 // take returns the operations of this device's that the one at p beats without having seen them.
 func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog.Pos, err error) {
 	isOwn := w.log.KeyOf(record.Author) == w.self
+	w.taken = p
 	seen := w.noteAwareness(p, record, isOwn)
 	w.noteArrival(p)
 	if w.log.Entry(p).Kind != op.KindRows || w.view.Cancelled.Has(p) {
@@ -331,7 +382,12 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 	}
 	change := decodeChange(table, raw, stamp)
 	cascade := w.cascadeBefore(raw.Cause, stamp.Pos)
-	for _, own := range owns {
+	for _, watched := range owns {
+		own := watched
+		if w.isTentative(stamp, watched) {
+			own = new(*watched)
+			own.columns = slices.Clone(watched.columns)
+		}
 		recounts := raw.Verb == op.Insert && w.startsAfresh(&change, table, raw.Ends, cascade, own)
 		if recounts && w.mentionsNews(raw.Cause) {
 			w.recaused[overwrite{own.stamp.Pos, stamp.Pos}] = true
@@ -339,6 +395,7 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 		if w.supersedes(&change, own) || recounts {
 			beaten = append(beaten, own.stamp.Pos)
 		}
+		watched.inserted, watched.opening = own.inserted, own.opening
 	}
 	w.sweep(string(raw.Key))
 	return beaten
@@ -373,13 +430,16 @@ func (w *overwriteWatch) appendDispossessed(beaten []oplog.Pos, table *schema.Ta
 		if !found || !merge.ClaimStamp(stamp).After(merge.ClaimStamp(own.stamp), idsOf{log: w.log}) {
 			continue
 		}
-		if own.change.key == string(raw.Key) {
+		isSameRow := own.change.key == string(raw.Key)
+		switch {
+		case w.isTentative(stamp, own.change):
+		case isSameRow:
 			own.stamp = stamp
 			w.byClaim[claim] = own
-			continue
+		default:
+			delete(w.byClaim, claim)
 		}
-		delete(w.byClaim, claim)
-		if own.matters() {
+		if !isSameRow && own.matters() {
 			beaten = append(beaten, own.change.stamp.Pos)
 		}
 	}
@@ -448,7 +508,7 @@ func (w *overwriteWatch) supersedes(c *rowChange, own *ownChange) (differs bool)
 	case own.verb == op.Delete:
 		own.done = c.verb == op.Insert
 		return own.done
-	case c.verb == op.Delete && (later || own.verb == op.Update):
+	case c.verb == op.Delete && (later || own.verb == op.Update && !w.isInsertedAfter(c.stamp, own)):
 		own.done = true
 		return true
 	case !later:

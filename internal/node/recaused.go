@@ -75,6 +75,6 @@ func (w *overwriteWatch) takeAwaited(from, lastCause oplog.Pos, tips func() []op
 	if !isStale || !w.watchesCounts() {
 		return w, nil, nil
 	}
-	again, found, err := w.reread(tips(), upto, func(p oplog.Pos) bool { return p >= from })
+	again, found, err := w.reread(tips(), upto, upto, func(p oplog.Pos) bool { return p >= from })
 	return again, slices.DeleteFunc(found, func(o overwrite) bool { return o.by >= from || !again.recaused[o] }), err
 }

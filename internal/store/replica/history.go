@@ -148,6 +148,11 @@ type RowSet struct {
 	Won bool `json:"won"`
 }
 
+// Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must come from Flush.
+func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) ([]Pos, error) {
+	return tables.Inserts(ctx, s.state, s.log, table, key)
+}
+
 // History lists the latest writes to a row, in the order in which they take
 // precedence. S must come from Flush.
 func (s *Snapshot) History(ctx context.Context, table string, key []op.Value) ([]RowWrite, error) {

@@ -56,6 +56,26 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 	return h, nil
 }
 
+// Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must be flushed.
+func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (ops []oplog.Pos, err error) {
+	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
+		return nil, nil
+	}
+	err = onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		prefix := f.tableOf(s.Catalog.TableByID(table)).layout.appendKey(nil, nil)
+		row := f.own.decode(f.rows.peek(string(append(prefix, key...))))
+		inserts, err := row.Inserts(&f.own.archive, f.own)
+		f.db.ok(asDamage(err))
+		for _, insert := range inserts {
+			ops = append(ops, insert.Pos)
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read a row's inserts: %w", err)
+	}
+	return ops, nil
+}
+
 func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	row := f.own.decode(f.rows.peek(string(t.layout.appendKey(nil, key))))
 	stamps, err := row.History(&f.own.archive, f.own, most+1)

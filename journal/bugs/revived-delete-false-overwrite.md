@@ -1,0 +1,17 @@
+# revived-delete-false-overwrite: a writer was told that a delete of an earlier row had overwritten its update
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients and streams, on real processes.
+
+**How it showed.** One device deleted a row, another entered it again, and a third updated it. The first was revoked, and that was withdrawn. The third was told that the old delete had beaten its update, which still showed. A real overwrite that followed got no line. A delete that merely arrived late did the same.
+
+**Cause.** The watch let any delete beat an update. A delete that precedes the update does so only if no live insert of the row follows that delete.
+
+**Fix.** In that case the watch looks the row's inserts up in its history, and counts those that are live and no further along the log than it has read.
+
+**Test.** `TestAWriterHearsOfNoOverwriteThatNeverShowed`.
+
+**Cost.** A flush of the tables and a read of one row's history, when a delete meets a later update of this device's.
+
+**Attempts to break it.** None yet.
