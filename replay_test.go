@@ -2,7 +2,10 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"errors"
+	"iter"
 	"os"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -132,4 +135,55 @@ func TestAReplayTellsOfWritesThatALateMarkCancelledForATime(t *testing.T) {
 	wantAfter(marked, tidewatch.Cancelled)
 	wantAfter(*must(c.hub.Do(ctx, tidewatch.Action{Withdraw: revocation})).Op, tidewatch.Live)
 	wantReplayed(t, phone, seen, write, tidewatch.Live)
+}
+
+// firstBatch is what a stream gives at once.
+func firstBatch(stream iter.Seq2[[]tidewatch.Change, error]) (batch []tidewatch.Change, err error) {
+	for batch, err = range stream {
+		break
+	}
+	return batch, err
+}
+
+// Two replicas have the same operations in different orders, as one has before and after a restore.
+func TestAStreamResumesOnlyInTheLogThatItLeft(t *testing.T) {
+	ctx := t.Context()
+	a, b := twoFounded(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`, `INSERT INTO t VALUES (0)`)
+	must(a.Exec(ctx, `INSERT INTO t VALUES (1)`))
+	must(b.Exec(ctx, `INSERT INTO t VALUES (2)`))
+	carry(t, a, b)
+	carry(t, b, a)
+	for i := range 40 {
+		must(b.Exec(ctx, `INSERT INTO t VALUES (?)`, 3+i))
+	}
+	carry(t, b, a)
+	must(a.Revoke(ctx, tidewatch.Revocation{Key: b.Key(), KeepNone: true}))
+	carry(t, a, b)
+
+	before := must(a.Status()).Position - 1
+	for _, after := range []int64{0, before} {
+		lines := must(firstBatch(a.Changes(ctx, after)))
+		for i, line := range lines {
+			rest := must(firstBatch(a.ChangesFrom(ctx, line.Resume)))
+			for _, unread := range lines[i+1:] {
+				isIt := func(c tidewatch.Change) bool {
+					c.Resume = unread.Resume
+					return c == unread
+				}
+				if !slices.ContainsFunc(rest, isIt) {
+					t.Fatalf("a stream that resumes after %+v lacks %+v", line, unread)
+				}
+			}
+		}
+		last := lines[len(lines)-1].Resume
+		if again := must(firstBatch(a.ChangesFrom(ctx, last))); len(again) > 0 {
+			t.Errorf("a stream that resumes after the last line repeats %d", len(again))
+		}
+		if _, err := firstBatch(b.ChangesFrom(ctx, last)); !errors.Is(err, tidewatch.ErrNotFound) {
+			t.Errorf("a bookmark of another log: %v", err)
+		}
+	}
+	if _, err := firstBatch(a.Changes(ctx, before+2)); !errors.Is(err, tidewatch.ErrNotFound) {
+		t.Errorf("a position beyond the end: %v", err)
+	}
 }

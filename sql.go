@@ -60,7 +60,14 @@ type Change struct {
 	// operation By has beaten some of what it wrote.
 	Overwritten bool `json:"overwritten,omitempty"`
 	By          ID   `json:"by,omitzero"`
+	// Resume is what to give [DB.ChangesFrom] in order to go on after this change.
+	Resume Bookmark `json:"resume"`
 }
+
+// A Bookmark is a position together with a digest of the log up to there. It can be kept as text. A position
+// alone names other operations once a group has been dropped, the log has been cut, or the folder has been restored.
+// The zero Bookmark is the start of any log.
+type Bookmark = node.Bookmark
 
 // A Result is what a write did.
 type Result struct {
@@ -212,13 +219,34 @@ const Now = -1
 // visible, and any operation whose status changes or that is overwritten, until the loop stops or an
 // error ends it. The first batch comes at once, and may be empty. A batch is
 // valid until the next.
+//
+// A position beyond the log's end is [ErrNotFound]. To resume, use [DB.ChangesFrom].
 func (db *DB) Changes(ctx context.Context, after int64) iter.Seq2[[]Change, error] {
+	return func(yield func([]Change, error) bool) {
+		bookmark, err := db.Bookmark(ctx, after)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		db.ChangesFrom(ctx, bookmark)(yield)
+	}
+}
+
+// Bookmark marks a position of the present log, or [Now].
+func (db *DB) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
+	bookmark, err := db.node.Load().Bookmark(ctx, position)
+	return bookmark, db.wrap(err)
+}
+
+// ChangesFrom is [DB.Changes] after a bookmark. It fails with [ErrNotFound] if the log is no longer
+// the one that was marked. The reader must then begin again from 0, or it may miss changes.
+func (db *DB) ChangesFrom(ctx context.Context, after Bookmark) iter.Seq2[[]Change, error] {
 	return func(yield func([]Change, error) bool) {
 		var batch []Change
 		follow(ctx, db, db.node.Load().Changes(after).Next, func(found []node.Change, err error) bool {
 			batch = batch[:0]
 			for _, c := range found {
-				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By})
+				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By, c.Resume})
 			}
 			return yield(batch, err)
 		})

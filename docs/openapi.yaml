@@ -57,10 +57,12 @@ paths:
       operationId: changes
       summary: Follow operations as they become visible, or their status changes.
       parameters:
-        - {name: after, in: query, schema: {type: integer, minimum: 0}, description: "A position. The default is now."}
+        - {name: after, in: query, schema: {type: string, pattern: "^[0-9]+(-[0-9a-f]{16})?$"}, description: "A position or a bookmark. The default is now."}
       responses:
         "200":
           description: An open stream.
+          headers:
+            Tidewatch-Resume: {schema: {$ref: "#/components/schemas/Bookmark"}, description: Where the stream begins.}
           content:
             application/x-ndjson:
               schema: {type: string}
@@ -628,10 +630,11 @@ components:
           oneOf:
             - {$ref: "#/components/schemas/LiveEvent"}
             - type: object
-              required: [changes, after]
+              required: [changes, after, resume]
               properties:
                 changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                 after: {type: integer, format: int64}
+                resume: {$ref: "#/components/schemas/Bookmark"}
     StreamRequest:
       type: object
       properties:
@@ -644,7 +647,7 @@ components:
             properties:
               id: {type: integer}
               query: {$ref: "#/components/schemas/QueryRequest"}
-              fates: {type: object, properties: {after: {type: integer, format: int64}}}
+              fates: {type: object, properties: {after: {type: integer, format: int64}, resume: {$ref: "#/components/schemas/Bookmark"}}}
     Failure:
       type: object
       required: [error]
@@ -854,10 +857,15 @@ components:
         synced: {type: boolean}
         groups: {type: array, items: {type: string}}
         unsynced_groups: {type: array, items: {type: string}}
+    Bookmark:
+      type: string
+      pattern: "^[0-9]+-[0-9a-f]{16}$"
+      description: A position, and a digest of the log up to there.
     Change:
       type: object
-      required: [position, op, author, status]
+      required: [position, op, author, status, resume]
       properties:
+        resume: {$ref: "#/components/schemas/Bookmark"}
         overwritten: {type: boolean, description: "A concurrent write has beaten this one of this device's."}
         by: {$ref: "#/components/schemas/Hex"}
         position: {type: integer, format: int64}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -104,7 +105,8 @@ type subscription struct {
 	ID    int64         `json:"id"`
 	Query *queryRequest `json:"query"`
 	Fates *struct {
-		After *int64 `json:"after"`
+		After  *int64              `json:"after"`
+		Resume *tidewatch.Bookmark `json:"resume"`
 	} `json:"fates"`
 }
 
@@ -135,10 +137,16 @@ func (s *server) followSubscription(ctx context.Context, sub subscription, emit 
 	switch {
 	case (sub.Query == nil) == (sub.Fates == nil):
 		return badRequest(`a subscription has either "query" or "fates"`)
-	case sub.Fates != nil && sub.Fates.After == nil:
-		return s.followFates(ctx, tidewatch.Now, emit)
+	case sub.Fates != nil && sub.Fates.Resume != nil && sub.Fates.After != nil:
+		return badRequest(`"fates" has either "after" or "resume"`)
+	case sub.Fates != nil && sub.Fates.Resume != nil:
+		return s.followFates(ctx, *sub.Fates.Resume, emit)
 	case sub.Fates != nil:
-		return s.followFates(ctx, *sub.Fates.After, emit)
+		after, err := s.db.Bookmark(ctx, *cmp.Or(sub.Fates.After, new(int64(tidewatch.Now))))
+		if err != nil {
+			return err
+		}
+		return s.followFates(ctx, after, emit)
 	}
 	q, err := s.resolveQuery(*sub.Query)
 	if err != nil {
@@ -148,34 +156,30 @@ func (s *server) followSubscription(ctx context.Context, sub subscription, emit 
 }
 
 // A fatesEvent has the changes that concern this device's writes, and the
-// position from which to resume.
+// place from which to resume, both as a position and as a bookmark.
 type fatesEvent struct {
 	Changes []tidewatch.Change `json:"changes"`
 	After   int64              `json:"after"`
+	Resume  tidewatch.Bookmark `json:"resume"`
 }
 
 // fatesProgress is how many other changes may pass before the client hears how far they have come.
 const fatesProgress = 1000
 
-func (s *server) followFates(ctx context.Context, after int64, emit emitter) error {
-	if after < 0 {
-		status, err := s.db.Status()
-		if err != nil {
-			return err
+func (s *server) followFates(ctx context.Context, from tidewatch.Bookmark, emit emitter) error {
+	own, after, hasBegun := s.db.Key(), from.Position, false
+	for batch, err := range s.db.ChangesFrom(ctx, from) {
+		if err == nil && !hasBegun {
+			hasBegun = true
+			err = emit("fates", fatesEvent{[]tidewatch.Change{}, after, from})
 		}
-		after = status.Position
-	}
-	if err := emit("fates", fatesEvent{[]tidewatch.Change{}, after}); err != nil {
-		return err
-	}
-	own := s.db.Key()
-	for batch, err := range s.db.Changes(ctx, after) {
 		if err != nil {
 			return err
 		}
 		event := fatesEvent{Changes: []tidewatch.Change{}}
 		for _, change := range batch {
 			event.After = change.Position - 1 // more lines may share this position
+			event.Resume = change.Resume
 			if change.Author == own {
 				event.Changes = append(event.Changes, change)
 			}

@@ -128,14 +128,33 @@ func (s *server) followQuery(ctx context.Context, q tidewatch.Query, emit emitte
 	return nil
 }
 
+// resumeHeader has the bookmark at which a stream of changes begins, for a client that gets no line before it breaks.
+const resumeHeader = "Tidewatch-Resume"
+
+// bookmark reads where a stream is to begin: a bookmark, a position, or nothing for now.
+func (s *server) bookmark(ctx context.Context, after string) (bookmark tidewatch.Bookmark, err error) {
+	if after == "" {
+		return s.db.Bookmark(ctx, tidewatch.Now)
+	}
+	if position, err := strconv.ParseUint(after, 10, 63); err == nil {
+		return s.db.Bookmark(ctx, int64(position))
+	}
+	if bookmark.UnmarshalText([]byte(after)) != nil {
+		return bookmark, badRequest(`after=%.40q is neither a whole number of 0 or more nor a "resume" from this stream`, after)
+	}
+	return bookmark, nil
+}
+
 func (s *server) changes(w http.ResponseWriter, r *http.Request) error {
-	after, err := number(r, "after", tidewatch.Now)
+	after, err := s.bookmark(r.Context(), r.URL.Query().Get("after"))
 	if err != nil {
 		return err
 	}
+	start, _ := after.MarshalText()
+	w.Header().Set(resumeHeader, string(start))
 	out := newStream(w, jsonLines)
 	var buf []byte
-	for batch, err := range s.db.Changes(r.Context(), after) {
+	for batch, err := range s.db.ChangesFrom(r.Context(), after) {
 		if err != nil && out.begun {
 			break // every line is a change; the client learns why when it reconnects
 		} else if err != nil {
@@ -161,6 +180,7 @@ func appendChange(b []byte, c *tidewatch.Change) []byte {
 	if c.Overwritten {
 		b = hex.AppendEncode(append(b, `","overwritten":true,"by":"`...), c.By[:])
 	}
+	b, _ = c.Resume.AppendText(append(b, `","resume":"`...))
 	return append(b, "\"}\n"...)
 }
 

@@ -24,13 +24,15 @@ type Change struct {
 	// was concurrent with it and has beaten some of what it wrote.
 	Overwritten bool  `json:"overwritten,omitempty"`
 	By          op.ID `json:"by,omitzero"`
+	// Resume is where a reader who has had this line goes on from.
+	Resume Bookmark `json:"resume"`
 }
 
 // A Cursor follows the changes. It remembers only what its reader has been told,
 // and compares that with a snapshot, so a slow reader needs no queue.
 type Cursor struct {
 	node  *Node
-	after int64 // negative for now
+	after Bookmark
 
 	to   *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
 	told replica.Pos
@@ -46,8 +48,8 @@ type Cursor struct {
 	cancelled bitmap.Set // as the reader will have it, on reaching to
 }
 
-// Changes makes a cursor that starts after a position, or now if that is negative.
-func (n *Node) Changes(after int64) *Cursor {
+// Changes makes a cursor that starts after a bookmark.
+func (n *Node) Changes(after Bookmark) *Cursor {
 	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key, &anchorFinder{find: n.positionOf}, n.insertsOf)}
 }
 
@@ -72,19 +74,23 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 		if err := c.addOverwrites(from); err != nil {
 			return nil, err
 		}
-		return c.batch, nil
+		return c.batch, c.addBookmarks()
 	})
 }
 
-func (c *Cursor) begin(ctx context.Context) (err error) {
+func (c *Cursor) begin(ctx context.Context) error {
+	present, err := c.node.bookmark(ctx, c.after.Position)
+	if err != nil {
+		return err
+	}
+	if present != c.after {
+		return errOtherLog(c.after.Position)
+	}
 	c.to = c.node.shown.current()
 	c.to.Release()
-	c.told, c.cancelled = c.to.Position(), c.to.View().Cancelled
+	c.told, c.cancelled = replica.Pos(c.after.Position), c.to.View().Cancelled
 	var rejudged []replica.Pos
-	if c.after >= 0 {
-		c.told = replica.Pos(c.after)
-		rejudged, c.revived, err = c.rejudgedSince(ctx)
-	}
+	rejudged, c.revived, err = c.rejudgedSince(ctx)
 	if err != nil || c.told == 0 {
 		return err
 	}
@@ -139,7 +145,7 @@ func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 
 func (c *Cursor) lineOf(o overwrite, at replica.Pos) Change {
 	log := c.to.Log()
-	return Change{int64(at), log.ID(o.own), c.node.key, c.to.Status(o.own), true, log.ID(o.by)}
+	return Change{Position: int64(at), Op: log.ID(o.own), Author: c.node.key, Status: c.to.Status(o.own), Overwritten: true, By: log.ID(o.by)}
 }
 
 // addOverwrites puts a line for each overwritten write after that of the operation

@@ -10,6 +10,18 @@ const segment = encodeURIComponent;
 // A page that is not served over HTTPS or from localhost has no crypto.randomUUID.
 const newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+/** Follows a stream of changes, and follows it again from the start whenever the replica's log is no longer the one that it had read. */
+async function* acrossLogs<A, From>(from: From, follow: (from: From | 0) => AsyncGenerator<A, void>): AsyncGenerator<A, void> {
+  for (let stream = follow(from); ; stream = follow(0)) {
+    try {
+      return yield* stream;
+    } catch (error) {
+      if (!(error instanceof TidewatchError && error.code === "not_found")) throw error;
+      await backOff(0);
+    }
+  }
+}
+
 function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
@@ -69,10 +81,11 @@ export class Tidewatch {
   /**
    * Yields what becomes of this device's writes: each as it is saved, and again if it is
    * overwritten, cancelled or revived. To hear of what happens while the app is closed, keep
-   * the last `after` and pass it next time. A change may then come twice.
+   * the last `resume` and pass it next time. A change may then come twice. After a dropped
+   * group, a repair or a restore, it begins again from the start of the log.
    */
-  fates(after?: number, { signal }: T.CallOptions = {}): AsyncGenerator<T.Fates, void> {
-    return read(this.#stream, new FateQueue(after), signal);
+  fates(after?: number | T.Bookmark, { signal }: T.CallOptions = {}): AsyncGenerator<T.Fates, void> {
+    return acrossLogs(after, (from) => read(this.#stream, new FateQueue(from), signal));
   }
 
   /** Resolves, with their keys, once some peers have saved an operation. Until then it would be lost with this device. */
@@ -87,19 +100,28 @@ export class Tidewatch {
   /**
    * Yields each operation after a position as it becomes visible, and again if its
    * status changes. It resumes where a connection broke, and may then repeat a status.
-   * For "from now", pass the `position` from `status()`.
+   * For "from now", pass the `position` from `status()`. To go on later, pass the last `resume`.
+   * After a dropped group, a repair or a restore, it begins again from position 1.
    */
-  changes(after: number, { signal }: T.CallOptions = {}): AsyncGenerator<T.Change, void> {
-    // Lines can share a position, so the last one is fetched again, less what was seen of it.
+  changes(after: number | T.Bookmark, { signal }: T.CallOptions = {}): AsyncGenerator<T.Change, void> {
+    return acrossLogs(after, (from) => this.#changesInOneLog(from, signal));
+  }
+
+  #changesInOneLog(after: number | T.Bookmark, signal?: AbortSignal): AsyncGenerator<T.Change, void> {
+    // Lines can share a position, so the last one may be fetched again, less what was seen of it.
     const seen = new Map<T.Id, string>();
-    const next = (): Request => ({ method: "GET", path: "/v1/changes", query: { after }, signal });
+    let position = 0;
+    const onOpen = (headers: Headers) => after = headers.get("Tidewatch-Resume") ?? after;
+    const next = (): Request => ({ method: "GET", path: "/v1/changes", query: { after }, signal, onOpen });
     return this.#transport.follow(next, async function* (lines) {
       for await (const line of lines) {
         const change = decode<T.Change>(line);
-        if (change.position - 1 !== after) seen.clear();
-        after = change.position - 1;
-        if (seen.get(change.op) !== line) yield change;
-        seen.set(change.op, line);
+        if (change.position !== position) seen.clear();
+        position = change.position;
+        after = change.resume;
+        const news = `${change.status} ${change.by}`;
+        if (seen.get(change.op) !== news) yield change;
+        seen.set(change.op, news);
       }
     });
   }

@@ -3,7 +3,7 @@
 import { TidewatchError } from "./errors.js";
 import { encode, type Value } from "./json.js";
 import type { Inbox } from "./shared.js";
-import type { Answer, Change, Coverage, Fates, Update } from "./types.js";
+import type { Answer, Bookmark, Coverage, Fates, Update } from "./types.js";
 
 type Values = Value[];
 
@@ -77,23 +77,23 @@ export class LiveAnswer<R> implements Inbox<Update<R>> {
 }
 
 export class FateQueue implements Inbox<Fates> {
-  #unread?: Change[];
+  #unread?: Fates;
 
-  constructor(private after?: number) {}
+  constructor(private from?: number | Bookmark) {}
 
   request() {
-    return { fates: { after: this.after } };
+    return { fates: typeof this.from === "string" ? { resume: this.from } : { after: this.from } };
   }
 
   hear(_: string, data: unknown) {
-    const { changes, after } = data as Fates;
-    this.after = after;
-    this.#unread = (this.#unread ?? []).concat(changes);
+    const heard = data as Fates;
+    this.from = heard.resume;
+    this.#unread = { ...heard, changes: (this.#unread?.changes ?? []).concat(heard.changes) };
   }
 
   take(): Fates | undefined {
-    const changes = this.#unread;
+    const unread = this.#unread;
     this.#unread = undefined;
-    return changes && { changes, after: this.after! };
+    return unread;
   }
 }

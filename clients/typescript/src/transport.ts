@@ -25,6 +25,8 @@ export interface Request {
   requestId?: string;
   /** The caller gave the id, so an earlier call may have saved the write. */
   mayRepeat?: boolean;
+  /** Hears the headers of a stream's answer. */
+  onOpen?(headers: Headers): void;
 }
 
 /** A retry may cure these. */
@@ -100,7 +102,9 @@ export class Transport {
 
   /** Tries a request once, and yields the lines of its answer. */
   async *once(request: Request): AsyncGenerator<string> {
-    yield* lines(await this.#send(request, request.body && encode(request.body)));
+    const response = await this.#send(request, request.body && encode(request.body));
+    request.onOpen?.(response.headers);
+    yield* lines(response);
   }
 
   /** Tells the app of a failure that will be retried. */

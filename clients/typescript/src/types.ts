@@ -102,11 +102,18 @@ export interface Change {
   /** This is a write of this device's, and the concurrent write `by` has beaten some of it. */
   overwritten?: true;
   by?: Id;
+  /** Where to go on from after this change. */
+  resume: Bookmark;
 }
+
+/** A position with a digest of the log up to there, by which a replica can tell that its log is no longer the same. */
+export type Bookmark = string;
 
 export interface Fates {
   changes: Change[];
-  /** The position to resume from. */
+  /** Where to go on from. */
+  resume: Bookmark;
+  /** The same as a bare position, which may name other operations after a dropped group, a repair or a restore. */
   after: number;
 }
 

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { setMaxListeners } from "node:events";
+import { cpSync, renameSync, rmSync } from "node:fs";
 import { test as nodeTest, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
@@ -328,6 +329,48 @@ test("a theft is undone, and the change stream tells of it over a broken connect
   await a.db.withdraw(revocation);
   assert.equal(await count(), 4);
 });
+
+for (const [name, later] of [["shorter", 1], ["longer", 9]] as const) {
+  test(`fates and changes go on after a restore that leaves the log ${name}`, async (t) => {
+    const a = await Replica.found(t), backup = `${a.dir}.backup`;
+    await a.db.execute(add, [1, "rope"]);
+    await a.kill("SIGTERM");
+    cpSync(a.dir, backup, { recursive: true });
+    await a.start();
+    for (let i = 0; i < 4; i++) await a.db.execute(restock);
+
+    const stop = new AbortController(), signal = stop.signal;
+    t.after(() => stop.abort());
+    let inReach = true, opened = () => {};
+    const isOpen = new Promise<void>((resolve) => opened = resolve);
+    const db = await a.client({
+      async fetch(url, init) {
+        if (!inReach) throw new TypeError("out of reach");
+        const response = await fetch(url, init);
+        if (String(url).includes("/v1/changes")) opened();
+        return response;
+      },
+    });
+    const fates = db.fates(undefined, { signal }), changes = db.changes((await db.status()).position, { signal });
+    await next(fates);
+    const firstChange = next(changes);
+    await isOpen;
+
+    inReach = false;
+    await a.kill("SIGTERM");
+    rmSync(a.dir, { recursive: true });
+    renameSync(backup, a.dir);
+    await a.start("--accept-old-disk");
+    const ops: string[] = [];
+    for (let i = 0; i < later; i++) ops.push((await a.db.execute(add, [i + 2, "tent"])).op!);
+    inReach = true;
+
+    const told = [(await firstChange).op], fated: string[] = [];
+    while (!told.includes(ops.at(-1)!)) told.push((await next(changes)).op);
+    while (!fated.includes(ops.at(-1)!)) fated.push(...(await next(fates)).changes.map((change) => change.op));
+    assert.deepEqual([told.slice(-later), fated.slice(-later)], [ops, ops]);
+  });
+}
 
 test("the schema, the log, invites and peers", async (t) => {
   const a = await Replica.found(t), b = await a.enrol();

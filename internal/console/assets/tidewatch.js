@@ -130,23 +130,23 @@ var LiveAnswer = class {
   }
 };
 var FateQueue = class {
-  constructor(after) {
-    this.after = after;
+  constructor(from) {
+    this.from = from;
   }
-  after;
+  from;
   #unread;
   request() {
-    return { fates: { after: this.after } };
+    return { fates: typeof this.from === "string" ? { resume: this.from } : { after: this.from } };
   }
   hear(_, data) {
-    const { changes, after } = data;
-    this.after = after;
-    this.#unread = (this.#unread ?? []).concat(changes);
+    const heard = data;
+    this.from = heard.resume;
+    this.#unread = { ...heard, changes: (this.#unread?.changes ?? []).concat(heard.changes) };
   }
   take() {
-    const changes = this.#unread;
+    const unread = this.#unread;
     this.#unread = void 0;
-    return changes && { changes, after: this.after };
+    return unread;
   }
 };
 
@@ -206,7 +206,9 @@ var Transport = class {
   }
   /** Tries a request once, and yields the lines of its answer. */
   async *once(request) {
-    yield* lines(await this.#send(request, request.body && encode(request.body)));
+    const response = await this.#send(request, request.body && encode(request.body));
+    request.onOpen?.(response.headers);
+    yield* lines(response);
   }
   /** Tells the app of a failure that will be retried. */
   retrying(error) {
@@ -395,6 +397,16 @@ async function* read(stream, inbox, signal) {
 // src/client.ts
 var segment = encodeURIComponent;
 var newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+async function* acrossLogs(from, follow) {
+  for (let stream = follow(from); ; stream = follow(0)) {
+    try {
+      return yield* stream;
+    } catch (error) {
+      if (!(error instanceof TidewatchError && error.code === "not_found")) throw error;
+      await backOff(0);
+    }
+  }
+}
 function actionRequest(action, extra, after) {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
@@ -440,10 +452,11 @@ var Tidewatch = class {
   /**
    * Yields what becomes of this device's writes: each as it is saved, and again if it is
    * overwritten, cancelled or revived. To hear of what happens while the app is closed, keep
-   * the last `after` and pass it next time. A change may then come twice.
+   * the last `resume` and pass it next time. A change may then come twice. After a dropped
+   * group, a repair or a restore, it begins again from the start of the log.
    */
   fates(after, { signal } = {}) {
-    return read(this.#stream, new FateQueue(after), signal);
+    return acrossLogs(after, (from) => read(this.#stream, new FateQueue(from), signal));
   }
   /** Resolves, with their keys, once some peers have saved an operation. Until then it would be lost with this device. */
   async acknowledged(op, options) {
@@ -456,18 +469,26 @@ var Tidewatch = class {
   /**
    * Yields each operation after a position as it becomes visible, and again if its
    * status changes. It resumes where a connection broke, and may then repeat a status.
-   * For "from now", pass the `position` from `status()`.
+   * For "from now", pass the `position` from `status()`. To go on later, pass the last `resume`.
+   * After a dropped group, a repair or a restore, it begins again from position 1.
    */
   changes(after, { signal } = {}) {
+    return acrossLogs(after, (from) => this.#changesInOneLog(from, signal));
+  }
+  #changesInOneLog(after, signal) {
     const seen = /* @__PURE__ */ new Map();
-    const next = () => ({ method: "GET", path: "/v1/changes", query: { after }, signal });
+    let position = 0;
+    const onOpen = (headers) => after = headers.get("Tidewatch-Resume") ?? after;
+    const next = () => ({ method: "GET", path: "/v1/changes", query: { after }, signal, onOpen });
     return this.#transport.follow(next, async function* (lines2) {
       for await (const line of lines2) {
         const change = decode(line);
-        if (change.position - 1 !== after) seen.clear();
-        after = change.position - 1;
-        if (seen.get(change.op) !== line) yield change;
-        seen.set(change.op, line);
+        if (change.position !== position) seen.clear();
+        position = change.position;
+        after = change.resume;
+        const news = `${change.status} ${change.by}`;
+        if (seen.get(change.op) !== news) yield change;
+        seen.set(change.op, news);
       }
     });
   }

@@ -171,6 +171,27 @@ func (r *Reader) Digest(upto Pos) Digest {
 	return b.digest(place + 1)
 }
 
+// Digests lists Digest for from through to, which the log must hold. It reads each block once.
+// If it cannot read one it stops early and sets Err.
+func (r *Reader) Digests(from, to Pos) (digests []Digest) {
+	var b *block
+	for p := from; p <= to; p++ {
+		if p == 0 {
+			digests = append(digests, Digest{})
+			continue
+		}
+		number, place := locate(p)
+		if b == nil || place == 0 {
+			var err error
+			if b, err = r.block(number); err != nil {
+				break
+			}
+		}
+		digests = append(digests, b.digest(place+1))
+	}
+	return digests
+}
+
 // jumpLength is how far back along its chain an operation's jump goes: the last
 // term of seq-1 as a greedy sum of numbers 2^k-1. With such skew-binary jumps,
 // any ancestor is O(log n) steps away, and a new jump is found in two.

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// A Bookmark is a position together with a digest of the log up to there. A position alone names other
+// operations once a group has been dropped, the log has been cut, or the folder has been restored.
+// The zero Bookmark is the start of any log.
+type Bookmark struct {
+	Position int64
+	digest   [8]byte
+}
+
+func bookmarkOf(p replica.Pos, digest oplog.Digest) Bookmark {
+	return Bookmark{int64(p), [8]byte(digest[:])}
+}
+
+// AppendText writes the position, a hyphen and the digest.
+func (b Bookmark) AppendText(text []byte) ([]byte, error) {
+	return hex.AppendEncode(append(strconv.AppendInt(text, b.Position, 10), '-'), b.digest[:]), nil
+}
+
+// MarshalText is AppendText.
+func (b Bookmark) MarshalText() ([]byte, error) { return b.AppendText(nil) }
+
+// UnmarshalText reads what MarshalText wrote.
+func (b *Bookmark) UnmarshalText(text []byte) error {
+	digits, rest, _ := strings.Cut(string(text), "-")
+	position, positionErr := strconv.ParseUint(digits, 10, 63)
+	digest, digestErr := hex.DecodeString(rest)
+	if positionErr != nil || digestErr != nil || len(digest) != len(b.digest) {
+		return fmt.Errorf("%.40q is not a bookmark", text)
+	}
+	*b = Bookmark{int64(position), [8]byte(digest)}
+	return nil
+}
+
+func errOtherLog(position int64) error {
+	return fmt.Errorf("%w: position %d is not of the log that this replica has now, as after a dropped group, a repair or a restore; "+
+		"follow the changes again from 0", replica.ErrNotFound, position)
+}
+
+// Bookmark marks a position of the present log, or the latest that is visible if that is negative.
+func (n *Node) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
+	return call(ctx, n, func(ctx context.Context) (Bookmark, error) { return n.bookmark(ctx, position) })
+}
+
+func (n *Node) bookmark(ctx context.Context, position int64) (Bookmark, error) {
+	p := replica.Pos(position)
+	switch visible := n.shown.position(); {
+	case position < 0:
+		p = visible
+	case p > visible:
+		// The tables may be behind the log.
+		saved, _ := locked(n, func() (replica.Pos, error) { return n.replica.Log.Len(), nil })
+		if p > saved {
+			return Bookmark{}, errOtherLog(position)
+		}
+		if err := n.shown.reach(ctx, p); err != nil {
+			return Bookmark{}, err
+		}
+	}
+	latest := n.shown.current()
+	defer latest.Release()
+	return bookmarkOf(p, latest.Log().Digest(p)), latest.Log().Err()
+}
+
+// addBookmarks gives each line of the batch the place from which to resume once it has been read. That is
+// its own position for the last line that has that position, and the one before for the others.
+func (c *Cursor) addBookmarks() error {
+	if len(c.batch) == 0 {
+		return nil
+	}
+	log, first := c.to.Log(), replica.Pos(c.batch[0].Position-1)
+	digests := log.Digests(first, c.told)
+	if err := log.Err(); err != nil {
+		return err
+	}
+	hasMore := c.told >= c.newsAt && len(c.rejudged)+len(c.news) > 0
+	for i := range c.batch {
+		line := &c.batch[i]
+		isLast := !hasMore
+		if i+1 < len(c.batch) {
+			isLast = c.batch[i+1].Position > line.Position
+		}
+		p := replica.Pos(line.Position)
+		if !isLast {
+			p--
+		}
+		line.Resume = bookmarkOf(p, digests[p-first])
+	}
+	return nil
+}
