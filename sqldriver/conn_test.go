@@ -1,9 +1,11 @@
 package sqldriver_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"fmt"
+	"runtime"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -66,5 +68,23 @@ func TestLastInsertIDIsNeverThatOfAnEarlierRow(t *testing.T) {
 		if id, err := must(db.Exec(`INSERT INTO beds VALUES (?)`, 10*shelter)).LastInsertId(); err == nil {
 			t.Errorf("the id of a bed is given as %d", id)
 		}
+	}
+}
+
+// Package database/sql closes an answer once its context has ended, whatever the driver says.
+func TestWithResultTellsOfAWriteWhoseAnswerWasClosed(t *testing.T) {
+	db, replica := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`)
+	var result tidewatch.Result
+	ctx, cancel := context.WithCancel(sqldriver.WithResult(t.Context(), &result))
+	defer cancel()
+	rows := must(db.QueryContext(ctx, `INSERT INTO t VALUES ('a') RETURNING id`))
+	defer rows.Close()
+	cancel()
+	for rows.Err() == nil {
+		runtime.Gosched()
+	}
+	wantSaved(t, replica, `[["a"]]`)
+	if result.Op == nil {
+		t.Errorf("the rows failed with %v, and nothing says that the write was saved", rows.Err())
 	}
 }
