@@ -3,6 +3,7 @@ import { createContext, useContext, useEffect, useState } from "react";
 import type { Tidewatch } from "./client.js";
 import type { TidewatchError } from "./errors.js";
 import { encode, type Params } from "./json.js";
+import { backOff } from "./transport.js";
 import type { Coverage, QueryOptions, Row, Status } from "./types.js";
 
 const context = createContext<Tidewatch | null>(null);
@@ -21,23 +22,36 @@ export interface Live<R> extends Partial<Coverage> {
   /** In the query's order, and empty until the first answer. */
   rows: R[];
   loading: boolean;
+  /** Why `rows` is not current. It then holds the last answer, if there was one. */
   error?: TidewatchError;
 }
 
+const longestRestMs = 10_000;
+
 const loading: Live<never> = { rows: [], loading: true };
 
-/** Follows a SELECT for as long as the component is mounted. */
+/** Follows a SELECT for as long as the component is mounted. One that fails is tried again, since other rows or another schema may cure that. */
 export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<QueryOptions, "signal">): Live<R> {
   const db = useTidewatch();
   const query = encode({ sql, params, options }); // compares by value, so callers need not memoise
   const [latest, setLatest] = useState<{ db: Tidewatch; query: string; live: Live<R> }>();
   useEffect(() => {
-    const stop = new AbortController();
+    const stop = new AbortController(), { signal } = stop;
+    let live: Live<R> = loading;
     (async () => {
-      for await (const { rows, synced, groups, unsynced_groups } of db.subscribe<R>(sql, params, { ...options, signal: stop.signal })) {
-        setLatest({ db, query, live: { rows, loading: false, synced, groups, unsynced_groups } });
+      for (let failures = 0; !signal.aborted; failures++) {
+        try {
+          for await (const { rows, synced, groups, unsynced_groups } of db.subscribe<R>(sql, params, { ...options, signal })) {
+            failures = 0;
+            live = { rows, loading: false, synced, groups, unsynced_groups };
+            setLatest({ db, query, live });
+          }
+        } catch (error) {
+          setLatest({ db, query, live: { rows: live.rows, loading: false, error: error as TidewatchError } });
+          await backOff(failures, signal, longestRestMs);
+        }
       }
-    })().catch((error) => setLatest({ db, query, live: { rows: [], loading: false, error } }));
+    })();
     return () => stop.abort();
   }, [db, query]);
   return latest?.db === db && latest.query === query ? latest.live : loading;

@@ -50,15 +50,15 @@ export function classify(cause: unknown, signal?: AbortSignal): TidewatchError {
   return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
 }
 
-/** Waits longer after each failure, up to 2 s, or until the signal aborts. */
-export function backOff(failures: number, signal?: AbortSignal): Promise<void> {
+/** Waits longer after each failure, up to a limit, or until the signal aborts. */
+export function backOff(failures: number, signal?: AbortSignal, longestMs = 2000): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);
       signal?.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, Math.min(2000, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
+    const timer = setTimeout(wake, Math.min(longestMs, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
     signal?.addEventListener("abort", wake);
   });
 }

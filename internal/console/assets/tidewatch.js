@@ -160,14 +160,14 @@ function classify(cause, signal) {
   if (signal?.aborted) return new TidewatchError("aborted", "the call was aborted", { cause });
   return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
 }
-function backOff(failures, signal) {
+function backOff(failures, signal, longestMs = 2e3) {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);
       signal?.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, Math.min(2e3, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
+    const timer = setTimeout(wake, Math.min(longestMs, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
     signal?.addEventListener("abort", wake);
   });
 }

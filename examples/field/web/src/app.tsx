@@ -11,7 +11,7 @@ import type { Alert } from "tidewatch/index";
 import { TidewatchProvider, useStatus } from "tidewatch/react";
 
 import { useDeviceConditions } from "./conditions";
-import { nameOf, peopleSql, type Person, useRows, useWorld, WorldProvider } from "./data";
+import { nameOf, peopleSql, type Person, useRows, useUnanswered, useWorld, WorldProvider } from "./data";
 import { Avatar, Boundary } from "./parts";
 import { People } from "./people";
 import { Shelters } from "./shelters";
@@ -80,9 +80,11 @@ function GroupChoice() {
 function Warning({ stopped }: { stopped: boolean }) {
   const { me, status } = useWorld();
   const [granter] = useRows<Person>(peopleSql("key = ?"), [me.granted_by]);
+  const isFailing = useUnanswered("failing");
   const superior = granter?.name ?? "your coordinator";
   const say = (tone: string, text: string) => <p className={`banner wide ${tone}`} role="alert">{text}</p>;
   if (stopped) return say("bad", "This phone's database has stopped. What you see may be out of date.");
+  if (isFailing) return say("bad", "Some lists cannot be read. What you see may be incomplete or out of date. The app keeps trying.");
   const has = (kind: Alert["kind"]) => status.alerts.some((alert) => alert.kind === kind && alert.key === me.key);
   if (status.upgrade_needed) return say("bad", "This app is too old to see new changes. Update it. What you enter is still saved and sent.");
   if (!me.live) return say("bad", `This phone's access was revoked. Ask ${superior} for a new invitation.`);

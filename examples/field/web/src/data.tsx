@@ -1,17 +1,53 @@
 // Who is using the app, and what every screen needs to know.
 
-import { createContext, type ReactNode, useContext, useEffect, useMemo, useState } from "react";
+import { createContext, type ReactNode, useContext, useEffect, useLayoutEffect, useMemo, useState, useSyncExternalStore } from "react";
 import type { Params, Status } from "tidewatch/index";
 import { useQuery, useTidewatch } from "tidewatch/react";
+
+import { keep, kept } from "./kept";
 
 /** Any device may write an integer that the client gives as a bigint. The app only shows numbers, so the nearest will do. */
 const withNumbers = <R,>(row: R) =>
   Object.fromEntries(Object.entries(row as object).map(([name, value]) => [name, typeof value === "bigint" ? Number(value) : value])) as R;
 
-/** Follows a query. It reads what the phone holds even while that is catching up. */
+/** How many of the page's queries have no current answer, by the reason. */
+const unanswered = { loading: 0, failing: 0 };
+const listeners = new Set<() => void>();
+
+function listen(listener: () => void) {
+  listeners.add(listener);
+  return () => void listeners.delete(listener);
+}
+
+function countUnanswered(reason: keyof typeof unanswered, by: number) {
+  unanswered[reason] += by;
+  for (const listener of listeners) listener();
+}
+
+/** Whether any query has no current answer, for a reason. */
+export const useUnanswered = (reason: keyof typeof unanswered) => useSyncExternalStore(listen, () => unanswered[reason] > 0);
+
+/** Follows a query, and counts it while it has no answer. It reads what the phone holds even while that is catching up. */
+function useLive<R>(sql: string, params?: Params) {
+  const live = useQuery<R>(sql, params, { stale: true });
+  const reason = live.error ? "failing" : live.loading ? "loading" : undefined;
+  useLayoutEffect(() => {
+    if (!reason) return;
+    countUnanswered(reason, 1);
+    return () => countUnanswered(reason, -1);
+  }, [reason]);
+  return live;
+}
+
 export function useRows<R>(sql: string, params?: Params): R[] {
-  const { rows } = useQuery<R>(sql, params, { stale: true });
+  const { rows } = useLive<R>(sql, params);
   return useMemo(() => rows.map(withNumbers), [rows]);
+}
+
+/** Says that a list is empty, unless that may only be for want of an answer. */
+export function Empty({ className = "empty", children }: { className?: string; children: ReactNode }) {
+  const isLoading = useUnanswered("loading"), isFailing = useUnanswered("failing");
+  return isLoading ? null : <p className={className}>{isFailing ? "This list cannot be read just now." : children}</p>;
 }
 
 /** Returns a function that writes, also while the phone is catching up. */
@@ -109,19 +145,17 @@ function homeOf({ home }: Status, grants: Person[]): string | undefined {
 }
 
 /** The group that this device works for. Only its owner's choice is kept, since a suggestion may rest on a thief's grant alone. */
-function useOrg({ db, key }: Status, suggested?: string): [org: string, choose: (org: string) => void] {
-  const storageKey = `field.org.${db}.${key}`;
-  const [chosen, setChosen] = useState(() => localStorage.getItem(storageKey));
-  const choose = (org: string) => {
-    localStorage.setItem(storageKey, org);
-    setChosen(org);
-  };
+function useOrg(status: Status, suggested?: string): [org: string, choose: (org: string) => void] {
+  const [chosen, choose] = useState(() => kept("org", status));
+  useEffect(() => {
+    if (chosen !== undefined) keep("org", status, chosen);
+  }, [chosen]);
   return [chosen ?? suggested ?? "", choose];
 }
 
 export function WorldProvider({ status, children }: { status: Status; children: ReactNode }) {
   const { key, allowance } = status;
-  const listed = useQuery<Person>(peopleSql("key = ?"), [key], { stale: true });
+  const listed = useLive<Person>(peopleSql("key = ?"), [key]);
   const shelters = useRows<Shelter>("SELECT * FROM shelters ORDER BY name");
   const founder = useFounder(status);
   const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
@@ -134,6 +168,7 @@ export function WorldProvider({ status, children }: { status: Status; children: 
   if (onlyGroup === undefined && sheltering.length === 1) setOnlyGroup(sheltering[0]);
   const [org, chooseOrg] = useOrg(status, founder === undefined ? undefined : scope === "*" ? onlyGroup : scope);
   if (listed.loading || founder === undefined) return <p className="empty">Starting…</p>;
+  if (grants.length === 0 && listed.error) return <p className="empty">This phone's rights cannot be read just now.</p>;
   if (grants.length === 0 && status.behind > 0) return <p className="empty">Fetching the database…</p>;
 
   const live = grants.filter((grant) => grant.live);

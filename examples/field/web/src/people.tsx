@@ -6,7 +6,7 @@ import type { Alert, IssuedTicket, Ticket } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 import { encode } from "uqr";
 
-import { count, nameOf, outranks, peopleSql, type Person, rolesBelow, useRows, useWorld } from "./data";
+import { count, Empty, nameOf, outranks, peopleSql, type Person, rolesBelow, useRows, useWorld } from "./data";
 import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
@@ -42,7 +42,7 @@ export function People() {
           </li>
         ))}
       </ul>
-      {found.length === 0 && <p className="empty">Nobody has that name.</p>}
+      {found.length === 0 && <Empty>Nobody has that name.</Empty>}
       <Tickets refresh={`${inviting} ${open?.key} ${everyone.length}`} />
       {open && <PersonSheet person={open} alert={alertOf(open)} namesakes={namesakes(open)} onClose={() => setPicked(undefined)} />}
       {inviting && <InviteSheet onClose={() => setInviting(false)} />}

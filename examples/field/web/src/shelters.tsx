@@ -1,7 +1,7 @@
 import { LocateFixed } from "lucide-react";
 import { useState } from "react";
 
-import { count, type Shelter, useRows, useWorld, useWrite } from "./data";
+import { count, Empty, type Shelter, useRows, useWorld, useWrite } from "./data";
 import { kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
 
@@ -18,7 +18,7 @@ export function Shelters() {
   const [moved, setMoved] = useState<Place>();
   const [picked, setPicked] = useState<Shelter>();
   const [attempt, problem] = useAttempt();
-  if (shelters.length === 0) return <p className="empty">No shelters have been entered yet.</p>;
+  if (shelters.length === 0) return <Empty>No shelters have been entered yet.</Empty>;
 
   const here = moved ?? { lat: mean(shelters.map((s) => s.lat)), lon: mean(shelters.map((s) => s.lon)) };
   const takesPeople = (s: Shelter) => Number(!s.closed && room(s) > 0);
@@ -116,7 +116,7 @@ function Stock({ shelter: s }: { shelter: Shelter }) {
         </Form>
       )}
       {problem}
-      {stock.length === 0 && <p className="quiet">Nothing is stocked here.</p>}
+      {stock.length === 0 && <Empty className="quiet">Nothing is stocked here.</Empty>}
       <ul className="list">
         {stock.map(({ org, item, quantity }) => (
           <li key={`${org}/${item}`} className="row">

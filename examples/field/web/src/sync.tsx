@@ -2,19 +2,21 @@
 
 import { Check, CloudOff, RefreshCw, TriangleAlert } from "lucide-react";
 import { useEffect, useState } from "react";
-import type { Change, Explanation, Status } from "tidewatch/index";
+import type { Bookmark, Change, Explanation, Fates, Status } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { ago, count, type Me, nameOf, useWorld } from "./data";
+import { ago, count, type Me, nameOf, useUnanswered, useWorld } from "./data";
 import { describe, describeChange, placeOf, type RowChange } from "./describe";
+import { keep, kept } from "./kept";
 import { Meter, Sheet, useAttempt } from "./parts";
 
 const connected = (s: Status) => s.peers.filter((peer) => peer.member && !peer.refusal);
 
-function summary(s: Status, me: Me) {
+function summary(s: Status, me: Me, isFailing: boolean) {
   if (!me.live) return { tone: "bad", Icon: CloudOff, text: "Shut out" };
   const waiting = s.unacknowledged > 0 ? ` · ${s.unacknowledged} unsent` : "";
   if (s.upgrade_needed) return { tone: "bad", Icon: TriangleAlert, text: "Update needed" };
+  if (isFailing) return { tone: "bad", Icon: TriangleAlert, text: `Incomplete${waiting}` };
   if (connected(s).length === 0) return { tone: "warn", Icon: CloudOff, text: `Offline${waiting}` };
   if (!s.synced || s.limited_by) return { tone: "info", Icon: RefreshCw, text: `Catching up${waiting}` };
   return waiting ? { tone: "info", Icon: RefreshCw, text: `Sending${waiting}` } : { tone: "good", Icon: Check, text: "Up to date" };
@@ -23,7 +25,7 @@ function summary(s: Status, me: Me) {
 export function SyncPill() {
   const { me, status } = useWorld();
   const [open, setOpen] = useState(false);
-  const { tone, Icon, text } = summary(status, me);
+  const { tone, Icon, text } = summary(status, me, useUnanswered("failing"));
   return (
     <>
       <button className={`chip pill ${tone}`} aria-live="polite" onClick={() => setOpen(true)}><Icon />{text}</button>
@@ -57,37 +59,52 @@ function SyncSheet({ onClose }: { onClose(): void }) {
   );
 }
 
-/** What the phone remembers between runs, so that it also hears of what happened while the app was closed. */
-interface Remembered {
-  after?: number;
+/**
+ * What has become of this phone's writes. Only `readTo` and `dismissed` are kept between runs: the replica tells
+ * the rest again. With nothing kept it tells all from the start, so a notice may come twice, but none is missed.
+ */
+interface Known {
+  /** No notice before this is unread. */
+  readTo?: Bookmark;
+  heardTo?: Bookmark;
   unread: Change[];
   dismissed: string[];
 }
 
-const noticeId = (change: Change) => `${change.op} ${change.by ?? change.status}`;
+/** As many as leave a cookie small. */
+const dismissedKept = 60;
 
-function withChanges(known: Remembered, changes: Change[], after: number): Remembered {
+const noticeId = ({ op, by, status }: Change) => `${op.slice(0, 10)}-${by?.slice(0, 10) ?? status}`;
+
+const advanced = (known: Known): Known => known.unread.length > 0 ? known : { ...known, readTo: known.heardTo };
+
+function withFates(known: Known, { changes, resume }: Fates): Known {
   const unread = new Map(known.unread.map((change) => [noticeId(change), change]));
   for (const change of changes) {
-    if (!change.overwritten && change.status === "live") unread.delete(`${change.op} cancelled`);
+    if (!change.overwritten && change.status === "live") unread.delete(noticeId({ ...change, status: "cancelled" }));
     else if (!known.dismissed.includes(noticeId(change))) unread.set(noticeId(change), change);
   }
-  return { after, unread: [...unread.values()], dismissed: known.dismissed };
+  return advanced({ ...known, heardTo: resume, unread: [...unread.values()] });
+}
+
+function recall(status: Status): Known {
+  const [first = "", ...dismissed] = kept("notices", status)?.split(".") ?? [];
+  const readTo = /^\d{1,15}-[0-9a-f]{16}$/.test(first) ? first : undefined;
+  return { readTo, heardTo: readTo, unread: [], dismissed };
 }
 
 function useNotices() {
   const db = useTidewatch(), { status } = useWorld();
-  const storageKey = `field.notices.${status.db}.${status.key}`;
-  const [known, setKnown] = useState<Remembered>(() => JSON.parse(localStorage.getItem(storageKey) ?? '{"unread": [], "dismissed": []}'));
-  useEffect(() => localStorage.setItem(storageKey, JSON.stringify(known)), [known]);
+  const [known, setKnown] = useState(() => recall(status));
+  useEffect(() => keep("notices", status, [known.readTo, ...known.dismissed.slice(-dismissedKept)].join(".")), [known]);
   useEffect(() => {
     const stop = new AbortController();
     (async () => {
-      for await (const { changes, after } of db.fates(known.after, { signal: stop.signal })) setKnown((was) => withChanges(was, changes, after));
+      for await (const fates of db.fates(known.readTo ?? 0, { signal: stop.signal })) setKnown((was) => withFates(was, fates));
     })().catch(console.error);
     return () => stop.abort();
   }, [db]);
-  const dismiss = (...changes: Change[]) => setKnown((was) => ({
+  const dismiss = (...changes: Change[]) => setKnown((was) => advanced({
     ...was,
     unread: was.unread.filter((change) => !changes.includes(change)),
     dismissed: [...was.dismissed, ...changes.map(noticeId)].slice(-500),

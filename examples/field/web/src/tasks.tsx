@@ -2,7 +2,7 @@ import { MapPin, Plus } from "lucide-react";
 import { useState } from "react";
 import { useTidewatch } from "tidewatch/react";
 
-import { nameOf, peopleSql, type Person, useRows, useWorld, useWrite } from "./data";
+import { Empty, nameOf, peopleSql, type Person, useRows, useWorld, useWrite } from "./data";
 import { Form, Sheet, useAttempt } from "./parts";
 
 interface Task {
@@ -50,7 +50,7 @@ export function Tasks() {
     <section className="page">
       {(mine.length > 0 || !me.coordinates) && <h3>Your tasks</h3>}
       {problem}
-      {mine.length === 0 && !me.coordinates && <p className="empty">Nothing is assigned to you.</p>}
+      {mine.length === 0 && !me.coordinates && <Empty>Nothing is assigned to you.</Empty>}
       {mine.map((task) => {
         const { label, tone, next } = stages[task.status]!;
         return (
@@ -86,7 +86,7 @@ function Board() {
     <>
       <h3>Open tasks <button className="primary small" onClick={() => setAssigning("new")}><Plus />New task</button></h3>
       {problem}
-      {tasks.length === 0 && <p className="empty">No task is open.</p>}
+      {tasks.length === 0 && <Empty>No task is open.</Empty>}
       {tasks.map((task) => (
         <article className="card" key={task.id}>
           <Heading task={task} />

@@ -1,0 +1,77 @@
+package field_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+	"tidewatch.example/tidewatch/mobile"
+)
+
+// openApp starts a device's replica, which takes a new port each time, and opens the app on it.
+func openApp(t *testing.T, tab *browser.Tab, dir string) *mobile.Replica {
+	phone := must(mobile.Open(dir, &mobile.Options{NoDiscovery: true, Stale: true}))
+	t.Cleanup(func() { phone.Close() })
+	tab.Open(must(phone.ServeApp("../../examples/field/dist")))
+	return phone
+}
+
+func TestTheAppRemembersAcrossARestartOnAnotherPort(t *testing.T) {
+	tab := browser.New(t).NewTab().Phone("light")
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south"}))
+	w.carry(w.hq, vera)
+	must(0, vera.Close())
+	phone := openApp(t, tab, dir)
+	closeApp := func() {
+		tab.Open("about:blank")
+		must(0, phone.Close())
+	}
+	// overwrite has Vera write a note, which another beats while her app is closed.
+	overwrite := func(mine, theirs string) {
+		must(phone.Execute(`UPDATE shelters SET note = ?`, `["`+mine+`"]`))
+		tab.See(mine)
+		closeApp()
+		time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+		must(w.hq.Exec(t.Context(), `UPDATE shelters SET note = ?`, theirs))
+		vera := w.open(dir)
+		w.carry(w.hq, vera)
+		must(0, vera.Close())
+		phone = openApp(t, tab, dir)
+	}
+	tab.See("Riverside Gym")
+	tab.Choose("Group", "south")
+	overwrite("Roof has collapsed", "All fine")
+	tab.See("was overwritten", "Roof has collapsed", "volunteer · south")
+
+	closeApp()
+	phone = openApp(t, tab, dir)
+	tab.See("was overwritten")
+	tab.Press("Got it")
+	tab.SeeNo("was overwritten")
+
+	overwrite("No water", "Water is back")
+	tab.See("was overwritten", "No water", "Got it") // and not the first again
+}
+
+func TestTheAppSaysThatItCannotReadAListAndRecovers(t *testing.T) {
+	tab := browser.New(t).NewTab().Phone("light")
+	w := foundHamlet(t)
+	note := strings.Repeat("\U0001F30A", 2000)
+	for i := range 90 { // more than an answer may hold
+		must(w.hq.Exec(t.Context(), `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100)
+			INSERT INTO shelters (org, id, name, lat, lon, capacity, note) SELECT 'south', ?1 || '-' || i, 'x', 51, 0, 0, ?2 FROM n`, i, note))
+	}
+	must(0, w.hq.Close())
+	phone := openApp(t, tab, w.dir)
+	tab.See("cannot be read")
+	if tab.Shows("No shelters") {
+		t.Error("the app says that there are no shelters")
+	}
+	must(phone.Execute(`DELETE FROM shelters WHERE org = 'south'`, ""))
+	tab.See("Riverside Gym")
+	tab.SeeNo("cannot be read")
+}

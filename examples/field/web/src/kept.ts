@@ -1,0 +1,24 @@
+// What the app keeps between runs.
+//
+// A replica's API takes a new port at each start, and localStorage belongs to one port. A cookie belongs to the host.
+// Other programs on the device may read it or change it, so it holds nothing secret, and it is checked when it is read.
+
+import type { Status } from "tidewatch/index";
+
+const lifetimeSeconds = 400 * 24 * 60 * 60; // the most that browsers allow
+
+const cookieName = (name: string, { db, key }: Status) => `field.${name}.${db.slice(0, 12)}.${key.slice(0, 12)}`;
+
+export function keep(name: string, device: Status, text: string) {
+  document.cookie = `${cookieName(name, device)}=${encodeURIComponent(text)}; max-age=${lifetimeSeconds}; path=/; samesite=strict`;
+}
+
+export function kept(name: string, device: Status): string | undefined {
+  const prefix = `${cookieName(name, device)}=`;
+  const cookie = document.cookie.split("; ").find((pair) => pair.startsWith(prefix));
+  try {
+    return cookie && decodeURIComponent(cookie.slice(prefix.length));
+  } catch {
+    return undefined;
+  }
+}
