@@ -261,6 +261,7 @@ func TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother(t *testing.T) {
 		"the same UNIQUE":      `mine UPDATE t SET u = 'x'; other UPDATE t SET a = 'y'; other UPDATE t SET u = 'x'; hear other; thief UPDATE t SET a = '1'; thief UPDATE t SET a = '2'; thief UPDATE t SET a = '3'; taker INSERT INTO t (id, u) VALUES ('l', 'x'); hear thief`,
 		"a revived winner":     `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; revoke other; hear other; withdraw`,
 		"a revived forerunner": `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw`,
+		"a winner in between":  `other DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; taker DELETE FROM t; hear thief; withdraw`,
 		"a cancelled winner":   `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; thief UPDATE t SET a = 'z'; hear thief; hear other; revoke thief`,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -42,7 +42,9 @@ type Cursor struct {
 	news     []Change
 	newsAt   replica.Pos
 	// revived is the live operations that were cancelled for a time, in the part of the log that a replay covers.
-	revived   []replica.Pos
+	revived []replica.Pos
+	// foretold is the overwrites by those that are among the news.
+	foretold  map[overwrite]bool
 	batch     []Change
 	watch     *overwriteWatch
 	cancelled bitmap.Set // as the reader will have it, on reaching to
@@ -137,9 +139,16 @@ func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 
 	rewound, found, err := c.watch.reconsider(c.to.Log(), c.to.View(), rejudged, c.ownTips, c.told)
 	c.watch = rewound
+	c.foretold = map[overwrite]bool{}
 	for _, o := range found {
 		c.news = append(c.news, c.lineOf(o, c.newsAt))
+		if o.by < o.own {
+			c.foretold[o] = true
+			c.revived = append(c.revived, o.by)
+		}
 	}
+	slices.Sort(c.revived)
+	c.revived = slices.Compact(c.revived)
 	return err
 }
 
@@ -172,9 +181,11 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 		var late []overwrite
 		c.watch, late, err = c.watch.takeRevived(c.revived, c.ownTips)
 		for _, o := range late {
-			c.batch = append(c.batch, c.lineOf(o, c.told))
+			if !c.foretold[o] {
+				c.batch = append(c.batch, c.lineOf(o, c.told))
+			}
 		}
-		c.revived = nil
+		c.revived, c.foretold = nil, nil
 	}
 	if len(found) > 0 {
 		slices.SortStableFunc(c.batch, func(a, b Change) int { return cmp.Compare(a.Position, b.Position) })

@@ -43,6 +43,8 @@ type overwriteWatch struct {
 	// device's operations, so it does not know what is left of them. Other devices' writes take nothing from
 	// those, and whatever seems to beat one must be confirmed.
 	recalled oplog.Pos
+	// isPeeking is set while no write is to take anything from this device's.
+	isPeeking bool
 
 	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
 	mentioned map[oplog.Pos]bool   // those in the causes of inserts of watched rows
@@ -134,7 +136,7 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 
 // isTentative reports whether a write only seems to beat one of this device's changes, and so must leave it watched.
 func (w *overwriteWatch) isTentative(write merge.Stamp, own *ownChange) bool {
-	return own.stamp.Pos <= w.recalled && !w.isOwn(write.Pos)
+	return w.isPeeking || own.stamp.Pos <= w.recalled && !w.isOwn(write.Pos)
 }
 
 // needsConfirming reports whether any of some overwrites is of a write that was only recalled.
@@ -188,6 +190,9 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 // which the watch has taken. A revived write can beat one of this device's, and so can
 // one that a cancelled write had hidden. If any of them concerns a watched row, or a cause can leave a watched count out, the log is
 // read again from the oldest watched write, by the watch that is returned.
+//
+// What a revived write beats from earlier in the log stays watched, since another may have beaten it before
+// the revival. The caller gives those to takeRevived once it has scanned that far.
 func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudged []oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
 	w.log, w.view = log, view
 	concerned, err := w.concernedBy(rejudged)
@@ -202,7 +207,9 @@ func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudg
 	if err != nil || again == w {
 		return w, nil, err
 	}
+	again.isPeeking = true
 	earlier, err := again.takeEarlier(rejudged)
+	again.isPeeking = false
 	isOld := func(o overwrite) bool { return !concerned[o.own] && !again.recaused[o] }
 	return again, slices.DeleteFunc(append(found, earlier...), isOld), err
 }

@@ -8,9 +8,9 @@
 
 **Cause.** The watch let any delete beat an update. A delete that precedes the update does so only if no live insert of the row follows that delete.
 
-**Fix.** In that case the watch looks the row's inserts up in its history, and counts those that are live and no further along the log than it has read.
+**Fix.** In that case the watch looks the row's inserts up in its history, and counts those that are live and no further along the log than it has read. The tester's search then showed that a revived write which does beat one of this device's still hid, from a resumed stream, a winner that came before the revival. It now takes nothing from the watch until the stream has read that far, so such a stream names both.
 
-**Test.** `TestAWriterHearsOfNoOverwriteThatNeverShowed`.
+**Test.** `TestAWriterHearsOfNoOverwriteThatNeverShowed`, and "a winner in between" in `TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother`.
 
 **Cost.** A flush of the tables and a read of one row's history, when a delete meets a later update of this device's.
 
