@@ -52,23 +52,22 @@ func TestTwoDropsDoNotDeleteEveryCopyOfAWrite(t *testing.T) {
 	}
 }
 
-// The hub follows south, but lacks a write that this device has acknowledged.
+// The hub follows south, but lacks a write that this device has acknowledged. It can get that only from this device.
 func TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo(t *testing.T) {
 	c := newCounty(t)
 	laptop, dir := c.enrol("lead", "*")
 	writer, _ := c.enrol("volunteer", "south")
 	must(0, laptop.Pause())
 	must(0, writer.Pause())
-	must(writer.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`))
+	write := *must(writer.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
 	carry(t, writer, laptop)
 	backup := filepath.Join(dir, "ops.backup")
 	must(0, os.WriteFile(backup, nil, 0o600))
 
 	laptop = c.onlyNorth(laptop, dir, c.hub)
 	eventually(t, "the laptop is synced", func() bool { return must(laptop.Status()).Synced })
-	wantCode(t, tidewatch.ErrConstraint, laptop.DropGroup(t.Context(), "south"))
-	carry(t, writer, c.hub)
 	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(c.hub.Op(t.Context(), write))
 	must(os.Stat(backup))
 }
 

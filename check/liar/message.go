@@ -52,6 +52,9 @@ const (
 	tagHeard
 	tagNotice
 	tagDropped
+	tagNarrowed
+	tagOffer
+	tagLacking
 )
 
 // The protocol's limits.
@@ -110,6 +113,9 @@ var layouts = map[byte]string{
 	tagStanding:      "uuu",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",
+	tagNarrowed:      "s",
+	tagOffer:         "[i]",
+	tagLacking:       "[i]",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

@@ -46,6 +46,9 @@ func (h *History) Follows() (groups []string, all bool) {
 	return slices.Concat(only, h.ledger.Lingering()), len(only) == 0
 }
 
+// Narrowed is the groups to which the replica is narrowed, or nil.
+func (h *History) Narrowed() []string { return h.ledger.Narrowed() }
+
 // Keeps reports whether the replica follows a group, and does not merely linger in it.
 func (h *History) Keeps(group string) bool {
 	groups, all := h.ledger.Followed()

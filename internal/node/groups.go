@@ -147,13 +147,13 @@ func (n *Node) setUnfetched(groups []string) (changed bool) {
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached
-// no peer, or a repair needs something from there.
+// no peer, a linked follower of that group lacks what is held here, or a repair needs something from there.
 func (n *Node) reviewLingering() {
 	only := n.replica.Ledger.Narrowed()
 	if len(only) == 0 {
 		return
 	}
-	unsent := slices.AppendSeq(slices.Clone(n.groups.stranded), maps.Keys(n.peers.acks.unacknowledgedByPartition()))
+	unsent := slices.AppendSeq(slices.Concat(n.groups.stranded, n.engine.Lacked()), maps.Keys(n.peers.acks.unacknowledgedByPartition()))
 	slices.Sort(unsent)
 	unsent = slices.Compact(unsent)
 	n.history.Linger(slices.DeleteFunc(unsent, func(group string) bool { return group == schema.Root || slices.Contains(only, group) }))

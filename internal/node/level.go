@@ -19,7 +19,8 @@ type SyncState struct {
 	Since uint64 `json:"since"`
 	// Done is true if the replica is synced, shows all that each linked member and each named peer
 	// had then, and has an acknowledgement of each write of its own that peers would take. That
-	// must have come on a present link, if any linked member reads the write's partition.
+	// must have come on a present link, if any linked member reads the write's partition. If a group that
+	// the replica has left has linked followers, one of them has also saved all that is held here.
 	Done bool `json:"done"`
 	// Awaited is the peers that it has yet to catch up with.
 	Awaited []op.Key `json:"awaited"`
@@ -79,7 +80,7 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 	n.noteAcks(time.Now(), peers)
 	isLevel := len(state.Awaited)+len(state.Unreached) == 0
 	// Writes that were cut from the log, and are not back, have no acknowledgement to wait for.
-	isSafe := !n.readiness.get().lacksOwn && !n.peers.acks.awaitsAck(peers)
+	isSafe := !n.readiness.get().lacksOwn && !n.peers.acks.awaitsAck(peers) && !n.engine.IsHandingOver()
 	state.Done = isLevel && n.CatchingUp() == nil && n.synced() && isSafe
 	if state.Done {
 		heads = n.history.AppendIDs(nil, n.history.Heads())

@@ -341,6 +341,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one
+- [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower †
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
 - [live-query-dies-on-pause](live-query-dies-on-pause.md): a live query ended for good if its replica was suspended while it ran †
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another

@@ -16,7 +16,7 @@ type follower struct {
 	only []string // if not empty, the groups to which its user has narrowed it, ascending
 	// expected is the groups in which a peer has shown it a grant of its own, which may not have arrived.
 	expected map[string]bool
-	// lingering is the groups outside only that it still syncs, unshown, until its writes there have left.
+	// lingering is the groups outside only that it still syncs, unshown, until it has handed over what it holds there.
 	lingering []string
 	// dropped has, by group, how long its own chain was when it dropped that group.
 	dropped map[string]uint32

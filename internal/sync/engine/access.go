@@ -53,7 +53,8 @@ func covers(outer, inner wire.Scope) bool { return inner.Intersect(outer).Equal(
 func (e *Engine) reviewAccess() {
 	follows := followed(e.history)
 	moved := !follows.Equal(e.follows)
-	e.follows = follows
+	only := e.history.Narrowed()
+	e.follows, e.kept = follows, scopeOf(only, len(only) == 0)
 	before := e.own
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
 	// A device that knew of no grant has been taking every group.
@@ -103,6 +104,7 @@ func (l *link) judge() {
 		e.news = true
 	}
 	l.tellDropped()
+	l.recheckHeads()
 	l.reviewReliance()
 }
 

@@ -42,6 +42,8 @@ type History interface {
 	Accepting() bool
 	// Follows is the groups that the replica wants, ascending, unless it wants all that it may read.
 	Follows() (groups []string, all bool)
+	// Narrowed is the groups to which the replica's user has narrowed it, or nil.
+	Narrowed() []string
 	// Keeps reports whether the replica follows a group, and does not merely linger in it.
 	Keeps(group string) bool
 	// Access says what a peer may read, given its rules number and any credentials that it has shown.
@@ -118,7 +120,8 @@ type Engine struct {
 	observed             dag.Index
 	generation, revivals uint64
 	follows              wire.Scope
-	own                  permit // what this device may read, as far as it knows
+	kept                 wire.Scope // follows, but for the groups in which it only lingers
+	own                  permit     // what this device may read, as far as it knows
 	// credentials has what credentialFor has given in this generation.
 	credentials map[string]credential
 
@@ -272,6 +275,7 @@ func (e *Engine) observe(now time.Time) {
 			if l.greeted() {
 				l.feed.Revived()
 			}
+			l.recheckHeads()
 		}
 	}
 	e.feeds.Horizon = e.history.Horizon()
@@ -282,6 +286,7 @@ func (e *Engine) observeOwn(now time.Time, upTo dag.Index) {
 	const mostPushed = 1024 // of a large import
 	for i := max(e.observed, upTo-min(upTo, mostPushed)) + 1; i <= upTo; i++ {
 		e.young.Add(now, i, 0, missing.Links{}, missing.MaxLinks)
+		e.noteImported(i)
 	}
 	if upTo > e.observed {
 		e.written = upTo

@@ -134,6 +134,7 @@ func (l *link) fill(now time.Time, queued int) {
 	l.sendRequests(now, queued, asSender)
 	if l.greeted() && !asReader {
 		l.sendNotices(now, queued)
+		l.offerHeads(now)
 		if !l.yieldsToNotices(now) {
 			l.serve(now, queued)
 		}

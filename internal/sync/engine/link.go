@@ -29,6 +29,7 @@ type link struct {
 	questioning
 	noticing
 	retracting
+	handing
 
 	out         outbox
 	share       *uplink.Link
@@ -44,7 +45,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	for i := range l.salt {
 		l.salt[i] = e.random.Uint64()
 	}
-	l.wants = wire.Everything
+	l.wants, l.kept = wire.Everything, wire.Everything
 	l.share = e.uplink.Add()
 	l.list = e.reader.Add(number, &l.salt)
 	l.source = e.pool.Add(l.list)
@@ -52,6 +53,9 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.source.OnLie = func() { e.distrust(l.account) }
 	l.judge()
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
+	if !e.kept.All {
+		l.out.add(&wire.Narrowed{Scope: e.kept})
+	}
 	l.asked = e.follows
 	l.out.add(&wire.Follow{Scope: l.asked})
 	l.opener.Open()
@@ -82,6 +86,12 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.onNotice(m)
 	case *wire.Dropped:
 		return l.onDropped(m)
+	case *wire.Narrowed:
+		l.kept, l.wantsChanged = m.Scope, true
+	case *wire.Offer:
+		l.offered = m.IDs
+	case *wire.Lacking:
+		return l.onLacking(now, m)
 	default:
 		return l.fromSender(now, m)
 	}

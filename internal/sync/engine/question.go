@@ -130,10 +130,12 @@ func wasAsked[M wire.Message](l *link) bool {
 	return ok
 }
 
+// readsPerFind is what a peer is charged for each id that it has us look up.
+const readsPerFind = 8
+
 // answerConfirm says yes only for a group that this replica follows, and so would refuse to drop.
 // Two that merely linger in a group could otherwise each drop it on the other's word.
 func (l *link) answerConfirm(now time.Time) {
-	const readsPerFind = 8
 	h, m := l.engine.history, l.confirm
 	l.confirm = nil
 	l.spendReads(now, readsPerFind*len(m.IDs))

@@ -153,6 +153,9 @@ func (l *link) answerRequests(now time.Time) {
 	if l.confirm != nil {
 		l.answerConfirm(now)
 	}
+	if l.offered != nil {
+		l.answerOffer(now)
+	}
 	if l.identify != nil {
 		answer, err := l.feed.Identify(*l.identify)
 		l.identify = nil

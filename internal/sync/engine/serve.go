@@ -117,7 +117,7 @@ func (l *link) serve(now time.Time, queued int) {
 
 	heldBack := e.isLeaf(now) && l.feed.Levelled() // holdBack sets its own deadline
 	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
-	isAsked := l.owesAncestors() || l.wantLost != nil || l.confirm != nil
+	isAsked := l.owesAncestors() || l.wantLost != nil || l.confirm != nil || l.offered != nil
 	if !hasEntries && !l.feed.Owes() && !isAsked {
 		return
 	}

@@ -66,11 +66,12 @@ func (e *Engine) TakeNews() bool {
 }
 
 func (l *link) status() PeerStatus {
+	followed := l.permit.scope.Intersect(l.kept)
 	status := PeerStatus{
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
-		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(l.permit.scope),
+		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
 	}
 	if l.permit.member {
@@ -80,7 +81,7 @@ func (l *link) status() PeerStatus {
 		status.Proof = *l.signed
 	}
 	if view := l.list.View(); view != nil {
-		status.Lists = view.Scope().Intersect(l.permit.scope)
+		status.Lists = view.Scope().Intersect(followed)
 	}
 	if l.greeted() && l.engine.history.Revivals() == l.engine.revivals {
 		if view, upTo := l.feed.Acked(); view != nil {

@@ -91,6 +91,9 @@ var makers = [tagLimit]func() Message{
 	tagHeard:         fresh[Heard],
 	tagNotice:        fresh[Notice],
 	tagDropped:       fresh[Dropped],
+	tagNarrowed:      fresh[Narrowed],
+	tagOffer:         fresh[Offer],
+	tagLacking:       fresh[Lacking],
 }
 
 func fresh[T any, M interface {

@@ -91,6 +91,9 @@ const (
 	tagHeard
 	tagNotice
 	tagDropped
+	tagNarrowed
+	tagOffer
+	tagLacking
 	tagLimit
 )
 

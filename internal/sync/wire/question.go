@@ -57,3 +57,25 @@ type Dropped struct{ Group string }
 
 func (m *Dropped) Append(b []byte) []byte { return codec.AppendBytes(append(b, tagDropped), m.Group) }
 func (m *Dropped) read(r *codec.Reader)   { m.Group = string(r.Bytes(limit.NameBytes, "a group's name")) }
+
+// Narrowed names the only groups that its sender follows. It lists or asks for another only for a time.
+type Narrowed struct{ Scope Scope }
+
+func (m *Narrowed) Append(b []byte) []byte { return m.Scope.append(append(b, tagNarrowed)) }
+func (m *Narrowed) read(r *codec.Reader)   { m.Scope = readScope(r) }
+
+// Offer asks which of some operations the peer lacks. They are heads of groups that its sender has left.
+type Offer struct{ IDs []op.ID }
+
+func (m *Offer) Append(b []byte) []byte { return appendIDs(append(b, tagOffer), m.IDs) }
+
+func (m *Offer) read(r *codec.Reader) {
+	m.IDs = readIDs(r, MaxWanted)
+	atLeastOne(r, len(m.IDs))
+}
+
+// Lacking answers Offer with those operations that are not saved.
+type Lacking struct{ IDs []op.ID }
+
+func (m *Lacking) Append(b []byte) []byte { return appendIDs(append(b, tagLacking), m.IDs) }
+func (m *Lacking) read(r *codec.Reader)   { m.IDs = readIDs(r, MaxWanted) }

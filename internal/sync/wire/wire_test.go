@@ -32,6 +32,7 @@ func everyMessage() []Message {
 		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{true, [][]byte{{1}}}, &Quiet{8},
 		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.ID{{1}}}, &Confirmed{true}, &Insider{[32]byte{1}},
 		&Heard{[]ChainSum{{1, 2}, {3, 0}}}, &Notice{op.Notice{Group: "north", Round: 1, Stands: true, Grants: []op.Alias{{1}}}},
+		&Narrowed{Scope{Groups: []string{"a"}}}, &Offer{[]op.ID{{1}}}, &Lacking{[]op.ID{{1}}},
 		&Dropped{"a"}, &Probe{3}, &Standing{3, MaxRounds, MaxDoubt},
 		&Signed{op.SignedHeader{Header: op.Header{Partition: "a", Seq: 1, Depth: 2}, Sig: op.Signature{2}}},
 	}

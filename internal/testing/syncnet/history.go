@@ -324,6 +324,9 @@ func (h *History) Admit(_ time.Time, v op.Verified, parents []dag.Index, how his
 	}
 }
 
+// Narrowed is the groups that are followed, unless all are.
+func (h *History) Narrowed() []string { return h.follows }
+
 // Keeps reports whether a group is followed. This history never lingers in one.
 func (h *History) Keeps(group string) bool {
 	groups, all := h.Follows()
