@@ -197,6 +197,24 @@ func TestTheRetryOfARepairedWriteGetsItsResults(t *testing.T) {
 	}
 }
 
+// The record that decays is the write's own, and has its results.
+func TestTheRetryOfAWriteWhoseRecordDecayedGetsItsResults(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	const insert = `INSERT INTO notes VALUES ('decays', NULL) RETURNING hex(randomblob(4))`
+	first := must(b.noteOnce("request", insert))
+	a.wantNotes("decays", *first.Op)
+	b.wantNotes("decayslater", a.note("later"))
+	b.Close()
+	decay(b.fs, "decays")
+	b = startHost(t, b.fs, b.config)
+	b.eventually("the repair ends", func() bool { return !must(replica.NeedsRepair(b.fs)) && b.CatchingUp() == nil })
+	again := must(b.noteOnce("request", insert))
+	if len(again.Results) != 1 || !reflect.DeepEqual(again.Results[0].Rows, first.Results[0].Rows) {
+		t.Fatalf("the results were %v, and those of the retry are %v", first.Results, again.Results)
+	}
+}
+
 // The grant in the south comes back at once. The one in the north waits for the note that has decayed.
 func TestTheRetryOfAnActionHasItsOperationsAfterARepair(t *testing.T) {
 	hub := foundWith(t, strings.Replace(groupedNotes, "BY founder", "BY founder ALLOWANCE 1 MB", 1))

@@ -34,10 +34,7 @@ func (r *requests) keepMemos(memos iter.Seq2[op.ID, []byte]) error {
 		keep := func(id op.ID, memo []byte) bool {
 			if len(memo) > memoBytes && r.byKey[requestKey(memo)].witness == id && !kept[id] {
 				kept[id] = true
-				entry := append(id[:], memo...)
-				head := binary.LittleEndian.AppendUint32(nil, uint32(len(entry)))
-				w.Write(binary.LittleEndian.AppendUint32(head, crc32.ChecksumIEEE(entry)))
-				w.Write(entry)
+				w.Write(appendMemo(nil, id, memo))
 			}
 			return true
 		}
@@ -152,6 +149,13 @@ func (r *requests) keptMemos(yield func(op.ID, []byte) bool) {
 			return
 		}
 	}
+}
+
+func appendMemo(b []byte, id op.ID, memo []byte) []byte {
+	entry := append(id[:], memo...)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(entry)))
+	b = binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(entry))
+	return append(b, entry...)
 }
 
 var errBadMemo = errors.New("a kept memo is damaged")

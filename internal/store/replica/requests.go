@@ -38,6 +38,7 @@ type answer struct {
 	rowsAffected uint32
 	inLog        Pos    // where the log holds it as a memo, if it does
 	results      string // encoded, if no operation was written; they are not saved
+	stagedMemo   string // its operation's, until that is saved
 	warning      string // an action's, which warningsFile keeps
 	dropped      bool   // its witness was in the log until its group was dropped, so it counts all the same
 }
@@ -87,6 +88,7 @@ func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 type requests struct {
 	folder   disk.FS
 	file     disk.File // nil until the first save
+	copies   memoCopies
 	capacity uint64
 	lag      Pos
 	serial   uint64
@@ -100,6 +102,7 @@ type requests struct {
 
 func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 	r := &requests{folder: folder, capacity: uint64(capacity), lag: lag, byKey: map[requestKey]answer{}, bySlot: map[uint64]requestKey{}}
+	r.copies.folder = folder
 	b, err := readSectors(folder, requestsFile)
 	if err != nil {
 		return nil, fmt.Errorf("reading request ids: %w", err)
@@ -355,6 +358,9 @@ func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())
 		if err = r.saveWarnings(others); err != nil {
 			return
 		}
+		if err = r.copies.save(last/r.capacity, inLog); err != nil {
+			return
+		}
 		if err = r.write(slices.Concat(r.unsynced, all, blanks)); err == nil {
 			err = r.file.Sync()
 		}
@@ -372,6 +378,7 @@ func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())
 // afterCommit remembers the answers whose row changes the log has saved.
 func (r *requests) afterCommit(inLog []answer) {
 	for _, a := range inLog {
+		a.stagedMemo = ""
 		r.remember(a)
 	}
 }

@@ -111,14 +111,15 @@ func (r *Replica) resultsOf(a answer) []sandbox.Result {
 	}
 	var memo []byte
 	if p := r.Log.Find(a.witness); p != 0 {
-		record, err := r.Log.Read(p)
-		if err != nil {
-			return nil
+		if record, err := r.Log.Read(p); err == nil { // The log remembers a failure.
+			memo = r.Ledger.Memo(p, record)
 		}
-		memo = r.Ledger.Memo(p, record)
 	}
 	if len(memo) == 0 {
 		memo = r.requests.keptMemo(a.witness)
+	}
+	if len(memo) == 0 {
+		memo = r.requests.copies.find(a)
 	}
 	return readResults(memo[min(len(memo), memoBytes):])
 }
@@ -276,6 +277,7 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 	}
 	a.witness = r.Log.ID(a.inLog)
 	if memo != nil {
+		a.stagedMemo = string(memo)
 		r.answers = append(r.answers, a)
 	}
 	return a.result(), nil
