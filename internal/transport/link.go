@@ -30,11 +30,12 @@ const (
 )
 
 // The heartbeat is counted in ticks, not by the clock, so that a process that
-// was paused does not wake to blame its peers for the silence.
+// was paused does not wake to blame its peers for the silence. A silent link
+// must end, and be made again, within the 30 seconds in which replicas converge.
 const (
 	tickTime    = 5 * time.Second
-	beatTicks   = 3 // a link that has sent nothing for so long sends a beat
-	silentTicks = 8 // one that has heard nothing for so long is dead
+	beatTicks   = 2 // a link that has sent nothing for so long sends a beat
+	silentTicks = 5 // one that has heard nothing for so long is dead
 )
 
 // Every so many ticks, congestion control starts afresh on a link that has sent between

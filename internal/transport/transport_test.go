@@ -325,6 +325,23 @@ func TestHeartbeat(t *testing.T) {
 	}
 }
 
+// A relay may acknowledge a link's bytes and swallow them, so that only the heartbeat can tell.
+func TestASilentLinkEndsInTimeForReplicasToConverge(t *testing.T) {
+	const promised = 30 * time.Second
+	a := start(t, Config{})
+	b := start(t, Config{Peers: []string{proxy(t, a.Addrs()[0])}})
+	l := a.await(b.key)
+	b.await(a.key)
+	b.Close()
+	ticks := 0
+	for ; l.Err() == nil; ticks++ {
+		l.tick()
+	}
+	if redialled := time.Duration(ticks)*tickTime + lingerTime + lastRedial; redialled >= promised {
+		t.Fatalf("the link ends after %d ticks, and is made again after %v", ticks, redialled)
+	}
+}
+
 func TestWrongKeyAndWrongDatabaseAreRefused(t *testing.T) {
 	a := start(t, Config{})
 	at, _ := ParseAddr(a.Addrs()[0])
