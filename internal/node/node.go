@@ -311,6 +311,7 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	out, err = f(ctx)
+	save, isInDoubt := errors.AsType[failedSave](err)
 	// Not every error says that damage has caused it, since SQLite passes on only a code.
 	if damage := n.replica.Damage(); damage != nil {
 		n.fail(damage)
@@ -323,6 +324,9 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 	}
 	if n.life.Err() != nil && (replica.IsDamage(err) || errors.Is(err, context.Canceled)) {
 		err = context.Cause(n.life)
+		if isInDoubt { // To say that the replica is restarting would be to say that nothing was saved.
+			err = fmt.Errorf("the save has failed, and may turn up all the same: %v", save)
+		}
 	}
 	return out, err
 }

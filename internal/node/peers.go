@@ -26,6 +26,9 @@ import (
 
 const peersFile = "peers.json"
 
+// lastSyncSaveGap is how far a kill can set back the time at which the replica was last synced.
+const lastSyncSaveGap = time.Minute
+
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
 	Keys    []op.Key             `json:"keys"`              // members it had links with, so it waits for them
@@ -447,6 +450,10 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 		}
 	}
 	if w.newAcks && now.Sub(w.savedAt) > limit.AckSaveGap {
+		w.unsaid = true
+	}
+	// A device that is killed would otherwise say that it was last synced when its peers last changed.
+	if now.Sub(w.savedAt) > lastSyncSaveGap && n.synced() {
 		w.unsaid = true
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"reflect"
@@ -451,5 +452,21 @@ func TestARepairEndsThoughItsLastStepFailsOnce(t *testing.T) {
 	b.eventually("it is synced", b.synced)
 	if status := must(b.Status()); status.Reason != "" {
 		t.Fatalf("all is back, and it says: %s", status.Reason)
+	}
+}
+
+// The disk goes away during a write's fsync, and another client's read finds that out first.
+func TestAWriteWhoseFsyncFailsIsNotToldThatNothingWasSaved(t *testing.T) {
+	h := foundHost(t)
+	var once sync.Once
+	h.fs.SetHook(func(c disktest.Call) error {
+		if c != (disktest.Call{Kind: disktest.Sync, Name: logFile}) {
+			return nil
+		}
+		once.Do(func() { h.fail(oplog.ErrDamaged) })
+		return fmt.Errorf("%w: an input or output error", oplog.ErrDamaged)
+	})
+	if _, err := h.tryNote("a"); err == nil || errors.Is(err, ErrStopped) || errors.Is(err, ErrCatchingUp) {
+		t.Errorf("the write gave %v", err)
 	}
 }

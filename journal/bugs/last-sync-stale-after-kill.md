@@ -1,0 +1,17 @@
+# last-sync-stale-after-kill: after a kill, `last_sync_ms` went back to when the link had come up
+
+**Status:** fixed.
+
+**Found by.** A tester who checked a record of clients' requests against the promises, on real processes.
+
+**How it showed.** A replica was synced for 90 s, and was killed. It then said that it had last been synced 90 s earlier.
+
+**Cause.** `peers.json` was written only when the peers or the acknowledgements changed.
+
+**Fix.** It is also written once a minute while the replica is synced. So a kill still sets the time back, by about a minute at most.
+
+**Test.** `TestTheTimeOfTheLastSyncIsSavedNowAndThen` in internal/node, which fails without the fix. In the tester's script the time now goes back by 29 s in place of 90, which that script still counts as broken.
+
+**Cost.** A synced replica that is idle writes that small file once a minute.
+
+**Attempts to break it.** None yet.
