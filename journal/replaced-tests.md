@@ -519,3 +519,23 @@ A reviewer who made none of these changes read their diffs. The changed tests we
 | check/liar/groups.go, check/judge/epoch.go, end.go, check/local/local.go | "An operation of another group" goes in a file again | Wider in what is tried. But the judge **was less strict:** it passed over such an operation among a status's heads, also after [that bug](bugs/heads-of-unfollowed-groups.md) was fixed. It now demands the exact heads again. That change is this reviewer's own, and passed a run of that attack by every delivery |
 | check/replica/replica.go, check/agent/disk.go, check/judge/epoch.go | A disk that refuses an export is read after accepting the loss | Sound. It needs damage, and a write of the replica's own that was there before and is gone. What is read is judged as before |
 | check/liar/liar.go, eavesdropper.go, groups.go, check/local/authority.go, check/model/policy.go | Inserts set the added columns; `Heard`; more attacks; rounds with spares | Only additions. The old attacks keep their places, and the old rounds draw nothing more |
+
+## Changes that came with the fixes to loans, notices and the operator's tools
+
+A tester who made none of these changes read their diffs. The tests were not run again for this, and the changed vectors were not read.
+
+| files | change | verdict |
+| --- | --- | --- |
+| repair_test.go, internal/node/sectors_test.go, internal/store/replica/replica_test.go | The damage also hits the new second copies, and the ring takes twice the room | As strict. Otherwise the copy would mend the damage, and the old assertions would test nothing. The size is still exact |
+| internal/sync/mechanisms_test.go | A mutation follows a reworded line | As strict. It takes out the same term |
+| The marked tests of destroyed-time-cuts-early, using-join-not-respelt and damaged-slot-forgets-answer | Became ordinary tests | Stricter. Each has its old case and more |
+| The marked test of timeless-restore-unnoticed | Became a case of copy.txtar | Right: the old one wrote the log by hand, so no save ever happened. It demands the same notice, through the commands |
+| The marked tests of loans-slow-saves and reset-clock-never-raises-quota; internal/testing/syncnet/net.go | Became ordinary tests; the harness appends changes to the loans | As strict, with the same limits. A skip became a failure |
+| internal/node/repair_test.go | Two offline starts on a full disk accept an old disk | Right: the old test demanded the answer that [a fix](bugs/command-writes-on-cut-log.md) forbids. The assertions are the same, and a stale read is added. It does not demand that a plain read is refused on the full disk |
+| internal/node/speculation_test.go | Four waits use the test's patience, in place of the 10 s of `after` | **Less strict in time.** The assertions are the same, but an operation of 4,096 grants, its revocation and the withdrawal no longer have to show within 10 s, with or without the race detector. The old test was not shown to be wrong, only slow under load |
+| The marked test of broken-trace-cancels-work | Replaced by `TestKeepingThroughAnOperationIsRefusedWhereItMayCancelEarlierWork` | As strict about loss. Both old cases are there, with two more, and nothing at all may be cancelled. It accepts a refusal where the old one demanded success, and demands advice that works |
+| internal/core/ledger/revoke_test.go | Five tests set `CancelUnordered` | As strict. The cancelled operations and the warnings are the same. The flag also covers cases in which honest work is cancelled, whose refusal without it the new test demands |
+| The marked test of notice-lapses-with-issuer | Replaced by `TestANoticeOutlastsItsIssuerIfItsRevocationIsKept` | Stricter for a retirement that a device plans: it adds a later start and a withdrawal. **Narrower** in that the old one, signed by hand with no list of notices, is no longer demanded to keep the notice |
+| internal/core/op/op_test.go | Two malformed revocations gain the new count; three samples more | As strict. Without the count they would be refused for being short |
+| e2e/openapi/openapi_test.go | Two calls also send `cancel_unordered` | As strict about the description. `keep_through` is no longer sent without it there |
+| formats_test.go, internal/node/invite/invite_test.go, internal/cli/action_test.go | The new advice; a fake that heeds `Lapsed`; one more case | As strict. The refusal of a lapsed claim with no grant now rests on the fake in that package, so only a test of the node can show it for the real one |

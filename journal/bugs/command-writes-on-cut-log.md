@@ -14,4 +14,4 @@
 
 **Cost.** Such a folder gives only `stale` reads until `sync` has run, or it is opened with `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried ten commands on a founder's cut log, and reads on a member's, also after a kill, an import of too old a backup and a failed `sync`. All were refused until a whole backup was imported, and no key forked.

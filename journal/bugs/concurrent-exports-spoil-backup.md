@@ -14,4 +14,4 @@
 
 **Cost.** A command that is killed leaves a file `tidewatch-*.tmp`, which the next no longer reuses.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran twelve rounds of four exports to one file under writes, and ended others with signals. The file could be imported each time; a killed export leaves its temporary file, which nothing removes.

@@ -14,4 +14,4 @@
 
 **Cost.** It needs the program `sqlite3`, and saves each row as an operation.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester followed the procedure from b834b71 and ae9fc3f with both flood schemas, awkward text, 300 random reals and a large blob, and every value was kept. But those builds' own export turns text in an `ANY` column into numbers (`upgrade-by-old-export-converts-any`), and a table that refers to itself stops with an error if a child comes first.

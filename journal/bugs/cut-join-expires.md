@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed the inviter at 16 points, voided the ticket and joined again: no new grant was made. But a key that had been granted and then revoked was still handed the replaced device's rows, which the void used to stop (`revoked-joiner-takes-rows`).

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester followed a write with twelve kinds of statement and transaction on a shared connection, and ran eight callers on a pool of three. No result had another caller's operation; the commit of a transaction that only read empties it.

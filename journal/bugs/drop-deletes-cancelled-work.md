@@ -14,4 +14,4 @@
 
 **Cost.** A drop frees none of the space that leftovers take, until that file is removed. After a withdrawal, the file has to be imported by hand.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester imported the file after a withdrawal, and the row came back. But after the group was followed and dropped again, a file of the same name had replaced it, and the write was lost (`second-drop-overwrites-kept-work`).

@@ -15,4 +15,4 @@ A restored replica that is still waiting for its peers also refuses an export of
 
 **Cost.** An export reads the old file first. A copy that waits for its peers exports only with `--except`, `--accept-old-disk`, or without `serve`. An app that overwrites its own backup must still compare for itself once the copy has caught up.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester exported from restored folders that were narrowed, forked, revoked or had only the key, and over truncated and damaged backups: each was refused or kept the old file, and an import ended the refusal. A backup whose first sector is zeroed is not known for one, and is replaced without a word.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that it holds for a revoked hub, one lost group of two, a move between groups, a withdrawal and a database without groups. But the root still goes, beyond the revocation, to a key whose grant fell with its granter's, and to a revoked volunteer if the exporter has only the notice (`file-export-feeds-cancelled-key`).

@@ -14,4 +14,4 @@
 
 **Cost.** If the key's writes arrive between the two dry runs, the cut is not turned into a time, and keeps all that is here at the answer.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester answered the question of `revoke` and `replace` with groups, with a clock that had been an hour fast or slow, and without `serve`. No earlier work was cancelled; where the plain cut is used, a write that arrives during the question is kept.

@@ -14,4 +14,4 @@
 
 **Cost.** A device that has once been narrowed makes no such schema change until it has synced every group that it left out. If a group has no member in reach, `--accept-old-disk` overrides that.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that the guard outlasts a kill, a sync of another group and a run with `--accept-old-disk`, and lifts after a real fetch. But it is also lifted by a peer that has none of the group's rows, by a restore from the key and an export, and by damage to `peers.json`, and a stricter policy then cancelled settled rows (`empty-peer-refetches-dropped-group`).

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored with `cp -r` and with six sets of flags for `rsync`, among them `--inplace` and `--size-only`. The replica waited for its peer each time, and did not after a plain kill.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried `ANY` as a key, in lower case, quoted, generated, and with a default and `UNIQUE`. Every value kept its type.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester exported after a drop, with and without `serve`, after a restore and with `peers.json` damaged, and the note named the group. It is missing once a peer with none of the group's rows has made it count as synced (`empty-peer-refetches-dropped-group`).

@@ -14,4 +14,4 @@
 
 **Cost.** The viewer must be closed first.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester exported over a file that SQLite had open in each of four journal modes, and was refused each time. After `PERSIST` or `TRUNCATE` the refusal lasts until the idle journal is removed, as it says.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made alternate sectors of the two copies stale across the turn of the ring, and then each whole copy in turn, with kills between. None of 200 retries acted again.

@@ -14,4 +14,4 @@
 
 **Cost.** A listing walks the device's own operations, as issuing a ticket does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made grants by hand just before and after tickets with 1,000 uses, also without `serve` and with the clock set back. None was listed as a use, and each join was listed under its own ticket.
