@@ -303,7 +303,7 @@ func TestACauseThatNamesAnotherGroupSplitsNoReplicas(t *testing.T) {
 
 // A command without serve opens the folder offline, and follows every group. It must not take what it has of south for all of it.
 func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T) {
-	for _, how := range []string{"dropped", "left out"} {
+	for _, how := range []string{"dropped", "left out", "dropped and restored", "dropped and met by a newcomer"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -317,11 +317,30 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 			awaitOp(t, c.hub, write)
 
 			founder := c.onlyNorth(c.hub, dir, lead)
-			if how == "dropped" {
+			if how != "left out" {
 				eventually(t, "south is dropped", func() bool { return founder.DropGroup(t.Context(), "south") == nil })
 			}
+			var backup bytes.Buffer
+			must(0, founder.Export(t.Context(), &backup, tidewatch.Holdings{}))
 			must(0, founder.Close())
+			must(0, lead.Pause())
+			if how == "dropped and restored" {
+				key := must(os.ReadFile(filepath.Join(dir, "key")))
+				dir = t.TempDir()
+				must(0, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
+			}
 			founder = c.open(dir, tidewatch.Options{Offline: true})
+			must(founder.Import(t.Context(), &backup, 0, nil))
+			if how == "dropped and met by a newcomer" {
+				newcomer := c.open(t.TempDir(), tidewatch.Options{Offline: true})
+				must(founder.Grant(t.Context(), tidewatch.Grant{Key: newcomer.Key(), Role: "lead", Scope: "*"}))
+				carry(t, founder, newcomer)
+				link(founder, newcomer)
+				eventually(t, "south counts as synced", func() bool {
+					rows := tasksOf(t, founder)
+					return rows.Synced && len(rows.UnsyncedGroups) == 0
+				})
+			}
 			changes := []string{
 				`ALTER TABLE tasks ADD kind AS (title ->> 'kind')`,
 				`DROP POLICY manage ON tasks`,
@@ -354,8 +373,14 @@ func TestADropSetsCancelledWorkAside(t *testing.T) {
 	carry(t, writer, laptop)
 	must(c.hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: writer.Key()}}))
 	carry(t, c.hub, laptop)
-	laptop = c.onlyNorth(laptop, dir, c.hub)
-	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	own := *must(addTask(t, laptop, "south", "own")).Op
+	for range 2 { // The second drop has the same last operation to set aside, and not the cancelled one.
+		laptop = c.onlyNorth(laptop, dir, c.hub)
+		eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+		must(0, laptop.Close())
+		laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+		awaitOp(t, laptop, own)
+	}
 
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "dropped.*.ops"))) {
 		must(c.hub.Import(t.Context(), bytes.NewReader(must(os.ReadFile(path))), 0, nil))

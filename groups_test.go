@@ -410,3 +410,10 @@ func TestTheSQLiteExportSaysWhichGroupsItLacks(t *testing.T) {
 		t.Error("the file does not say that it lacks south")
 	}
 }
+
+// Nothing here tells a key whose grant lies in another group from one that has lost it there.
+func TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown(t *testing.T) {
+	c := newCounty(t)
+	stranger := must(tidewatch.DeviceKey(t.TempDir()))
+	wantCode(t, tidewatch.ErrForbidden, c.hub.Export(t.Context(), new(bytes.Buffer), tidewatch.Holdings{Key: &stranger}))
+}

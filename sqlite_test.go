@@ -489,3 +489,20 @@ func TestARequestDoesNotGuessAtWhatAnEarlierOneDid(t *testing.T) {
 	}}))
 	wantRows(t, `[[81]]`, must(db.Query(t.Context(), `SELECT n FROM notes`)))
 }
+
+func TestChangesInATriggerCountsItsOwnStatementThatChangedNothing(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE sales (item TEXT); CREATE TABLE totals (item TEXT PRIMARY KEY, n INTEGER);
+		CREATE TRIGGER tally AFTER INSERT ON sales BEGIN
+			UPDATE totals SET n = n + 1 WHERE item = new.item;
+			INSERT INTO totals SELECT new.item, 1 WHERE changes() = 0;
+		END`)
+	must(db.Exec(t.Context(), `INSERT INTO sales VALUES ('a')`))
+	must(db.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{
+		{SQL: `INSERT INTO sales VALUES ('a')`}, {SQL: `INSERT INTO sales VALUES ('b')`},
+	}}))
+	wantRows(t, `[["a" 2] ["b" 1]]`, must(db.Query(t.Context(), `SELECT * FROM totals ORDER BY item`)))
+	if rows, err := db.Query(t.Context(), `SELECT total_changes()`); err == nil {
+		t.Errorf("a query gives %v for total_changes()", rows.Rows)
+	}
+}

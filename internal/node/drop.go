@@ -77,7 +77,11 @@ func (n *Node) unconfirmed(group string, confirmed map[op.ID]bool) (unconfirmed 
 // little time to hear of that, and has the others told when they next link.
 func (n *Node) retract(ctx context.Context, group string) error {
 	const patience = time.Second
-	last, err := locked(n, func() (*ledger.LastWrite, error) { return n.replica.Ledger.LastWriteOf(n.key), nil })
+	var heads []op.ID
+	last, err := locked(n, func() (*ledger.LastWrite, error) {
+		heads = n.replica.Log.AppendIDs(nil, n.replica.Ledger.HeadsIn(group))
+		return n.replica.Ledger.LastWriteOf(n.key), nil
+	})
 	if err != nil {
 		return err
 	}
@@ -86,6 +90,7 @@ func (n *Node) retract(ctx context.Context, group string) error {
 	if !slices.Contains(n.peers.dropped, group) {
 		n.peers.dropped = append(n.peers.dropped, group)
 	}
+	n.peers.droppedAt[group] = heads
 	if chain, found := n.history.AuthorIn(n.key, group); found {
 		n.peers.ownDropped[group] = max(n.peers.ownDropped[group], n.history.Top(chain))
 	}

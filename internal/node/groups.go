@@ -125,12 +125,29 @@ func (n *Node) noteLeftOut() {
 	n.peers.unsaid = n.setUnfetched(append(leftOut, n.peers.unfetched...)) || n.peers.unsaid
 }
 
+// noteUnheld counts as unfetched the groups of which the log has nothing. It is for a folder that has
+// lost its record of what it had left out or dropped, as one has that was restored from an export.
+func (n *Node) noteUnheld() {
+	f := n.following.Load()
+	unheld := slices.DeleteFunc(slices.Clone(f.unsynced), n.replica.Ledger.Log().Holds)
+	n.peers.unsaid = n.setUnfetched(append(unheld, n.peers.unfetched...)) || n.peers.unsaid
+}
+
 // reviewUnfetched takes off that list the groups with which the replica has caught up, and those that exist no more.
 func (n *Node) reviewUnfetched() {
 	w, f := &n.peers, n.following.Load()
-	isDone := func(group string) bool { return f.isSynced(group) || f.All && !f.has(group) }
+	if w.restored {
+		n.noteUnheld()
+	}
+	isMissing := func(id op.ID) bool { return n.history.Find(id) == 0 }
+	isDone := func(group string) bool {
+		// The peer may itself be new to the group, so its word is not enough for one that was dropped.
+		isBack := f.isSynced(group) && !slices.ContainsFunc(w.droppedAt[group], isMissing)
+		return isBack || f.All && !f.has(group)
+	}
 	if slices.ContainsFunc(w.unfetched, isDone) {
 		n.setUnfetched(slices.DeleteFunc(slices.Clone(w.unfetched), isDone))
+		maps.DeleteFunc(w.droppedAt, func(group string, _ []op.ID) bool { return !slices.Contains(w.unfetched, group) })
 		w.unsaid = true
 	}
 }

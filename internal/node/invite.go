@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -162,10 +163,11 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 
 // honour is the book's Granter.
 func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
+	isLive := true
 	err = n.save(func(time.Time) error {
 		for _, g := range n.replica.Ledger.GrantsBy(n.key) {
 			if c.SettledBy(g.Time, g.Key) && to != c.Key { // the claimant's own grant counts before another's
-				made, to = g.Ref.Op, g.Key
+				made, to, isLive = g.Ref.Op, g.Key, g.Status == authority.Live
 			}
 		}
 		if made != (op.ID{}) {
@@ -183,7 +185,9 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		}
 		return err
 	})
-	if err == nil && to == c.Key && c.Replaces != (op.Key{}) {
+	// No rows go to a key that has been revoked since its join was cut, or by a ticket that has been voided.
+	mayHandOver := to == c.Key && isLive && !errors.Is(c.Lapsed, invite.ErrVoid)
+	if err == nil && mayHandOver && c.Replaces != (op.Key{}) {
 		err = n.handOver(n.life, c.Replaces, c.Key)
 	}
 	if errors.Is(err, schema.ErrForbidden) {

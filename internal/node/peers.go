@@ -47,6 +47,7 @@ type savedPeers struct {
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
 	Unfetched  []string             `json:"unfetched,omitempty"`   // see peerWatch
+	DroppedAt  map[string][]op.ID   `json:"dropped_at,omitempty"`  // see peerWatch
 	LastWrite  *ledger.LastWrite    `json:"last_write,omitempty"`  // see peerWatch
 }
 
@@ -80,6 +81,8 @@ type peerWatch struct {
 	ownDropped map[string]uint32
 	// unfetched is the groups that it has left out with Config.Follow, or dropped, and has not caught up with since, ascending.
 	unfetched []string
+	// droppedAt has the heads that each of those had when it was dropped. It is not fetched until they are back.
+	droppedAt map[string][]op.ID
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
 	lastWrite *ledger.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.
@@ -123,7 +126,8 @@ func (n *Node) watchPeers(damaged bool) {
 	if access := n.replica.Ledger.AccessBy(n.key, nil); !access.Member && access.Until == 0 {
 		n.recallAdded(n.config.inviter) // the join was cut before the grant had arrived
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	isUnread := err != nil && !errors.Is(err, fs.ErrNotExist)
+	if isUnread {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
@@ -156,7 +160,12 @@ func (n *Node) watchPeers(damaged bool) {
 	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
 	n.awaitOwnDropped()
 	n.setUnfetched(append(saved.Unfetched, saved.Dropped...))
+	n.peers.droppedAt = map[string][]op.ID{}
+	maps.Copy(n.peers.droppedAt, saved.DroppedAt)
 	n.noteLeftOut()
+	if isUnread {
+		n.noteUnheld()
+	}
 	n.peers.lastWrite = saved.LastWrite
 	n.replica.Ledger.RecallLastWrite(saved.LastWrite)
 	if n.config.Copied && n.peers.restored { // The owner stops saying so once this run has caught up.
@@ -211,7 +220,7 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, LastWrite: w.lastWrite, Vouched: w.vouched, Filling: w.filling,
+		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, DroppedAt: maps.Clone(w.droppedAt), LastWrite: w.lastWrite, Vouched: w.vouched, Filling: w.filling,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {

@@ -12,6 +12,6 @@
 
 **Test.** `TestARequestDoesNotGuessAtWhatAnEarlierOneDid` in sqlite_test.go, which fails without the fix. The tester's script now gets the refusal.
 
-**Cost.** Such a script must use `BEGIN` and `COMMIT`. `total_changes()` still counts from the start of the request.
+**Cost.** Such a script must use `BEGIN` and `COMMIT`. `total_changes()` is refused in any such request.
 
 **Attempts to break it.** A tester tried upserts, schema changes and several statements in a request, and got the right value or the refusal. But in a trigger, `changes()` after a statement that changed nothing is now refused, or is still the client's count (`trigger-changes-is-outer-count`), and `total_changes()` still gives 0.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -41,7 +42,8 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 	})
 }
 
-// droppedFormat names an export file of what setAside has kept, by its last operation.
+// droppedFormat names an export file of what setAside has kept, by a hash of all its operations.
+// So a later drop replaces it only with the same.
 const droppedFormat = "dropped.%s.ops"
 
 // setAside writes to an export file those operations of a group of which this may be the only copy. The
@@ -58,7 +60,12 @@ func setAside(folder disk.FS, l *ledger.Ledger, own op.Key, group string) error 
 	if err := log.Err(); err != nil || len(kept) == 0 {
 		return err
 	}
-	name := fmt.Sprintf(droppedFormat, log.ID(kept[len(kept)-1]).Short())
+	sum := sha256.New()
+	for _, p := range kept {
+		id := log.ID(p)
+		sum.Write(id[:])
+	}
+	name := fmt.Sprintf(droppedFormat, op.ID(sum.Sum(nil)).Short())
 	return disk.Replace(folder, name, func(w io.Writer) error {
 		out := opfile.NewWriter(w, log.DB())
 		for _, p := range kept {

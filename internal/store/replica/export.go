@@ -3,12 +3,14 @@ package replica
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
@@ -101,14 +103,20 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 		}
 	}
 	if r.Log.Len() > 0 && except.Key != nil {
-		e.limitTo(r.Ledger, *except.Key)
+		if err := e.limitTo(r.Ledger, *except.Key); err != nil {
+			return nil, err
+		}
 	}
 	return e, r.Log.Err()
 }
 
-// limitTo leaves out what a key could not read over a link. One that has never had a grant is given the root all the same.
-func (e *Export) limitTo(l *ledger.Ledger, key op.Key) {
+// limitTo leaves out what a key could not read over a link.
+func (e *Export) limitTo(l *ledger.Ledger, key op.Key) error {
 	access := l.Access(key)
+	if !access.Member && access.Until == 0 {
+		return fmt.Errorf("%w: %s, so the device may read nothing; grant it a role, import a file that has its grant, or use a link, over which it can show that",
+			schema.ErrForbidden, access.Reason)
+	}
 	e.readable = ledger.Following{Limited: l.Partitioned() && !access.All, Groups: access.Groups}
 	e.lost = map[string]Pos{}
 	for group, revocation := range l.LostGroups(key) {
@@ -118,6 +126,7 @@ func (e *Export) limitTo(l *ledger.Ledger, key op.Key) {
 		e.last = min(e.last, access.Until)
 		e.lost[e.log.PartitionOf(e.log.Entry(access.Until).Author)] = access.Until
 	}
+	return nil
 }
 
 // mayHave reports whether the file may have the operation at p.

@@ -50,6 +50,8 @@ type frame struct {
 	depth int
 	// replaced has the rows that it has deleted since its last insert, if it has counters in fedBack.
 	replaced [][]op.Value
+	// followsWrite says that an earlier statement of its trigger has written to a table, or has tried to.
+	followsWrite bool
 }
 
 // sets is what the clause that is running does, by column, or nil.
@@ -82,7 +84,8 @@ func (s *callStack) step(p *plan, trigger string, statement int) {
 		*s = (*s)[:i]
 	}
 	if body := p.inTriggers[trigger]; statement >= 0 && statement < len(body) {
-		*s = append(*s, frame{trigger: trigger, update: body[statement], depth: -1})
+		followsWrite := slices.ContainsFunc(body[:statement], func(u update) bool { return u.table != nil })
+		*s = append(*s, frame{trigger: trigger, update: body[statement], depth: -1, followsWrite: followsWrite})
 	}
 }
 

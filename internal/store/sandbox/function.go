@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -20,12 +21,13 @@ type Tally struct {
 
 	unnumbered     bool // the last row inserted has no rowid, or was taken back
 	uncounted      bool // the client's last write, if it made one, is not known
+	untotalled     bool // nor is the sum of its earlier writes
 	wantsNoActions bool // the client has asked for PRAGMA foreign_keys = OFF
 }
 
 // UnknownTally is for the first statement of a request that belongs to no session. Its
 // client may have written in an earlier request, so zero would be a wrong answer.
-func UnknownTally() Tally { return Tally{unnumbered: true, uncounted: true} }
+func UnknownTally() Tally { return Tally{unnumbered: true, uncounted: true, untotalled: true} }
 
 // RowID is what last_insert_rowid() would say.
 func (t Tally) RowID() (int64, error) {
@@ -58,12 +60,9 @@ func (c *conn) defineFunctions() (err error) {
 			}
 		}))
 	}
-	count := func(name string, compute func() int64) {
-		define(name, 0, func(arguments) (op.Value, error) { return op.Int(compute()), nil })
-	}
-	count(keyFunction, NewKey)
+	define(keyFunction, 0, func(arguments) (op.Value, error) { return op.Int(NewKey()), nil })
 	define("changes", 0, func(arguments) (op.Value, error) { return c.changes() })
-	count("total_changes", func() int64 { return c.tally.TotalChanges + c.changedSinceStart() })
+	define("total_changes", 0, func(arguments) (op.Value, error) { return c.totalChanges() })
 	define("last_insert_rowid", 0, func(arguments) (op.Value, error) { return c.lastInsertID() })
 	define(requiredFunction, 1, required)
 	define(stepFunction, 2, c.noteStep)
@@ -166,13 +165,24 @@ func (c *conn) lastInsertID() (op.Value, error) {
 // changes is the count of the client's last write, or inside a trigger that of the
 // trigger's own.
 func (c *conn) changes() (op.Value, error) {
+	var frames callStack
+	if c.scratch != nil {
+		frames = c.scratch.frames
+	}
 	switch {
-	case c.changedSinceStart() > 0:
+	case c.changedSinceStart() > 0 || slices.ContainsFunc(frames, func(f frame) bool { return f.followsWrite }):
 		return op.Int(c.db.Changes()), nil
 	case c.tally.uncounted:
 		return op.Value{}, errNoCount
 	}
 	return op.Int(c.tally.Changes), nil
+}
+
+func (c *conn) totalChanges() (op.Value, error) {
+	if c.tally.untotalled {
+		return op.Value{}, fmt.Errorf("%w: total_changes() has no value, since requests share no connection", ErrSyntax)
+	}
+	return op.Int(c.tally.TotalChanges + c.changedSinceStart()), nil
 }
 
 func (c *conn) changedSinceStart() int64 { return c.db.TotalChanges() - c.totalAtStart }

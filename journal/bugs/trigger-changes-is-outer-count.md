@@ -1,0 +1,17 @@
+# trigger-changes-is-outer-count: in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fix of [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md), on real processes.
+
+**How it showed.** A trigger with `UPDATE ...; INSERT ... WHERE changes() = 0` skipped its insert after an earlier write in the request. Since that fix it also made a lone insert fail. `total_changes()` still gave 0 for earlier requests.
+
+**Cause.** That a trigger's statement had run was told from the number of rows changed.
+
+**Fix.** The frame of a trigger's statement says whether a write came before it. A request with no session refuses `total_changes()`.
+
+**Test.** `TestChangesInATriggerCountsItsOwnStatementThatChangedNothing` in sqlite_test.go, which fails without the fix. The tester's script passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
