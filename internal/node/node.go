@@ -49,6 +49,7 @@ import (
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -311,7 +312,7 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	out, err = f(ctx)
-	save, isInDoubt := errors.AsType[failedSave](err)
+	save, isInDoubt := errors.AsType[oplog.FailedSave](err)
 	// Not every error says that damage has caused it, since SQLite passes on only a code.
 	if damage := n.replica.Damage(); damage != nil {
 		n.fail(damage)

@@ -119,11 +119,6 @@ func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
 	return err
 }
 
-// A failedSave is the error of a save that may have reached the disk, and so may turn up after a restart.
-type failedSave struct{ error }
-
-func (f failedSave) Unwrap() error { return f.error }
-
 func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (saved replica.Saved, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -147,9 +142,6 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 		saved, err = n.replica.Commit(start)
 		n.load.noteSave(time.Now(), n.history.Full())
 		n.noteSave(saved.Batch, time.Since(start), err)
-		if err != nil {
-			err = failedSave{err}
-		}
 	} else {
 		n.replica.Abort()
 	}

@@ -8,7 +8,7 @@
 
 **Cause.** A key of which no grant was known was given the root, in case its grant lay in another group. Holdings carry no credentials that could tell.
 
-**Fix.** Such a key is refused.
+**Fix.** In a database with groups, such a key is refused. Without groups it is given everything, as a plain export would give it.
 
 **Test.** `TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown` in groups_test.go, which fails without the fix.
 

@@ -47,6 +47,11 @@ func (l *Log) Seal(nowMs int64) *Flush {
 	return f
 }
 
+// A FailedSave is the error of a save that may have reached the disk, and so may turn up after a restart.
+type FailedSave struct{ error }
+
+func (f FailedSave) Unwrap() error { return f.error }
+
 // Save writes and fsyncs the sealed operations, on any goroutine. Of the log's
 // fields it changes only those that no lookup reads. Finish reports any failure.
 func (f *Flush) Save() {
@@ -54,8 +59,8 @@ func (f *Flush) Save() {
 	if len(f.frames) == 0 {
 		return
 	}
-	f.err = l.writeFrames(f.frames)
-	if f.err != nil {
+	if err := l.writeFrames(f.frames); err != nil {
+		f.err = FailedSave{err}
 		return
 	}
 	l.writeReceipt(l.len, l.end+int64(len(f.frames)))

@@ -110,10 +110,11 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 	return e, r.Log.Err()
 }
 
-// limitTo leaves out what a key could not read over a link.
+// limitTo leaves out what a key could not read over a link. In a database
+// without groups, a key that has never had a grant is given everything, since that is how a file brings a first copy.
 func (e *Export) limitTo(l *ledger.Ledger, key op.Key) error {
 	access := l.Access(key)
-	if !access.Member && access.Until == 0 {
+	if l.Partitioned() && access.Until == 0 && !access.Member {
 		return fmt.Errorf("%w: %s, so the device may read nothing; grant it a role, import a file that has its grant, or use a link, over which it can show that",
 			schema.ErrForbidden, access.Reason)
 	}
