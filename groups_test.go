@@ -416,4 +416,14 @@ func TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown(t *testing.T) {
 	c := newCounty(t)
 	stranger := must(tidewatch.DeviceKey(t.TempDir()))
 	wantCode(t, tidewatch.ErrForbidden, c.hub.Export(t.Context(), new(bytes.Buffer), tidewatch.Holdings{Key: &stranger}))
+
+	north, _ := c.enrol("volunteer", "north")
+	coordinator, _ := c.enrol("coordinator", "south")
+	south := c.open(t.TempDir(), tidewatch.Options{Offline: true})
+	must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: south.Key(), Role: "volunteer", Scope: "south"}))
+	carry(t, coordinator, south)
+	held := must(south.Holdings())
+	must(0, north.Export(t.Context(), new(bytes.Buffer), held))
+	held.Credentials = nil
+	wantCode(t, tidewatch.ErrForbidden, north.Export(t.Context(), new(bytes.Buffer), held))
 }

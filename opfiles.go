@@ -16,6 +16,8 @@ type Holdings struct {
 	Checkpoints []ID `json:"checkpoints,omitempty"`
 	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
 	Key *Key `json:"key,omitempty"`
+	// Credentials show that the key has a grant, to an exporter that does not follow the group in which that was made.
+	Credentials [][]byte `json:"credentials,omitempty"`
 }
 
 // A Tip is the last operation on one branch of an author's chain.
@@ -86,7 +88,7 @@ type VerifyReport struct {
 // Holdings sums up what this replica has, for another's Export.
 func (db *DB) Holdings() (Holdings, error) {
 	h, err := db.node.Load().Holdings()
-	return Holdings{h.Heads, mapped(h.Tips, func(t replica.Tip) Tip { return Tip(t) }), h.Checkpoints, h.Key}, db.wrap(err)
+	return Holdings{h.Heads, mapped(h.Tips, func(t replica.Tip) Tip { return Tip(t) }), h.Checkpoints, h.Key, h.Credentials}, db.wrap(err)
 }
 
 // Export writes as a file the operations that a replica with these holdings
@@ -94,7 +96,8 @@ func (db *DB) Holdings() (Holdings, error) {
 // An export of all fails with [ErrCatchingUp] while a damaged log lacks some that it had.
 func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
 	tips := mapped(except.Tips, func(t Tip) replica.Tip { return replica.Tip(t) })
-	return db.wrap(db.node.Load().Export(ctx, w, replica.Holdings{Heads: except.Heads, Tips: tips, Checkpoints: except.Checkpoints, Key: except.Key}))
+	held := replica.Holdings{Heads: except.Heads, Tips: tips, Checkpoints: except.Checkpoints, Key: except.Key, Credentials: except.Credentials}
+	return db.wrap(db.node.Load().Export(ctx, w, held))
 }
 
 // Import saves the operations in an exported file, checking each like anything

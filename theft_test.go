@@ -71,7 +71,7 @@ func (w *floodTown) forger(role, scope string) *ledgertest.Author {
 func (w *floodTown) carry(from *tidewatch.DB, to ...*tidewatch.DB) {
 	for _, db := range to {
 		var file bytes.Buffer
-		must(0, from.Export(w.t.Context(), &file, tidewatch.Holdings{Key: new(db.Key())}))
+		must(0, from.Export(w.t.Context(), &file, tidewatch.Holdings{Key: new(db.Key()), Credentials: must(db.Holdings()).Credentials}))
 		must(db.Import(w.t.Context(), &file, 0, nil))
 	}
 }

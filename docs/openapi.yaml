@@ -1119,6 +1119,7 @@ components:
         tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
         checkpoints: {$ref: "#/components/schemas/Hexes"}
         key: {$ref: "#/components/schemas/Hex"}
+        credentials: {type: array, items: {type: string, format: byte}}
     Tip:
       type: object
       required: [author, seq, op]

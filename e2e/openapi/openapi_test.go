@@ -355,6 +355,7 @@ func (c *contract) tourGroups() {
 	written := r.Exec(`INSERT INTO reports (org, shelter) VALUES ('north', 'gym')`)
 	volunteer := r.Enrol("volunteer")
 	apitest.Eventually(c.t, "the write is acknowledged", func() bool { return r.OK("GET /v1/ops/"+written, "").At("acked_by.len") == "1" })
+	c.call(r, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(volunteer, 200, "GET /v1/holdings", "").Value)))
 	c.call(r, 200, "POST /v1/query", `{"sql": "SELECT * FROM reports"}`)
 	c.call(r, 200, "GET /v1/status", "")
 	c.call(r, 409, "DELETE /v1/groups/north", "")

@@ -65,9 +65,13 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if except.IsZero() && errors.Is(n.CatchingUp(), errCopied) {
 		return errNoBackupOfCopy
 	}
+	credentials, err := except.VerifyCredentials()
+	if err != nil {
+		return err
+	}
 	export, err := locked(n, func() (*replica.Export, error) {
 		if except.Key != nil {
-			if access := n.history.Access(*except.Key, limit.Rules, nil); access.Noticed {
+			if access := n.history.Access(*except.Key, limit.Rules, credentials); access.Noticed {
 				return nil, fmt.Errorf("%w: the device %s may read nothing here: %s", schema.ErrForbidden, except.Key.Short(), access.Reason)
 			}
 		}

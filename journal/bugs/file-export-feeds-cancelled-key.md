@@ -6,12 +6,12 @@
 
 **How it showed.** A revoked hub's puppet, and a volunteer who had been revoked in another group, each got root rows that were written afterwards.
 
-**Cause.** A key of which no grant was known was given the root, in case its grant lay in another group. Holdings carry no credentials that could tell.
+**Cause.** A key of which no grant was known was given the root, in case its grant lay in another group. Holdings carried no credentials that could tell.
 
-**Fix.** In a database with groups, such a key is refused. Without groups it is given everything, as a plain export would give it.
+**Fix.** Holdings carry the key's credentials, and the exporter judges them as it does on a link. In a database with groups, a key with no grant known or shown is refused. Without groups it is given everything, as a plain export would give it.
 
 **Test.** `TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown` in groups_test.go, which fails without the fix.
 
-**Cost.** A phone cannot make such a file for a phone of another group whose grant it does not hold. They need a link, or a hub's file.
+**Cost.** Holdings have a new field. A device that holds nothing yet must get its first file from one that has its grant.
 
 **Attempts to break it.** None yet.

@@ -32,6 +32,30 @@ type Holdings struct {
 	Checkpoints []op.ID `json:"checkpoints,omitempty"`
 	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
 	Key *op.Key `json:"key,omitempty"`
+	// Credentials are the encoded operations that made a grant to that key, for an exporter that does not follow its group.
+	Credentials [][]byte `json:"credentials,omitempty"`
+}
+
+// maxCredentials is far more operations than any chain of grants has.
+const maxCredentials = 256
+
+// VerifyCredentials checks their form and their signatures.
+func (h Holdings) VerifyCredentials() (credentials []op.Verified, err error) {
+	if len(h.Credentials) > maxCredentials {
+		return nil, fmt.Errorf("%w: the holdings have over %d credentials", ErrBadRequest, maxCredentials)
+	}
+	for _, encoded := range h.Credentials {
+		var v op.Verified
+		o, err := op.Parse(encoded)
+		if err == nil {
+			v, err = op.Verify(o)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: the holdings' credentials: %v", ErrBadRequest, err)
+		}
+		credentials = append(credentials, v)
+	}
+	return credentials, nil
 }
 
 // IsZero reports whether the holdings leave nothing out of an export.
@@ -43,6 +67,15 @@ func (h Holdings) IsZero() bool {
 func (r *Replica) Holdings() (Holdings, error) {
 	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
 	h.Key = new(r.Signer.Key())
+	if r.Log.Len() > 0 && r.Ledger.Partitioned() {
+		for _, p := range r.Ledger.Credentials(*h.Key) {
+			o, err := r.Log.Op(p)
+			if err != nil {
+				return h, err
+			}
+			h.Credentials = append(h.Credentials, o.Encode())
+		}
+	}
 	tips := r.tips()
 	for _, p := range tips[max(0, len(tips)-limit.HoldingsTips):] {
 		e := r.Log.Entry(p)
@@ -103,7 +136,7 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 		}
 	}
 	if r.Log.Len() > 0 && except.Key != nil {
-		if err := e.limitTo(r.Ledger, *except.Key); err != nil {
+		if err := e.limitTo(r.Ledger, except); err != nil {
 			return nil, err
 		}
 	}
@@ -112,15 +145,23 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 
 // limitTo leaves out what a key could not read over a link. In a database
 // without groups, a key that has never had a grant is given everything, since that is how a file brings a first copy.
-func (e *Export) limitTo(l *ledger.Ledger, key op.Key) error {
-	access := l.Access(key)
+func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
+	credentials, err := except.VerifyCredentials()
+	if err != nil {
+		return err
+	}
+	key := *except.Key
+	access := l.AccessBy(key, credentials)
 	if l.Partitioned() && access.Until == 0 && !access.Member {
-		return fmt.Errorf("%w: %s, so the device may read nothing; grant it a role, import a file that has its grant, or use a link, over which it can show that",
+		return fmt.Errorf("%w: %s, so the device may read nothing; grant it a role, or import a file that has its grant",
 			schema.ErrForbidden, access.Reason)
 	}
 	e.readable = ledger.Following{Limited: l.Partitioned() && !access.All, Groups: access.Groups}
 	e.lost = map[string]Pos{}
 	for group, revocation := range l.LostGroups(key) {
+		e.lost[group] = max(e.lost[group], revocation)
+	}
+	for group, revocation := range access.Lost {
 		e.lost[group] = max(e.lost[group], revocation)
 	}
 	if !access.Member && access.Until != 0 {
