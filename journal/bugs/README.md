@@ -271,11 +271,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported
 - [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount
-- [command-writes-on-cut-log](command-writes-on-cut-log.md): without serve, commands answered from a log that was known to be cut, and forked the key †
-- [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup †
-- [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing †
 - [command-writes-on-cut-log](command-writes-on-cut-log.md): without serve, commands answered from a log that was known to be cut, and forked the key
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
+- [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing †
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
@@ -322,7 +320,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore †
 - [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed †
 - [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed †
-- [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation †
 - [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses †
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
