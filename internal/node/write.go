@@ -45,6 +45,13 @@ func (q *writeQueue) push(w *write) {
 	q.writes = append(q.writes, w)
 }
 
+// putBack undoes pop.
+func (q *writeQueue) putBack(w *write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.writes = slices.Insert(q.writes, 0, w)
+}
+
 // pop takes the first write, or returns nil.
 func (q *writeQueue) pop() *write {
 	q.mu.Lock()
@@ -217,8 +224,13 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 			break
 		}
 		ctx, cancel := context.WithTimeout(w.ctx, allowed)
-		w.result, w.err = g.Stage(ctx, now, w.statements, w.requestID)
+		result, err := g.Stage(ctx, now, w.statements, w.requestID)
 		cancel()
+		if errors.Is(err, replica.ErrNeedsNextGroup) {
+			n.writes.putBack(w)
+			break
+		}
+		w.result, w.err = result, err
 		if errors.Is(w.err, context.DeadlineExceeded) && w.ctx.Err() == nil {
 			w.err = errTooSlow
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -174,6 +175,13 @@ type Group struct {
 	draft   *Draft
 }
 
+// ErrNeedsNextGroup means that a transaction has staged nothing, and must be run again once the group is committed.
+//
+// It enters a row again, and an earlier transaction of the group bears on why that row was absent. A verdict
+// may cancel that one alone, so the insert's cause must name it, and causes are worked out from the tables.
+// The first transaction of a group never gets this error.
+var ErrNeedsNextGroup = errors.New("the transaction depends on one that is not saved yet")
+
 // NewGroup begins a group. Nothing may be staged, and latest must show the whole log.
 func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 	d, err := latest.NewDraftFor(sandbox.Writer)
@@ -243,7 +251,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		if step.Schema != "" {
 			last, err = r.Ledger.Write(r.Signer, millis(now), op.Schema{Text: step.Schema})
 		} else {
-			last, err = r.stageRows(now, d.Position(), step, nil)
+			last, err = r.stageRows(now, d.Position(), step)
 		}
 		if err != nil {
 			r.Ledger.Abort() // such a transaction shares no commit
@@ -272,7 +280,14 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 		a.key = keyOfRequest(requestID)
 		memo = append(a.memo(), results...)
 	}
-	if a.inLog, err = r.stageRows(now, d.Position(), step, memo); err != nil {
+	stamped, err := r.stamp(now, d.Position(), step)
+	if err != nil {
+		return Result{}, err
+	}
+	if stamped.RestsOnStaged { // This is its only step, so what is staged is another transaction's.
+		return Result{}, ErrNeedsNextGroup
+	}
+	if a.inLog, err = r.stageStamped(now, stamped, memo); err != nil {
 		return Result{}, err
 	}
 	a.witness = r.Log.ID(a.inLog)
@@ -283,13 +298,21 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 	return a.result(), nil
 }
 
-func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, memo []byte) (Pos, error) {
-	stamped, err := r.tables.Stamp(tables.Transaction{
-		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
-	})
+func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step) (Pos, error) {
+	stamped, err := r.stamp(now, basis, step)
 	if err != nil {
 		return 0, err
 	}
+	return r.stageStamped(now, stamped, nil)
+}
+
+func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
+	return r.tables.Stamp(tables.Transaction{
+		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
+	})
+}
+
+func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, memo []byte) (Pos, error) {
 	p, err := r.Ledger.WriteRows(r.Signer, millis(now), stamped.Rows, memo)
 	if err == nil {
 		stamped.Keep(r.Log.Entry(p).Depth)

@@ -28,6 +28,10 @@ type Transaction struct {
 // Stamped is a transaction's changes, ready to be signed.
 type Stamped struct {
 	Rows op.Rows
+	// RestsOnStaged says that a row is entered again, and that earlier changes which the tables do not show yet
+	// may bear on why it was absent. Its cause takes those for granted, so it is right only if no verdict can
+	// cancel them without it.
+	RestsOnStaged bool
 	// Keep has later calls of Stamp see these changes, whose operation has that depth.
 	Keep func(depth uint32)
 }
@@ -68,7 +72,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 			t.stamped[k] = row
 		}
 	}
-	return Stamped{rows, keep}, nil
+	return Stamped{Rows: rows, RestsOnStaged: s.restsOnStaged, Keep: keep}, nil
 }
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
@@ -97,6 +101,8 @@ type stamper struct {
 	removals *removals
 	anchors  int               // how many its changes have so far
 	causes   map[int]condition // by the place of their changes
+
+	restsOnStaged bool // see Stamped
 }
 
 func newStamper(t *Tables, tx Transaction) *stamper {
@@ -104,8 +110,20 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 		tables: t, tx: tx, stamped: make(map[stampKey]stagedRow, len(tx.Edits)),
 		inserts: map[stampKey]op.Seen{}, causes: map[int]condition{},
 	}
-	s.removals = &removals{fold: t.fold, endedHere: func(k stampKey, plain bool) bool { return s.known(k).ended.For(plain) }}
+	s.removals = &removals{fold: t.fold, endedHere: s.endedHere}
 	return s
+}
+
+// endedHere is that of removals, which asks it of every parent that a cause depends on.
+func (s *stamper) endedHere(k stampKey, plain bool) bool {
+	s.noteReliance(k)
+	return s.known(k).ended.For(plain)
+}
+
+// noteReliance is told of each row whose writes a cause depends on.
+func (s *stamper) noteReliance(k stampKey) {
+	_, isStaged := s.tables.stamped[k]
+	s.restsOnStaged = s.restsOnStaged || isStaged
 }
 
 func (s *stamper) stampAll() op.Rows {
@@ -262,6 +280,7 @@ func (s *stamper) timing(k stampKey, known stagedRow) merge.Timing {
 
 // entryOfAbsent gives the entry and the cause for an insert of a row that did not show when the transaction began.
 func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, removedEarlier bool) (op.Entry, condition) {
+	s.noteReliance(k)
 	switch {
 	case known.deleted:
 		return op.Again, never // that delete ends all that there is to end
@@ -273,6 +292,9 @@ func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, removedEarlier bool
 		return op.First, never // the table is new
 	}
 	row := s.removals.load(f.tableOf(f.catalog.TableByID(k.table)), k.key)
+	if row.Exists() && len(s.tables.stamped) > 0 {
+		s.restsOnStaged = true // A cascade may have reached it from any height.
+	}
 	isBehind := s.tx.Basis < s.tables.Position()
 	switch {
 	case !row.WasWritten() && !f.hasWaiting(row.table, row.key):
