@@ -710,3 +710,36 @@ func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
 	exchange(t, a, b)
 	play(t, a, reading)
 }
+
+// The member has not heard of the columns when it gives Ann's bed to Bob.
+func TestARowFromAnOlderSchemaInheritsNothingInANewColumn(t *testing.T) {
+	const (
+		schema = `CREATE TABLE t (id INT PRIMARY KEY, guest TEXT); CREATE TABLE nurses (id TEXT PRIMARY KEY);`
+		insert = `INSERT INTO t VALUES (1, 'Bob')`
+		query  = `SELECT guest, medicine, ifnull(nurse, '') FROM t`
+	)
+	for name, transactions := range map[string][]string{
+		"two transactions": {`DELETE FROM t`, insert},
+		"one transaction":  {`DELETE FROM t; ` + insert},
+		"a REPLACE":        {`REPLACE INTO t VALUES (1, 'Bob')`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			founder, member := twoFounded(t, schema, "INSERT INTO t VALUES (1, 'Ann')\nINSERT INTO nurses VALUES ('cy')")
+			play(t, founder, `ALTER TABLE t ADD COLUMN medicine TEXT DEFAULT 'none'
+				ALTER TABLE t ADD COLUMN nurse TEXT REFERENCES nurses ON DELETE CASCADE
+				UPDATE t SET medicine = 'insulin', nurse = 'cy'`)
+			time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+			for _, sql := range transactions {
+				must(member.Write(t.Context(), transactionOf(sql)))
+			}
+			carry(t, founder, member)
+			wantRows(t, `[["Bob" "none" ""]]`, must(member.Query(t.Context(), query)))
+			play(t, founder, `DELETE FROM nurses`)
+			carry(t, member, founder)
+			wantRows(t, `[["Bob" "none" ""]]`, must(founder.Query(t.Context(), query)))
+
+			must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: member.Key(), KeepNone: true}))
+			wantRows(t, `[]`, must(founder.Query(t.Context(), query))) // Ann has gone with her nurse.
+		})
+	}
+}

@@ -18,7 +18,8 @@ import (
 // So cancelling a delete brings back what was counted before it, and concurrent inserts
 // that follow one delete or cascade add up.
 
-// StartedAfresh reports whether the row's birth follows every recount of a counter.
+// StartedAfresh reports whether the row's birth follows every recount of a counter, or its last
+// insert follows every write to another column.
 func (r *Row) StartedAfresh(slot int) bool { return slot < len(r.slots) && r.slots[slot].fresh }
 
 // Counts reports whether a live addition that is not ended is part of what a counter shows.

@@ -163,7 +163,9 @@ type slot struct {
 	sum     int64 // of all live additions, so that losing the only recount needs no walk
 	after   int64 // of those that follow winner, or if fresh is set, of those from birth on
 
-	fresh  bool // the row's birth follows winner
+	// fresh says that winner is void. For a counter, the row's birth follows it. For any other
+	// slot, an insert does whose writer had not heard of that column.
+	fresh  bool
 	nulled bool // see Row.Nulled
 
 	trails [2]trail // of sets or recounts, and of additions or notes
@@ -198,9 +200,9 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 	}
 	s, v := &r.slots[slot], initial
 	switch {
-	case s.fresh:
+	case s.fresh && s.counted:
 		v = op.Int(0)
-	case s.winner.Pos != 0:
+	case s.winner.Pos != 0 && !s.fresh:
 		v = s.value
 	}
 	if s.after != 0 {
@@ -256,12 +258,24 @@ func (r *Row) Resolve(a Archive, log Log) error {
 			}
 		}
 	}
+	r.resetUnknownColumns(log)
 	err := r.resolveCounters(a, log)
 	for i := range r.slots {
 		r.slots[i].lost, r.slots[i].moved = false, false
 	}
 	r.endedMoved, r.birthMoved = false, false
 	return err
+}
+
+// resetUnknownColumns voids the values that the row's last insert follows. An insert sets every
+// column that its writer has heard of, so these are in columns that were added concurrently.
+func (r *Row) resetUnknownColumns(log Log) {
+	exists, inserted := r.Exists(), r.Winner(Existence)
+	for i := FirstSlot; i < len(r.slots); i++ {
+		if s := &r.slots[i]; !s.counted {
+			s.fresh = exists && s.winner.Pos != 0 && inserted.After(s.winner, log)
+		}
+	}
 }
 
 func (r *Row) elect(slot int, a Archive, log Log) error {

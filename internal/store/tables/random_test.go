@@ -339,6 +339,9 @@ func (n naiveTables) write(w naiveWrite) {
 	isEnded := w.stale || row.isEnded(w.origin)
 	row.exists = c.Verb == op.Insert || c.Verb == op.Update && row.exists
 	row.shows = row.exists
+	if c.Verb == op.Insert {
+		maps.DeleteFunc(row.values, func(id schema.ColumnID, _ op.Value) bool { return !row.counters[id] })
+	}
 	for i, k := range t.Key {
 		row.values[t.Columns[k].ID] = c.Key[i]
 	}

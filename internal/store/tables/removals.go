@@ -210,9 +210,17 @@ func (fk *foreignKey) isInKey() bool {
 // prevailing holds while the condition does that goes with the last live write to set a slot.
 // The first write needs no mention, since without that there would be no row.
 func (r *removals) prevailing(row *loadedRow, slot int, of func(merge.Stamp) condition) (c condition) {
+	writes := stampsOf(r.entries(row, slot, merge.Set))
+	var reset merge.Stamp // an insert that lacks the slot, and so voids the writes before it
+	if row.Exists() && !slices.Contains(writes, row.Winner(merge.Existence)) {
+		reset = row.Winner(merge.Existence)
+	}
 	var earlier []merge.Stamp
-	for i, s := range r.stretches(stampsOf(r.entries(row, slot, merge.Set))) {
-		own := of(s.last)
+	for i, s := range r.stretches(writes) {
+		own := never
+		if !reset.After(s.last, r.fold.own) {
+			own = of(s.last)
+		}
 		if stays := r.staysAfter(row, s.last, earlier...); !stays.isCertain() {
 			own = own.and(stays.or(c))
 		}

@@ -175,6 +175,14 @@ func (db database) play(w write) {
 		if c.Counter && isOpening && r.startsAfresh && w.Entry != op.Replace {
 			r.values[i] = op.Int(0)
 		}
+		if w.Verb == op.Insert && !c.Counter && !slices.Contains(t.Key, i) {
+			r.values[i] = c.Default // It stays so if the writer has not heard of the column.
+		}
+	}
+	for _, fk := range t.ForeignKeys {
+		if w.Verb == op.Insert && !isInKey(t, fk) {
+			r.named[fk.ID] = nil
+		}
 	}
 	r.startsAfresh = w.Verb == op.Delete || r.startsAfresh && !isOpening
 	for _, s := range w.Sets {
