@@ -91,6 +91,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	defer stop()
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
+		im.MayBeBackup = true
 		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress))
 		report, _ := im.Finish()
 		n.mu.Lock()

@@ -48,6 +48,7 @@ type Valid struct {
 	suspends bool            // see Suspends
 	awaited  bool            // a barrier was waiting for it, by a mark, when it was checked
 	local    bool            // see flagLocal
+	recalled bool            // see flagRecalled
 }
 
 // Op is the operation.

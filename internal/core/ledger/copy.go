@@ -12,6 +12,7 @@ import (
 type original struct {
 	received int64
 	local    bool
+	recalled bool
 	memo     []byte
 }
 
@@ -52,6 +53,7 @@ func (l *Ledger) originalOf(p Pos, record oplog.Record) original {
 	return original{
 		received: record.Received,
 		local:    flags(record.Mark.Flags)&flagLocal != 0,
+		recalled: flags(record.Mark.Flags)&flagRecalled != 0,
 		memo:     append([]byte(nil), l.Memo(p, record)...),
 	}
 }
@@ -86,7 +88,7 @@ func (l *Ledger) stageCopy(v op.Verified, from original) error {
 	if err != nil {
 		return fmt.Errorf("copying operation %s: %w", o.ID.Short(), err)
 	}
-	valid.local, valid.memo = from.local, from.memo
+	valid.local, valid.recalled, valid.memo = from.local, from.recalled, from.memo
 	l.Append(valid)
 	return nil
 }

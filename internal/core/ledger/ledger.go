@@ -70,8 +70,9 @@ type Ledger struct {
 	ancestry  map[[2]Pos]bool // see precedes
 
 	keyChains keyChains
-	openedAt  Pos        // the log's length when the ledger was opened
-	dropped   *LastWrite // see RecallLastWrite
+	openedAt  Pos            // the log's length when the ledger was opened
+	dropped   *LastWrite     // see RecallLastWrite
+	cutOwn    map[op.ID]bool // see Recall
 
 	offered   *Speculation     // see Offer
 	replaced  *authority.State // whose place a Speculation has taken since the last Commit, or nil
@@ -306,6 +307,9 @@ func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
 	}
 	if v.local {
 		f |= flagLocal
+	}
+	if v.recalled || l.cutOwn[v.Op().ID] && l.continuesOwnBranch(v.Op()) {
+		f |= flagRecalled
 	}
 	mark := oplog.Mark{Flags: uint32(f), Cost: uint32(min(v.cost, math.MaxUint32))}
 	if e.mark.Partition != schema.Root {

@@ -28,6 +28,8 @@ const (
 	// flagLocal: it was written or submitted in this log, and not received. Its author's key does
 	// not tell, as a restored device receives its own old operations.
 	flagLocal
+	// flagRecalled: it was on the device's own branch in an earlier log. See recall.go.
+	flagRecalled
 
 	flagBits = iota
 )

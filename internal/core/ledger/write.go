@@ -223,7 +223,7 @@ func (l *Ledger) openersKeepers(k op.Key, d *op.Draft) int {
 }
 
 // ownTip is where k's chain in a partition goes on, or zero. A forked key keeps to the
-// branch that it has written on here, even if a copy of the key has extended that: any other may
+// branch that it has written on or recalled, even if a copy of the key has extended that: any other may
 // have more on its way, and a write there would fork it again. Failing that, it takes the longest.
 func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 	chain, ok := l.log.AuthorIn(k, partition)
@@ -232,7 +232,7 @@ func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 	}
 	if l.log.Forked(chain) {
 		tips := l.log.Tips(chain)
-		if own := l.lastLocal(tips); own != 0 {
+		if own := l.lastOnOwnBranch(tips); own != 0 {
 			return l.longestThrough(own, tips)
 		}
 	}

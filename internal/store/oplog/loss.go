@@ -30,6 +30,8 @@ type Loss struct {
 	Others []op.ID `json:"others,omitempty"`
 	// Submitted is the salvaged operations that began on this device under another key.
 	Submitted []op.ID `json:"submitted,omitempty"`
+	// Branch is the operations of the device's key that were cut, salvaged or not, but for those known to be a copy's.
+	Branch []op.ID `json:"branch,omitempty"`
 	// Mended is set once the log is as whole as peers can make it, and has all of the device's own.
 	Mended bool `json:"mended,omitempty"`
 }
@@ -93,7 +95,7 @@ func (l Loss) addTo(folder disk.FS) error {
 	earlier, _ := ReadLoss(folder)
 	l.Had = max(l.Had, earlier.Had)
 	l.Own, l.Others = latest(earlier.Own, l.Own), latest(earlier.Others, l.Others)
-	l.Submitted = latest(earlier.Submitted, l.Submitted)
+	l.Submitted, l.Branch = latest(earlier.Submitted, l.Submitted), latest(earlier.Branch, l.Branch)
 	return l.Save(folder)
 }
 

@@ -49,6 +49,9 @@ type Options struct {
 	// remove, since salvage keeps no notes. If it fails, nothing is cut.
 	BeforeCut func(had Pos, own iter.Seq[CutRecord]) error
 
+	// IsOnOwnBranch, if set, tells by its mark whether an operation of Own's belongs in Loss.Branch.
+	IsOnOwnBranch func(Mark) bool
+
 	// AfterOwnSave, if set, is called by each Sync that has made operations of the device's own durable.
 	AfterOwnSave func()
 

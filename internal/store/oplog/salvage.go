@@ -212,6 +212,7 @@ func (s *salvager) noteLost(end Pos, received int64) {
 		}
 		if tip != (op.ID{}) && tip != e.ID {
 			s.loss.Own = appendLatest(s.loss.Own, tip)
+			s.loss.Branch = appendLatest(s.loss.Branch, tip) // Its mark is lost.
 			continue
 		}
 		if e.ID == (op.ID{}) {
@@ -220,6 +221,7 @@ func (s *salvager) noteLost(end Pos, received int64) {
 		switch {
 		case s.keyOf(e.Author) == s.opts.Own || tip == e.ID:
 			s.loss.Own = appendLatest(s.loss.Own, e.ID)
+			s.noteBranch(e.ID, e.Mark)
 		case s.idFile != nil: // Otherwise the disk has no room for a long list.
 			s.loss.Others = appendLatest(s.loss.Others, e.ID)
 		}
@@ -246,6 +248,13 @@ func (s *salvager) noteTime(e Entry, by int64) bool {
 	}
 	s.times.add(s.keyOf(e.Author), e.ID, by)
 	return isExact
+}
+
+// noteBranch is told of each operation of the device's that is cut.
+func (s *salvager) noteBranch(id op.ID, mark Mark) {
+	if s.opts.IsOnOwnBranch != nil && s.opts.IsOnOwnBranch(mark) {
+		s.loss.Branch = appendLatest(s.loss.Branch, id)
+	}
 }
 
 func appendLatest(list []op.ID, id op.ID) []op.ID {
@@ -338,6 +347,9 @@ func (s *salvager) rebuildOwn(record *stored, p Pos) *op.Op {
 	}
 	if _, err := op.Verify(o); err != nil {
 		return nil
+	}
+	if o.Author == s.opts.Own {
+		s.noteBranch(o.ID, record.Mark)
 	}
 	if o.Author != s.opts.Own && s.wasSubmitted(o, record.Author, p) {
 		s.loss.Submitted = appendLatest(s.loss.Submitted, o.ID)

@@ -22,7 +22,7 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		return err
 	}
 	defer ring.Close()
-	o.Own, o.BeforeCut = own, ring.beforeCut
+	o.Own, o.BeforeCut, o.IsOnOwnBranch = own, ring.beforeCut, ledger.IsOnOwnBranch
 	return oplog.Replace(folder, o, func(old, fresh *oplog.Log) error {
 		from, fromErr := ledger.Open(old, op.ID{})
 		to, toErr := ledger.Open(fresh, old.DB())

@@ -117,6 +117,9 @@ type Importer struct {
 	// Local has the operations that began on this device under another key, if the file is its salvage.
 	Local []op.ID
 
+	// MayBeBackup says that the file is one that the device's user has given it.
+	MayBeBackup bool
+
 	replica   *Replica
 	report    ImportReport
 	staged    int
@@ -251,9 +254,12 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 		im.postponed = o.ID
 		return nil, errPostponed
 	}
-	if slices.Contains(im.Local, o.ID) {
+	switch {
+	case slices.Contains(im.Local, o.ID):
 		l.AppendLocal(valid)
-	} else {
+	case im.MayBeBackup && o.Author == im.replica.Signer.Key():
+		l.AppendFromBackup(valid)
+	default:
 		l.Append(valid)
 	}
 	im.staged++

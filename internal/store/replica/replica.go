@@ -133,6 +133,7 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 		return nil, err
 	}
 	o.Log.Own, o.Log.BeforeCut = signer.Key(), r.requests.beforeCut
+	o.Log.IsOnOwnBranch = ledger.IsOnOwnBranch
 	if r.Log, err = oplog.Open(folder, o.Log); err != nil {
 		r.requests.Close()
 		return nil, fmt.Errorf("opening the log: %w", err)
