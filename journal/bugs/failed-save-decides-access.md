@@ -11,6 +11,6 @@ With a revocation in place of the grant, a member got no later write. Either las
 
 **Test.** `TestALinkIsJudgedAgainAfterAFailedSave` in internal/testing/sim/failed_save_test.go. Without the fix both of its cases fail, one with "the peer is a member: false; it has read a later write: true".
 
-**Cost.** Every link is judged again after such a failure, and after the dry run of an action. A key to which a grant is being saved may still read until that save has failed.
+**Cost.** Every link is judged again after such a failure, and after the dry run of an action.
 
-**Attempts to break it.** A tester repeated grants and revocations on a full disk, with slow fsyncs that failed, and as dry runs, while the peer linked. Later writes went to just the right peers, but during a slow failure the key with no grant read the earlier rows, as the cost says.
+**Attempts to break it.** A tester repeated grants and revocations on a full disk, with slow fsyncs that failed, and as dry runs, while the peer linked. Later writes went to just the right peers, but during a slow failure the key with no grant read the earlier rows, which is [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md).

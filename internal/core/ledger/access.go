@@ -16,6 +16,7 @@ import (
 
 // The answers in this file decide whom to talk to and what to admit, and are never verdicts.
 // They take staged grants and proofs into account, and other barriers from the next Commit.
+// AccessBy is the exception, since what a peer has read cannot be taken back: see isTentative.
 
 // Wanted reports whether an operation that is not in the log would be live here by its grants,
 // or fits a mark. Of its parents it needs only the operations that made those grants.
@@ -104,11 +105,23 @@ func (a *Access) admit(scope string) {
 }
 
 // Access says whether k is a founder or holds a live grant, and what that lets it read.
-func (l *Ledger) Access(k op.Key) (a Access) {
-	if l.isFounder(k) || l.authority.LiveGrantIn(k, schema.EveryScope) != 0 {
+func (l *Ledger) Access(k op.Key) Access {
+	return l.accessWithout(k, func(authority.GrantID) bool { return false })
+}
+
+// isTentative reports whether a live grant may owe that to a staged operation which began on this device.
+// If the save fails, that operation will exist nowhere.
+func (l *Ledger) isTentative(id authority.GrantID) bool {
+	return l.lastLocalAct > l.view.Len && id != authority.Founders && l.view.grantStatus(id) != authority.Live
+}
+
+// accessWithout is Access as if some live grants had not been made.
+func (l *Ledger) accessWithout(k op.Key, isLeftOut func(authority.GrantID) bool) (a Access) {
+	everywhere := l.authority.LiveGrantIn(k, schema.EveryScope)
+	if l.isFounder(k) || everywhere != 0 && !isLeftOut(everywhere) {
 		return Access{Member: true, All: true}
 	}
-	earliest := slices.Sorted(l.authority.LiveScopes(k))
+	earliest := slices.DeleteFunc(slices.Sorted(l.authority.LiveScopes(k)), isLeftOut)
 	if len(earliest) > 0 && !l.source.schemas.partitioned() {
 		return Access{Member: true, All: true}
 	}
@@ -311,7 +324,7 @@ func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 
 // accessBy takes some revocations as lifted. It also returns the credentials that would lift any.
 func (l *Ledger) accessBy(k op.Key, credentials []op.Verified, by lifts) (a Access, lifters lifts) {
-	a = l.Access(k)
+	a = l.accessWithout(k, l.isTentative)
 	if l.log.Len() == 0 {
 		return a, nil
 	}
@@ -415,6 +428,8 @@ func (l *Ledger) checkShown(o *op.Op, shown map[op.ID]shownGrants, by lifts) (ch
 				return checked, nil, errors.New("it uses a grant that has ended")
 			}
 			checked.ended = checked.ended.sooner(e)
+		} else if ok && l.isTentative(g.ID) {
+			return checked, nil, errors.New("it uses a grant that was not live at the last save")
 		}
 		if !ok || g.Key != o.Author && g.Role != schema.Founder || !g.WorksIn(o.Partition) {
 			return checked, nil, errors.New("it uses a grant that is unknown, or not its author's")

@@ -128,3 +128,37 @@ func TestARevocationThatWouldComeBackAtOneRemoveKeepsAKeyOut(t *testing.T) {
 		t.Errorf("with the withdrawal held, its access is %+v", a)
 	}
 }
+
+func TestNobodyMayReadByAnOperationThatIsStillBeingSaved(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	revocation := r.Do(g.lead.Signer, op.Revocation{Grants: g.coordinator.Uses})
+	puppet, credential := g.coordinator.Enrol(signer("puppet"), "volunteer", "a")
+	for _, c := range []struct {
+		name        string
+		body        op.Body
+		reader      op.Key
+		credentials []op.Verified
+	}{
+		{"a grant", grant("stranger", "volunteer", "a"), signer("stranger").Key(), nil},
+		{"a withdrawal", withdraw(revocation), g.coordinator.Key(), nil},
+		{"a withdrawal for its granter", withdraw(revocation), puppet.Key(), []op.Verified{credential}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := ledgertest.New(t, r.Ops()...)
+			must(r.Write(g.lead.Signer, r.Now, c.body))
+			must(r.CommitAside(r.Now, func(save func()) {
+				if r.AccessBy(c.reader, c.credentials).Member {
+					t.Error("the key may read before the save has ended")
+				}
+				if !r.AccessBy(g.lead.Key(), nil).Member {
+					t.Error("a member may not read during the save")
+				}
+				save()
+			}))
+			if !r.AccessBy(c.reader, c.credentials).Member {
+				t.Error("the key may not read after the save")
+			}
+		})
+	}
+}

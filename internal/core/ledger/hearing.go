@@ -78,6 +78,9 @@ func (h *hearing) isSpent(o *op.Op, k op.Key) bool {
 func (h *hearing) areHeldGrantsEnded(k op.Key) (ended bool) {
 	l := h.ledger
 	for id := range l.authority.LiveScopes(k) {
+		if l.isTentative(id) {
+			continue
+		}
 		g, _ := l.authority.Grant(id)
 		if l.view.Following.Has(g.Partition) || !h.isEnded(l.ref(id)) {
 			return false

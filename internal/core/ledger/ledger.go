@@ -57,6 +57,9 @@ type Ledger struct {
 	revivals  uint64               // how many Commits have done so
 	carried   map[oplog.Author]int // see Carriers
 
+	// lastLocalAct is the last operation, other than row changes and merges, that began on this device. Abort clears it.
+	lastLocalAct Pos
+
 	// replayHeads stands in for the log's heads while the log is replayed, and is otherwise nil.
 	replayHeads map[Pos]struct{}
 
@@ -241,6 +244,9 @@ func (l *Ledger) Append(v Valid) Pos {
 	entry := l.log.Entry(p)
 	e.Chain, e.Prev = authority.Chain(entry.Author), entry.Prev
 	l.revising = l.revising || v.Revises()
+	if v.local && v.act != nil {
+		l.lastLocalAct = p
+	}
 	l.take(&e, flags(mark.Flags))
 	l.watchForks(e.Op)
 	return p
@@ -485,7 +491,7 @@ func (l *Ledger) Abort() {
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
-	l.cachedOps, l.ancestry = nil, nil
+	l.cachedOps, l.ancestry, l.lastLocalAct = nil, nil, 0
 }
 
 // Undoings counts the Aborts that forgot what would have begun a new Generation. Access heeds
