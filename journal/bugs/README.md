@@ -360,6 +360,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-groups-not-traded](many-groups-not-traded.md): two members of dozens of groups, who knew of none of each other's grants there, traded only some of them
+- [many-groups-still-slow](many-groups-still-slow.md): two members of 600 groups, who knew none of each other's grants, took over 30 s to converge †
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work

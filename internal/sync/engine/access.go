@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -328,13 +329,14 @@ func (l *link) showCredentials(now time.Time, queued int) {
 	}
 	l.credentialsDue = false
 	if l.refusal != "" {
-		l.show(e.credentialFor(schema.Root))
+		l.sendCredentials(l.gather(nil, e.credentialFor(schema.Root)))
 		l.showedOurs = true
 	}
 	view := l.list.View()
 	if view == nil {
 		return
 	}
+	var batch [][]byte
 	for _, group := range e.own.scope.Groups {
 		isLeftOut := l.asked.Has(group) && !view.Scope().Has(group)
 		if !isLeftOut || l.shown[e.credentials[group].digest] {
@@ -343,25 +345,47 @@ func (l *link) showCredentials(now time.Time, queued int) {
 		if queued+l.out.size() > credentialsWindow {
 			l.credentialsDue = true
 			e.wakeBy(now.Add(tick))
-			return
+			break
 		}
-		l.show(e.credentialFor(group))
+		batch = l.gather(batch, e.credentialFor(group))
 	}
+	l.sendCredentials(batch)
 }
 
 // credentialsWindow is how many bytes may wait to be sent on a link before further credentials are put off.
 const credentialsWindow = 1 << 20
 
-func (l *link) show(c credential) {
+// gather adds a credential to the operations of the next message, unless it has been shown. If those are
+// then too many, it first sends the earlier ones.
+//
+// The grants for hundreds of groups may all rest on one large operation. A link carries what was not asked for
+// slowly, so a copy of that for each group would hold up both lists for many seconds.
+func (l *link) gather(batch [][]byte, c credential) [][]byte {
 	isAllowed := l.started || len(l.shown) < wire.MaxGranted
 	if c.ops == nil || !isAllowed || l.shown[c.digest] {
-		return
+		return batch
 	}
 	if l.shown == nil {
 		l.shown = map[[32]byte]bool{}
 	}
 	l.shown[c.digest] = true
-	l.out.add(&wire.Credentials{Ops: c.ops})
+	both := slices.Clone(batch)
+	for _, encoded := range c.ops {
+		if !slices.ContainsFunc(batch, func(other []byte) bool { return bytes.Equal(other, encoded) }) {
+			both = append(both, encoded)
+		}
+	}
+	if canShow(both) {
+		return both
+	}
+	l.sendCredentials(batch)
+	return c.ops
+}
+
+func (l *link) sendCredentials(ops [][]byte) {
+	if len(ops) > 0 {
+		l.out.add(&wire.Credentials{Ops: ops})
+	}
 }
 
 // insiderProof shows that sender has read the genesis, and is good only between these two keys.

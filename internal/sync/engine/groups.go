@@ -33,6 +33,7 @@ const (
 	notInquiring inquiry = iota
 	inquirySent          // the list that is open, if any, is still the usual one
 	inquiryOpen          // the list for that group has started
+	inquiryOver          // the usual list has been asked for again, and has yet to start
 	rootSent             // as inquirySent, for the root alone
 	rootOpen             // that list has started, and is read until the peer starts another
 )
@@ -47,6 +48,8 @@ type groupReading struct {
 	outgrown bool
 
 	grantsSeen int // the number of Granted messages
+
+	listedScope wire.Scope // of the last list that answered no inquiry
 
 	asked    wire.Scope // in our last Follow
 	inquiry  inquiry
@@ -126,12 +129,14 @@ func (l *link) noteScope(start *wire.Start) {
 	case rootSent:
 		l.inquiry, l.levelWith = rootOpen, wire.Scope{}
 		return
+	case inquiryOver:
+		l.inquiry = notInquiring
 	case rootOpen:
 		l.inquiry = notInquiring
 		l.follow(l.engine.follows)
 	}
 	e := l.engine
-	l.levelWith = l.levelWith.Intersect(start.Scope)
+	l.listedScope, l.levelWith = start.Scope, l.levelWith.Intersect(start.Scope)
 	l.inquired = slices.DeleteFunc(l.inquired, start.Scope.Has)
 
 	// A group that the user has named is wanted, lost or not.
@@ -153,8 +158,7 @@ func (l *link) reviewScope() {
 		return
 	}
 	if l.inquiry == inquiryOpen {
-		l.inquiry = notInquiring
-		l.follow(l.engine.follows)
+		l.endInquiry()
 		return
 	}
 	if l.inquiry != notInquiring {
@@ -172,14 +176,33 @@ func (l *link) reviewScope() {
 	if l.refusal == "" && !l.outgrown && l.isLevel() {
 		l.levelWith = listed.Intersect(l.engine.own.scope)
 	}
+	l.beginInquiry()
+}
+
+// endInquiry goes on to the next group only if this one was indeed lost. Otherwise the peer had merely not
+// taken our credentials for it yet. That may be so of hundreds, which the usual list will bring all at once.
+func (l *link) endInquiry() {
+	l.inquiry = notInquiring
+	wasLost := l.refusal != ""
+	if wasLost && l.beginInquiry() {
+		return
+	}
+	if l.follow(l.engine.follows) {
+		l.inquiry = inquiryOver
+	}
+}
+
+// beginInquiry asks for the next group that the peer withholds, and reports whether it has.
+func (l *link) beginInquiry() bool {
 	for _, group := range l.engine.own.scope.Groups {
-		isWithheld := l.permit.scope.Has(group) && !listed.Has(group)
+		isWithheld := l.permit.scope.Has(group) && !l.listedScope.Has(group)
 		if !isWithheld || slices.Contains(l.inquired, group) || l.opener.Busy() {
 			continue
 		}
 		if l.follow(wire.Scope{Groups: []string{group}}) {
 			l.inquiry, l.inquired = inquirySent, append(l.inquired, group)
-			return
+			return true
 		}
 	}
+	return false
 }

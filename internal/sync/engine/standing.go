@@ -129,7 +129,7 @@ func (l *link) reviewStanding() {
 		return
 	}
 	l.caughtUp = true
-	isWhole := l.refusal == "" && !l.outgrown && l.inquiry != inquiryOpen
+	isWhole := l.refusal == "" && !l.outgrown && l.inquiry != inquiryOpen && l.inquiry != inquiryOver
 	if isWhole && l.claimed != l.believed && l.list.Checked() >= l.claimedAfter {
 		l.believed = l.claimed
 		l.engine.news = true

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
+)
+
+// Two volunteers of the same groups were enrolled by different coordinators, and are linked only to each other.
+// One large operation has made each coordinator's grants.
+func TestTwoMembersOfSixHundredGroupsConverge(t *testing.T) {
+	const groups = 600
+	w := newGroupWorld(1, simnet.FieldPath, simnet.FieldLine)
+	defer w.close()
+	w.costs = LaptopCosts
+	var volunteers [2]*node
+	var own [2][]op.Verified // each volunteer's grants
+	for i := range volunteers {
+		coordinator, volunteer := ledgertest.Signer("coordinator", i), ledgertest.Signer("volunteer", i)
+		var grants op.Grants
+		for g := range groups {
+			grants = append(grants, op.Grant{Key: coordinator.Key(), Role: "coordinator", Scope: fmt.Sprint(g)})
+		}
+		large := w.founder.Next(grants)
+		w.base = append(w.base, large)
+		for g, grant := range grants {
+			by := ledgertest.Author{Signer: coordinator, DB: w.founder.DB, Partition: grant.Scope, Uses: []op.GrantRef{ledgertest.Ref(large, g)}}
+			own[i] = append(own[i], by.Next(op.Grants{{Key: volunteer.Key(), Role: "volunteer", Scope: grant.Scope}}, large))
+		}
+		volunteers[i] = w.newNode(&ledgertest.Author{Signer: volunteer, DB: w.founder.DB})
+	}
+	for i, n := range volunteers {
+		n.start(slices.Concat(w.base, own[i])...)
+	}
+
+	w.join(volunteers[0], volunteers[1])
+	w.Run(convergeWithin)
+	for _, n := range volunteers {
+		if got, want := int(n.history.Len()), len(w.base)+2*groups; got != want || w.err != nil {
+			t.Errorf("after %v a volunteer holds %d operations of %d: %v", convergeWithin, got, want, w.err)
+		}
+	}
+}
