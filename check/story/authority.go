@@ -21,6 +21,7 @@ var authorityStories = []Story{
 	{"a founder co-signs with only a key", []int{93}, cosignWithOnlyAKey},
 	{"a name that a device chose is never trusted unasked", []int{95}, chosenName},
 	{"a ticket is shown to nobody but its inviter", []int{138}, impostorAtTheInvitersAddress},
+	{"a replacement hands over rows that have children", []int{94}, replacementOfAFamily},
 }
 
 // propose drafts a proposal, and returns its file with the signature of one more founder.
@@ -274,4 +275,21 @@ func impostorAtTheInvitersAddress(s *stage) {
 	vera := s.device("vera")
 	require(vera.folder.Run("join", ticket, "--wait", "2s") != nil, "a device joined at another key than its inviter's")
 	impostor.expectLiveGrants(vera, "[]")
+}
+
+func replacementOfAFamily(s *stage) {
+	founder := s.found(relief + `
+		CREATE TABLE hours (who TEXT, shift TEXT, id TEXT, PRIMARY KEY (who, shift, id),
+			FOREIGN KEY (who, shift) REFERENCES shifts ON DELETE CASCADE);
+		CREATE POLICY own ON hours USING (who = author() AND has_role('volunteer'));`)
+	lost := founder.enrol("lost", "volunteer", "north")
+	lost.write("INSERT INTO shifts VALUES (author(), 'monday', 'mine')", "INSERT INTO hours VALUES (author(), 'monday', 'noon')")
+	founder.take(lost)
+	lost.kill()
+	ticket := founder.call("POST /v1/replacements", object{"key": lost.key, "addrs": []string{founder.Listen}}).text("ticket")
+	phone := s.device("phone")
+	phone.run("join", ticket)
+	phone.start()
+	phone.await("SELECT shift, id FROM hours WHERE who = author()", "[[monday noon]]")
+	phone.expect("SELECT id FROM shifts WHERE who = author()", "[[monday]]")
 }

@@ -1,8 +1,10 @@
 package story
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"tidewatch.example/tidewatch/check/replica"
@@ -28,6 +30,10 @@ var groupStories = []Story{
 	{"a narrowed device keeps its role in the group that it leaves out", []int{63}, roleWhileNarrowed},
 	{"a retry has its results after its group was dropped", []int{23, 126}, resultsAfterADrop},
 	{"a peer that drops a group takes back its acknowledgements", []int{2, 19}, acknowledgedThenDropped},
+	{"a command without serve does not take a dropped group for empty", []int{17, 76, 107}, commandAfterADrop},
+	{"drops keep the only copy of a cancelled write", []int{2, 17, 87, 126}, dropsOfCancelledWork},
+	{"a drop forgets no time of receipt", []int{86, 126}, cutByTimeAfterADrop},
+	{"a file gives a revoked member no more than a link would", []int{103, 128, 130}, fileForARevokedMember},
 }
 
 const groups = `
@@ -386,4 +392,77 @@ func acknowledgedThenDropped(s *stage) {
 	laptop.restart("--follow", "north", "--peer", writer.Listen)
 	s.eventually(func() { laptop.call("DELETE /v1/groups/south", nil) })
 	awaitAcknowledgers("[]")
+}
+
+// dropSouth has the device follow only the north, and drop the south once a peer has confirmed it.
+func (d *device) dropSouth(peer *device) {
+	d.restart("--follow", "north", "--peer", peer.Listen)
+	d.eventually(func() { d.call("DELETE /v1/groups/south", nil) })
+}
+
+func commandAfterADrop(s *stage) {
+	founder := s.foundGroups()
+	hub := founder.enrol("hub", "member", "*")
+	hub.write("INSERT INTO tasks VALUES ('south', 'a', 'sandbags')")
+	founder.take(hub)
+	founder.dropSouth(hub)
+	founder.stop()
+	// It may refuse the index, but must not hide the row.
+	founder.folder.Run("sql", "CREATE UNIQUE INDEX one_title ON tasks (org, title)")
+	founder.start("--peer", hub.Listen)
+	s.agree(founder, hub)
+	hub.expect(allTasks, "[[south a]]")
+}
+
+// dropsOfCancelledWork has a hub drop a group twice, while a cut that was too tight cancels a write that only the hub has.
+func dropsOfCancelledWork(s *stage) {
+	founder := s.foundGroups()
+	hub, lost := founder.enrol("hub", "member", "*"), founder.enrol("lost", "member", "south")
+	lost.write(task("south", "only"))
+	hub.take(founder, lost)
+	lost.kill()
+	revocation := founder.revoke(lost, "")
+	hub.take(founder)
+	hub.write(task("south", "own"))
+	hub.dropSouth(founder)
+	hub.restart("--peer", founder.Listen)
+	hub.await(allTasks, "[[south own]]")
+	hub.dropSouth(founder)
+	founder.call("DELETE /v1/revocations/"+revocation, nil)
+	kept, err := filepath.Glob(filepath.Join(hub.folder.Dir, "dropped.*.ops"))
+	must(err)
+	for _, file := range kept {
+		founder.run("import", file)
+	}
+	founder.await(allTasks, "[[south only] [south own]]")
+}
+
+func cutByTimeAfterADrop(s *stage) {
+	founder := s.foundGroups()
+	hub, phone := founder.enrol("hub", "member", "*"), founder.enrol("phone", "member", "south")
+	phone.write(task("south", "honest"))
+	founder.take(phone)
+	hub.take(founder)
+	// The pauses keep the theft apart from both receipts, even if their times are rounded to seconds.
+	time.Sleep(time.Second)
+	theft := time.Now()
+	time.Sleep(time.Second)
+	founder.dropSouth(hub)
+	founder.restart("--peer", hub.Listen)
+	founder.await(allTasks, "[[south honest]]")
+	founder.call("POST /v1/revocations", object{"key": phone.key, "since": theft.Format(time.RFC3339Nano)})
+	s.agree(founder, hub)
+	founder.expect(allTasks, "[[south honest]]")
+}
+
+func fileForARevokedMember(s *stage) {
+	founder := s.foundGroups()
+	phone := founder.enrol("phone", "member", "north")
+	founder.revoke(phone, "")
+	founder.write("INSERT INTO sites VALUES ('after the revocation')")
+	file := founder.fetch("POST /v1/export", object{"key": phone.key})
+	require(!bytes.Contains(file, []byte("after the revocation")), "the file has a write that followed the revocation")
+	phone.call("POST /v1/import", file)
+	phone.awaitStatus("waiting", "0")
+	phone.rejects(task("north", "in vain"))
 }

@@ -36,6 +36,8 @@ var recoveryStories = []Story{
 type gate struct {
 	addr string
 	open func()
+	// openTo opens it to another address, for a replica that has started again since.
+	openTo func(addr string)
 	// heard has all that the replica has sent.
 	heard *transcript
 }
@@ -62,7 +64,14 @@ func (d *device) gate() gate {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	opened := make(chan struct{})
-	target := d.Listen
+	var target string // It is set before opened is closed.
+	var once sync.Once
+	openTo := func(addr string) {
+		once.Do(func() {
+			target = addr
+			close(opened)
+		})
+	}
 	heard := new(transcript)
 	pass := func(near net.Conn) {
 		defer near.Close()
@@ -92,7 +101,8 @@ func (d *device) gate() gate {
 			go pass(near)
 		}
 	}()
-	return gate{listener.Addr().String(), sync.OnceFunc(func() { close(opened) }), heard}
+	present := d.Listen
+	return gate{listener.Addr().String(), func() { openTo(present) }, openTo, heard}
 }
 
 // get asks for a path with no token.

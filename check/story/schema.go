@@ -27,6 +27,8 @@ var schemaStories = []Story{
 	{"a late write that fails the present CHECK does not show", []int{41, 71, 75}, lateWriteUnderACheck},
 	{"a column has the name of a pragma's function", []int{56, 106}, columnCalledPragma},
 	{"two founders each add a column called end, with a trigger", []int{61, 77}, twinKeywordColumns},
+	{"two founders' renames neither double a trigger nor revive one", []int{61, 77}, renamesUnderTriggers},
+	{"a row that an older schema enters anew has a new column's default", []int{68, 74}, reusedKeyAndNewColumn},
 }
 
 const memberRole = "CREATE ROLE member GRANTED BY founder;"
@@ -328,4 +330,36 @@ func twinKeywordColumns(s *stage) {
 	first.write("INSERT INTO shifts (id) VALUES (1)")
 	s.agree(first, second)
 	second.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
+}
+
+func renamesUnderTriggers(s *stage) {
+	first, second := s.foundWithTwo(`
+		CREATE TABLE sales (id INTEGER PRIMARY KEY, amount INTEGER, note TEXT, memo TEXT);
+		CREATE TABLE totals (id INTEGER PRIMARY KEY, sold COUNTER, noted COUNTER);
+		CREATE TRIGGER sold AFTER INSERT ON sales BEGIN UPDATE totals SET sold = sold + new.amount; END;
+		CREATE TRIGGER noted AFTER INSERT ON sales WHEN new.note = new.memo BEGIN UPDATE totals SET noted = noted + 1; END;`, 1)
+	first.write("INSERT INTO totals VALUES (1, 0, 0)")
+	first.write("ALTER TABLE sales RENAME COLUMN note TO remark")
+	second.write("ALTER TABLE sales RENAME COLUMN memo TO reminder")
+	meet(first, second)
+	first.write("INSERT INTO sales VALUES (1, 5, 'a', 'a')")
+	first.expect("SELECT sold, noted FROM totals", "[[5 1]]")
+
+	second.write("DROP TRIGGER sold")
+	first.write("ALTER TABLE sales RENAME COLUMN remark TO note")
+	s.agree(first, second)
+	first.write("INSERT INTO sales VALUES (2, 5, 'a', 'a')")
+	first.expect("SELECT sold, noted FROM totals", "[[5 2]]")
+}
+
+func reusedKeyAndNewColumn(s *stage) {
+	founder := s.found(notes)
+	founder.write("INSERT INTO notes VALUES (1, 'Ann')")
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("ALTER TABLE notes ADD COLUMN medicine TEXT DEFAULT 'none'")
+	founder.write("UPDATE notes SET medicine = 'insulin'")
+	phone.write("DELETE FROM notes")
+	phone.write("INSERT INTO notes VALUES (1, 'Bob')")
+	s.agree(founder, phone)
+	founder.expect("SELECT * FROM notes", "[[1 Bob none]]")
 }

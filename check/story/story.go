@@ -24,7 +24,7 @@ type Story struct {
 }
 
 // All lists the stories.
-var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStories, recoveryStories, apiStories, loadStories)
+var All = slices.Concat(schemaStories, mergingStories, theftStories, authorityStories, groupStories, recoveryStories, restoreStories, apiStories, loadStories)
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{

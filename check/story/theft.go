@@ -20,6 +20,7 @@ var theftStories = []Story{
 	{"a thousand shelters that were deleted one by one are loaded again", []int{59, 69}, reloadedShelters},
 	{"a key reads nothing while one revocation takes over from another", []int{130}, repeatedRevocation},
 	{"two devices that were reinstated sync with each other", []int{8, 87}, bothReinstated},
+	{"the default cut keeps work that another revocation cancels for now", []int{86, 87}, mendedCut},
 }
 
 const relief = `
@@ -249,4 +250,19 @@ func bothReinstated(s *stage) {
 	for _, d := range devices {
 		d.await("SELECT id FROM shelters ORDER BY id", "[[first] [second]]")
 	}
+}
+
+// mendedCut replaces a cut that was too tight in the safe order, so that the key is never let back in.
+func mendedCut(s *stage) {
+	founder := s.found(relief)
+	vera := founder.enrol("vera", "volunteer", "north")
+	lead := founder.enrol("lead", "lead", "*")
+	vera.write("INSERT INTO shifts VALUES (author(), 'monday', 'honest')")
+	founder.take(vera)
+	tight := lead.revoke(vera, "")
+	founder.take(lead)
+	founder.call("POST /v1/revocations", object{"key": vera.key})
+	founder.call("DELETE /v1/revocations/"+tight, nil)
+	s.agree(founder, lead)
+	lead.expect("SELECT id FROM shifts", "[[monday]]")
 }
