@@ -539,3 +539,25 @@ A tester who made none of these changes read their diffs. The tests were not run
 | internal/core/op/op_test.go | Two malformed revocations gain the new count; three samples more | As strict. Without the count they would be refused for being short |
 | e2e/openapi/openapi_test.go | Two calls also send `cancel_unordered` | As strict about the description. `keep_through` is no longer sent without it there |
 | formats_test.go, internal/node/invite/invite_test.go, internal/cli/action_test.go | The new advice; a fake that heeds `Lapsed`; one more case | As strict. The refusal of a lapsed claim with no grant now rests on the fake in that package, so only a test of the node can show it for the real one |
+## Copies of small files, loans, cuts and stale inserts
+
+A tester who made none of these changes read their diffs, and did not run the tests again.
+
+| files | change | verdict |
+| --- | --- | --- |
+| repair_test.go, internal/node/sectors_test.go, internal/store/replica/replica_test.go | The damage also hits the new copies, and the bound on the requests' bytes is doubled | As strict. With one copy spoilt the old cases would no longer be reached. The bound is still exact |
+| internal/sync/mechanisms_test.go | A mutation follows the new text of its line | As strict. It takes away the same term |
+| The reproductions of destroyed-time-cuts-early, using-join-not-respelt and damaged-slot-forgets-answer | Became ordinary tests | Stricter. Each has the old case and more |
+| The reproduction of timeless-restore-unnoticed | Replaced by a case of copy.txtar | Right: the old one wrote the log by hand. It demands the same, of the real program. The kill is only imitated, by leaving the stamp alone |
+| internal/testing/syncnet/net.go, the two reproductions about loans | The harness appends the changes; `t.Skip` became `t.Fatal` | As strict or stricter, with the same numbers |
+| internal/node/repair_test.go | Two offline starts accept the old disk, and a stale read is added | Right: it demanded an answer that is now forbidden. The assertions are the same |
+| internal/node/speculation_test.go | Four waits have a minute in place of the 10 s of `after` | **Less strict.** A limit was raised because the test failed under the race detector on a loaded machine, and it is raised without the detector too. The other assertions are the same |
+| The reproduction of broken-trace-cancels-work | Demands a refusal, follows its advice, and then demands that nothing is cancelled | Sound, with both old histories and two more. It asks for something else than the old one, which wanted the first try to succeed. No case has a missing link that can never arrive |
+| internal/core/ledger/revoke_test.go | Five tests set `CancelUnordered` | The same cuts and warnings are demanded. None checks that its history is refused without the flag, and two set it in every case, so they would not notice a needless refusal |
+| The reproduction of notice-lapses-with-issuer | The lead's device plans the retirement | Right, since an honest revoker now lists notices. Stricter in its cases |
+| internal/core/op/op_test.go, the vectors | Revocations gain a count byte | As strict, and the malformed ones keep their faults. But the changed vectors were a change of format, and **no version was raised** |
+| e2e/openapi/openapi_test.go | Two calls send `cancel_unordered` | As strict. A proposal still sends `keep_through` alone |
+| formats_test.go, internal/node/invite/invite_test.go, internal/cli/action_test.go | Other advice in a refusal; a fake heeds `Lapsed`; one more case | As strict. The old advice changed values |
+| bug_many_keys_row_inherits_test.go, the reproduction of stale-insert-adds-up | The marked test moves a task | As strict. Both old bodies are ordinary tests, word for word |
+| internal/store/tables/random_test.go, internal/testing/model/fold.go, check/model/rows.go | The oracles have the rule of stale inserts | They follow the protocol's new text, and the search also compares hidden rows, with the same draws. The fix's author wrote all three, so they cannot show that the rule itself is wrong |
+| internal/store/sandbox/scratch_test.go, intent_test.go | A recount in a new row is `m=4`; a race may have several statements | Right: `m+=4` was the bug. As exact as before |

@@ -14,4 +14,4 @@
 
 **Cost.** A cut can keep only what it names, so such a revocation descends from or marks cancelled work, and every replica then stores that: at most four branches in each partition. To repeat a thief's revocation without that, repeat its cut too. A proposal with such a cut can be reviewed and submitted only where those operations are held.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked a key a second time with the default cut, with groups and without, and a follower that got the revocation without the marked leftover kept the right rows and went on writing. But a bystander came to store all 50 of a thief's cancelled writes, with no warning, which it did not before the fix and which P118 rules out.

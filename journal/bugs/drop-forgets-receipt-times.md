@@ -14,4 +14,4 @@
 
 **Cost.** Each drop reads the log once more, and leaves 48 bytes for each of the group's operations, for good.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester fetched the dropped group again from a hub that had a thief's fork ahead of the last honest write. The honest writes were kept, but so was the thief's, with no warning, since the cut takes the order of the log for that of first receipt.

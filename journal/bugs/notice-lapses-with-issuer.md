@@ -24,4 +24,4 @@ The tests beside it have a witness, a suspension, second revocations, five kinds
 **Cost.** The format of a revocation changes: it has one more byte, and 16 for each notice, up to 256 KiB. A suspended thief's false notices last until it is revoked, like those of any other thief.
 A thief who outranks an issuer can list that one's false notices in a revocation. They last while that stands, or until the issuer is revoked again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran twelve orders of retirements, cuts, withdrawals and kills on real devices, and the revoked volunteer never read. But a reinstated one was locked out again once the lead who had withdrawn its revocation was retired, and a folder of the build before, if it held a revocation, was taken for damaged and cut there, since no version had been raised.

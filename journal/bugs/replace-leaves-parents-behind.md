@@ -14,4 +14,4 @@
 
 **Cost.** The inviter also rewrites other members' references to the rows that move. Tied rows that no one write can change still stay, and are logged: a row in the root with children in a group, or a set of more than 10,000 changes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried some twenty schemas, with actions of foreign keys, trees, groups and 4,000 children, and the rows moved or stayed as documented, but for two owner columns that a `CHECK` ties, which stay as they did before. Another member's concurrent edit to a child whose key moves goes with the old row, as it already did under `ON UPDATE CASCADE`.
