@@ -187,7 +187,7 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	l, partition := p.l, p.l.log.PartitionOf(chain)
 	switch {
 	case p.keep.SinceMs != nil:
-		return l.tipsThrough(chain, p.receivedBy(chain, *p.keep.SinceMs))
+		return p.receivedBy(chain, *p.keep.SinceMs)
 	case len(p.keep.Through) == 0:
 		// Leftovers are kept too. Cuts intersect, so this one would cancel them when what cancels them now is undone.
 		return l.tipsThrough(chain, l.log.Len())
@@ -295,8 +295,9 @@ func (l *Ledger) tipsBefore(tips []Pos, drop func(Pos) bool) (kept []Pos) {
 	return kept
 }
 
-// receivedBy is the last operation of a chain that was saved here by that time, or zero.
-func (p *planner) receivedBy(chain oplog.Author, timeMs int64) Pos {
+// receivedBy is the last operation on each of a chain's branches that was first saved here by that time, or zero.
+// Positions do not order the branches, since what was dropped or cut from the log comes back in any order.
+func (p *planner) receivedBy(chain oplog.Author, timeMs int64) []Pos {
 	l := p.l
 	if p.firstReceived == nil {
 		var err error
@@ -307,12 +308,9 @@ func (p *planner) receivedBy(chain oplog.Author, timeMs int64) Pos {
 				"look at what this cancels, or name the last operation to keep")
 		}
 	}
-	for o := range l.walkBack(l.log.Tips(chain)) {
-		if o.Pos <= l.view.Len && p.firstReceived.Of(l.log.ID(o.Pos), l.source.read(o.Pos).Received) <= timeMs {
-			return o.Pos
-		}
-	}
-	return 0
+	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
+		return at > l.view.Len || p.firstReceived.Of(l.log.ID(at), l.source.read(at).Received) > timeMs
+	})
 }
 
 // firstBranches is the last operations of the branches that lead to some tips. If those are too

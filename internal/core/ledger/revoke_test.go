@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -37,6 +38,19 @@ func branches(a *ledgertest.Author, count int) (ops []op.Verified) {
 		ops = append(ops, branch.Next(op.Merge{}))
 	}
 	return ops
+}
+
+// revokeThrough keeps a key's work through one operation. It sets CancelUnordered only if the
+// plan is to be refused without that, and checks that it is.
+func revokeThrough(t *testing.T, r *ledgertest.Replica, by, target *ledgertest.Author, last op.Verified, isRefused bool) {
+	t.Helper()
+	keep := ledger.Keep{Through: positions(r, last)}
+	if isRefused {
+		_, err := r.PlanRevocation(by.Key(), target.Key(), keep)
+		wantErr(t, err, schema.ErrConstraint)
+		keep.CancelUnordered = true
+	}
+	revoke(t, r, by.Signer, target.Key(), keep)
 }
 
 // The thief revokes the key's older grant itself, and has only a spare one suspended.
@@ -215,7 +229,7 @@ func TestKeepingThroughAGroupsOperationKeepsOnlyItsAncestorsInTheRoot(t *testing
 	stolen := g.add(g.lead.Next(op.Merge{})) // The thief sends this ahead.
 	g.add(last)
 	r := g.replica(t)
-	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, last), CancelUnordered: true})
+	revokeThrough(t, r, g.founder, g.lead, last, true)
 	wantCancelled(t, r, stolen)
 }
 
@@ -292,7 +306,7 @@ func TestAThiefCannotRedirectTheTraceOfADeviceThatGoesOnWriting(t *testing.T) {
 			last := device.Do(steward.Signer, op.Merge{})
 
 			r := ledgertest.New(t, device.Ops()...)
-			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last), CancelUnordered: true})
+			revokeThrough(t, r, g.founder, steward, last, true)
 			wantCancelled(t, r, stolen)
 		})
 	}
@@ -300,9 +314,12 @@ func TestAThiefCannotRedirectTheTraceOfADeviceThatGoesOnWriting(t *testing.T) {
 
 // The thief extends the device's branch, so that its tip is not the device's own, and signs a longer branch beside it.
 func TestAThiefCannotLureADeviceOffItsOwnBranch(t *testing.T) {
-	for name, body := range map[string]op.Body{
-		"it writes in the same group": grant("next", "volunteer", "north"),
-		"it writes in the root":       op.Merge{},
+	for name, c := range map[string]struct {
+		body      op.Body
+		isRefused bool
+	}{
+		"it writes in the same group": {grant("next", "volunteer", "north"), false},
+		"it writes in the root":       {op.Merge{}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newPartitioned()
@@ -315,10 +332,10 @@ func TestAThiefCannotLureADeviceOffItsOwnBranch(t *testing.T) {
 				longer = append(longer, beside.Do(steward.Signer, grant("puppet", "volunteer", "north")))
 			}
 			device.Add(longer...)
-			last := device.Do(steward.Signer, body)
+			last := device.Do(steward.Signer, c.body)
 
 			r := ledgertest.New(t, device.Ops()...)
-			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last), CancelUnordered: true})
+			revokeThrough(t, r, g.founder, steward, last, c.isRefused)
 			for _, stolen := range longer {
 				if !r.Cancelled().Has(r.Pos(stolen)) {
 					t.Error("an operation on the thief's branch is kept")
@@ -482,4 +499,23 @@ func TestTheDefaultCutKeepsWorkThatAnotherRevocationHasCancelled(t *testing.T) {
 			wantCancelled(t, r, tight, later)
 		}
 	}
+}
+
+// A replica receives the owner's second write before the thief's fork. It drops both, and gets the fork back first.
+func TestARevocationByTimeGoesByFirstReceiptOnEachBranch(t *testing.T) {
+	g := newGroup()
+	g.add(g.volunteer.Next(report("a", "1", 1)))
+	stolen, honest := with(g.volunteer).Next(report("a", "1", 2)), g.volunteer.Next(report("a", "1", 3))
+	before := g.replica(t)
+	before.Add(honest)
+	theft := before.Now + 1
+	must(0, before.Log().KeepTimesOf(schema.Root))
+
+	r := g.replica(t)
+	const times = "first-received"
+	must(0, disk.WriteFile(r.FS, times, must(disk.ReadFile(before.FS, times))))
+	r.Now = theft + 60_000
+	r.Add(stolen, honest)
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{SinceMs: &theft})
+	wantCancelled(t, r, stolen)
 }
