@@ -289,7 +289,7 @@ func printContent(w io.Writer, c tidewatch.Content) {
 		line("in the group %q, keep through the operation %s, number %d of %s", m.Group, m.Op, m.Seq, m.Author)
 	}
 	if c.Notices > 0 {
-		line("keep %s of revocations in groups", terminal.Count(c.Notices, "notice"))
+		line("list %d of the notices, grants and withdrawals in groups as kept", c.Notices)
 	}
 	if len(c.Spares) > 0 {
 		line("spare %s, whatever its policies say: %s", terminal.Count(len(c.Spares), "operation"), shorts(c.Spares))

@@ -309,8 +309,8 @@ func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {
 // Their ancestors are missing, so this cannot show them to be valid. It shows
 // that someone who may read here vouches for k, which is as good: a reader
 // could pass everything on anyway. An operation that is not here is beyond every
-// cut that is, so it is cancelled unless all that it uses is live. Its grantee may then read up
-// to the cause, as its maker may, which is how it learns of that.
+// cut that is, so it is cancelled unless each grant that it uses is live, or that grant's revocations mark or list it.
+// Its grantee may then read up to the cause, as its maker may, which is how it learns of that.
 func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 	a, lifters := l.accessBy(k, credentials, nil)
 	if len(lifters) > 0 {
@@ -422,7 +422,7 @@ func (l *Ledger) checkShown(o *op.Op, shown map[op.ID]shownGrants, by lifts) (ch
 		if maker := shown[ref.Op]; !ok && int(ref.Index) < len(maker.made) {
 			g, ok = maker.made[ref.Index], true
 			checked.ended = checked.ended.sooner(maker.ended)
-		} else if ok && !l.mayUse(by, g.ID, o.Partition) {
+		} else if ok && !l.mayUse(by, g.ID, o.Partition) && !l.keepsShown(o, g.ID) {
 			e := l.whyUnusable(g.ID, o.Partition)
 			if e.since == 0 {
 				return checked, nil, errors.New("it uses a grant that has ended")

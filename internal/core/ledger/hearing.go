@@ -153,8 +153,14 @@ func (h *hearing) isWithdrawn(revocation op.Alias, g authority.Grant) bool {
 		if !isOwn || authority.MayManage(l.catalog(), appendHeld(nil, grants), g.Held) != nil {
 			return false
 		}
-		return !slices.ContainsFunc(o.Uses, func(used op.GrantRef) bool { return !h.isLive(used) })
+		return !slices.ContainsFunc(o.Uses, func(used op.GrantRef) bool { return !h.leavesLive(used, o) })
 	})
+}
+
+// leavesLive reports whether a grant that an operation uses is live, or was revoked with cuts that keep the operation.
+func (h *hearing) leavesLive(used op.GrantRef, o *op.Op) bool {
+	g, isHeld := h.ledger.grantByRef(used)
+	return h.isLive(used) || isHeld && h.ledger.keepsShown(o, g.ID)
 }
 
 // grantsUsed finds the grants that an operation uses, live or not, and reports whether they are its author's to use there.

@@ -15,6 +15,9 @@ import (
 // When the issuer of a notice is revoked, an outsider cannot tell whether the notice is true. The revoker
 // can, if it follows the group. So its revocation lists the notices that it keeps, as its cut does the
 // operations. Like cuts, the lists intersect: a notice outlasts its issuer's grant only if all that end the grant list it.
+//
+// Nor can an outsider follow a chain back from a mark, to tell whether the cut keeps a grant or a
+// withdrawal that it is shown. So the list also has the aliases of those operations.
 
 // counts reports whether a notice that was issued under a grant is to be believed. A suspension
 // has no bearing on that, since a key that is suspended in the root can still revoke in a group.
@@ -48,8 +51,26 @@ func (ns *Notices) listedBy(p Pos) []op.Alias {
 	return listed
 }
 
-// keepNotices has each revocation of a plan list the true notices that would otherwise fall with it.
-// If the revoker cannot pay for that, it lists none, so that a thief cannot put off its revocation with notices.
+// keepsShown reports whether a grant has been revoked with cuts that all keep an operation which is not in the log.
+// Its seq alone does not show that, since a thief can sign another with the same.
+func (l *Ledger) keepsShown(o *op.Op, g authority.GrantID) bool {
+	if !l.authority.WouldAllow(g, o.Partition, o.Seq) {
+		return false
+	}
+	alias, mark := op.AliasOf(o.ID), o.Mark()
+	omits := func(cause authority.Cause) bool {
+		r, _ := l.acts.act(&l.source, cause.By).body.(op.Revocation)
+		_, isListed := slices.BinarySearchFunc(r.Notices, alias, op.Alias.Compare)
+		_, isMarked := slices.BinarySearchFunc(r.Marks, mark, op.Mark.Compare)
+		return !isListed && !isMarked
+	}
+	causes := l.authority.GrantCauses(g, mostEnds+1)
+	return len(causes) > 0 && len(causes) <= mostEnds && !slices.ContainsFunc(causes, omits)
+}
+
+// keepNotices has each revocation of a plan list the true notices that would otherwise fall with it, and then the
+// operations that outsiders may be shown. It leaves out what the revoker cannot pay for, so that a thief cannot
+// put off its revocation with either.
 func (p *planner) keepNotices() error {
 	l := p.l
 	if l.notices == nil || !l.Partitioned() {
@@ -69,12 +90,53 @@ func (p *planner) keepNotices() error {
 		kept := keeper.keptBy(barrier)
 		p.revocations[i].Notices = kept[:min(len(kept), limit.KeptNotices)]
 	}
-	if !p.canPayForNotices() {
+	canPay := p.canPayForNotices()
+	if !canPay {
 		p.revocations = bare
 		p.warn("this device's allowance is too small to list the notices that key %s has given of revocations in groups, "+
 			"so those whom they concern can read the root from other groups' devices until new notices reach those", p.target.Short())
 	}
+	p.listKeptActs(planned, canPay)
 	return nil
+}
+
+// listKeptActs adds to the list of each revocation of a plan the grants and withdrawals that it keeps in groups.
+// It adds none unless the notices are listed, since those may say that one of the grants has ended.
+func (p *planner) listKeptActs(planned lifts, hasNotices bool) {
+	without, isWhole, hasActs := slices.Clone(p.revocations), true, false
+	for i, barrier := range planned {
+		acts := p.l.actsKeptBy(barrier)
+		listed := slices.Concat(p.revocations[i].Notices, acts)
+		isWhole = isWhole && len(listed) <= limit.KeptNotices
+		hasActs = hasActs || len(acts) > 0
+		p.revocations[i].Notices = listed[:min(len(listed), limit.KeptNotices)]
+	}
+	if !hasNotices || !p.canPayForNotices() {
+		p.revocations, isWhole = without, !hasActs
+	}
+	if !isWhole {
+		p.warn("the revocation cannot list all the grants that key %s has made in groups, so other groups' devices may refuse "+
+			"their holders, who are members all the same; grant those their roles again", p.target.Short())
+	}
+}
+
+// actsKeptBy lists the grants and withdrawals in groups that a revocation in the root keeps, and whose grants it ends.
+// It includes those that are cancelled for now, since they may come back.
+func (l *Ledger) actsKeptBy(barrier undoneBarrier) (kept []op.Alias) {
+	isEndedInRoot := func(g authority.GrantID) bool {
+		return barrier.ends(g) && l.source.partitionAt(g.Pos()) == schema.Root
+	}
+	for p, e := range l.source.entries(slices.Values(l.log.ControlOps())) {
+		isTargets := func(target authority.Target) bool { return target.Key == l.log.KeyOf(e.Author) }
+		mayBeShown := e.Kind == op.KindGrants || e.Kind == op.KindWithdrawal
+		if !mayBeShown || l.log.PartitionOf(e.Author) == schema.Root || !slices.ContainsFunc(barrier.revokes, isTargets) {
+			continue
+		}
+		if o := l.source.Op(p); slices.ContainsFunc(o.Uses, isEndedInRoot) && !l.wouldCancel(barrier, o) {
+			kept = append(kept, op.AliasOf(l.log.ID(p)))
+		}
+	}
+	return kept
 }
 
 // canPayForNotices reports whether each revocation that lists notices has one grant that could pay for all of the plan in the root.
@@ -114,7 +176,7 @@ func (l *Ledger) asBarrier(r op.Revocation) (undoneBarrier, error) {
 	return undoneBarrier{revokes: a.Revokes}, nil
 }
 
-// unconfirmedNotices warns of the notices that a proposal lists, and that this replica would not.
+// unconfirmedNotices warns of the notices and operations that a proposal lists, and that this replica would not.
 func (l *Ledger) unconfirmedNotices(o *op.Op) []string {
 	r, _ := o.Body.(op.Revocation)
 	unconfirmed := len(r.Notices)
@@ -122,7 +184,7 @@ func (l *Ledger) unconfirmedNotices(o *op.Op) []string {
 		return nil
 	}
 	if barrier, err := l.asBarrier(r); err == nil && l.notices != nil {
-		for _, alias := range l.notices.newKeeper(lifts{barrier}).keptBy(barrier) {
+		for _, alias := range append(l.notices.newKeeper(lifts{barrier}).keptBy(barrier), l.actsKeptBy(barrier)...) {
 			if _, isListed := slices.BinarySearchFunc(r.Notices, alias, op.Alias.Compare); isListed {
 				unconfirmed--
 			}
@@ -131,7 +193,7 @@ func (l *Ledger) unconfirmedNotices(o *op.Op) []string {
 	if unconfirmed == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("this replica cannot confirm %d of the notices of revocations that it keeps, and a false one would keep a member from reading", unconfirmed)}
+	return []string{fmt.Sprintf("this replica cannot confirm %d of the notices and grants that it lists as kept, and a false one would change who may read", unconfirmed)}
 }
 
 // A noticeKeeper finds the notices that will still be true once some revocations have been written.
@@ -165,21 +227,24 @@ func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept []op.Alias) {
 		}
 	}
 	for _, target := range barrier.revokes {
-		for _, id := range k.firstNoticesOf(target) {
+		for _, id := range k.likelyNoticesOf(target) {
 			keep(id)
 		}
 	}
 	return kept
 }
 
-// isTrue reports whether a notice tells of a revocation that will stand, and of no grant that this does not end.
+// isTrue reports whether a notice says rightly whether a revocation will stand, and has it end no grant that it does not.
 // One in a round that cannot be answered does not qualify, since it could never be taken back.
 func (k *noticeKeeper) isTrue(n *Notice) bool {
 	p, isLogged := k.logged[n.Revocation]
-	if !isLogged || !n.Stands || !k.mayAnswer(n) || k.ledger.source.partitionAt(p) != n.Group {
+	if !isLogged || !k.mayAnswer(n) || k.ledger.source.partitionAt(p) != n.Group {
 		return false
 	}
 	ended := k.endedBy(p)
+	if !n.Stands {
+		return ended == nil
+	}
 	return len(ended) > 0 && !slices.ContainsFunc(n.Grants, func(g op.Alias) bool { return !ended[g] })
 }
 
@@ -201,9 +266,9 @@ func (k *noticeKeeper) endedBy(p Pos) map[op.Alias]bool {
 	return ended
 }
 
-// firstNoticesOf works out the ids of the notices that a key gives as it makes its own revocations, for those that
-// will stand. Other devices may hold such a notice although this one does not, as when the revocation came in a file.
-func (k *noticeKeeper) firstNoticesOf(target authority.Target) (ids []op.ID) {
+// likelyNoticesOf works out the ids of the notices that a key gives as it makes a revocation or undoes one, where that
+// will last. Other devices may hold such a notice although this one does not, as when the operation came in a file.
+func (k *noticeKeeper) likelyNoticesOf(target authority.Target) (ids []op.ID) {
 	l := k.ledger
 	var issuing []authority.Grant
 	for _, id := range target.Grants[:min(len(target.Grants), limit.Uses)] {
@@ -214,13 +279,22 @@ func (k *noticeKeeper) firstNoticesOf(target authority.Target) (ids []op.ID) {
 	if len(issuing) == 0 {
 		return nil
 	}
+	isOwn := func(p Pos) bool { return l.log.KeyOf(l.log.Entry(p).Author) == target.Key }
+	isOwnAndLasts := func(undoer Pos) bool { return isOwn(undoer) && !l.wouldUndo(k.planned, undoer) }
 	for _, p := range slices.Sorted(maps.Values(k.logged)) {
-		isOwn := l.log.KeyOf(l.log.Entry(p).Author) == target.Key
-		if !isOwn || len(ids) >= limit.KeptNotices || k.endedBy(p) == nil {
+		if len(ids) >= limit.KeptNotices {
+			break
+		}
+		hasMade, hasUndone := isOwn(p) && k.endedBy(p) != nil, slices.ContainsFunc(l.undoersOf(p), isOwnAndLasts)
+		if !hasMade && !hasUndone {
 			continue
 		}
 		for _, own := range issuing {
-			if n := k.firstNotice(p, own); len(n.Grants) > 0 {
+			n := k.firstNotice(p, own)
+			if hasUndone {
+				n.Round, n.Stands = 1, false
+			}
+			if len(n.Grants) > 0 {
 				ids = append(ids, n.ID(l.DB()))
 			}
 		}

@@ -221,3 +221,93 @@ func TestAReviewWarnsOfANoticeThatItCannotConfirm(t *testing.T) {
 		t.Errorf("a proposal that keeps a false notice has the warning %q", warning)
 	}
 }
+
+// A coordinator who revoked the volunteer is retired. A lead reinstates the volunteer, and is retired too.
+func TestANoticeOfAWithdrawalOutlastsItsIssuer(t *testing.T) {
+	for name, hasHeard := range map[string]bool{"the founder has the notice": true, "the founder has only the withdrawal": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRetirement(t)
+			inRoot := r.last() // the lead's last there
+			hub := r.follower(t, r.founder, r.revocation)
+			r.retire(t, hub, r.founder, r.revoker, ledger.Keep{})
+
+			lead := r.follower(t, r.lead)
+			lead.hearFrom(r.outsider)
+			lead.save(r.revocation)
+			withdrawal := lead.r.Do(r.lead.Signer, withdraw(r.revocation))
+			lead.Update()
+			r.hearFrom(lead)
+			hub.save(withdrawal)
+			if hasHeard {
+				hub.hearFrom(lead)
+			}
+			r.retire(t, hub, r.founder, r.lead, ledger.Keep{})
+			if !r.letsIn() {
+				t.Error("the reinstated volunteer is kept out again")
+			}
+
+			r.retire(t, hub, r.founder, r.lead, ledger.Keep{Through: positions(hub.r, inRoot), CancelUnordered: true})
+			if r.letsIn(withdrawal) {
+				t.Error("the notice outlasts a cut that cancels the withdrawal")
+			}
+		})
+	}
+}
+
+// The outsider has a live witness's notice of the revocation, and none of its withdrawal by a lead who has since left.
+func TestAWithdrawalThatIsShownCountsAfterItsAuthorHasLeft(t *testing.T) {
+	r := newRetirement(t)
+	lead := in("north", r.lead)
+	withdrawal := lead.Next(withdraw(r.revocation))
+	hub := r.follower(t, r.founder, r.revocation, withdrawal, lead.Next(op.Merge{}))
+	r.retire(t, hub, r.founder, r.lead, ledger.Keep{})
+	if r.letsIn() || !r.letsIn(withdrawal) {
+		t.Errorf("the volunteer is let in without the withdrawal: %v, and with it: %v", r.letsIn(), r.letsIn(withdrawal))
+	}
+}
+
+// A coordinator enrols the volunteer in the north, goes on working there, and leaves. A thief has its key afterwards.
+func TestAGrantThatIsShownCountsIfEveryRevocationOfItsMakerKeepsIt(t *testing.T) {
+	o := newOutsider(t)
+	coordinator := in("north", o.coordinator)
+	coordinator.Seq, coordinator.Prev = o.grant.Op().Seq, o.grant.Op().ID
+	late, lateGrant := coordinator.Enrol(signer("late"), "volunteer", "north")
+	hub := o.follower(t, o.lead, lateGrant, coordinator.Next(op.Merge{}))
+	puppet, backdated := in("north", o.coordinator).Enrol(signer("puppet"), "volunteer", "north")
+	wantMembers := func(when string, want [3]bool) {
+		t.Helper()
+		got := [3]bool{o.letsIn(), o.isMember(late, []op.Verified{lateGrant}), o.isMember(puppet, []op.Verified{backdated})}
+		if got != want {
+			t.Errorf("%s, the first volunteer, the second and the puppet are let in: %v, want %v", when, got, want)
+		}
+	}
+	o.retire(t, hub, o.lead, o.coordinator, ledger.Keep{})
+	wantMembers("after the default cut", [3]bool{true, true, false})
+	o.retire(t, hub, o.lead, o.coordinator, ledger.Keep{Through: positions(hub.r, o.grant)})
+	wantMembers("after a tighter cut", [3]bool{true, false, false})
+	o.retire(t, hub, o.founder, o.lead, ledger.Keep{None: true})
+	wantMembers("once the coordinator's own grant is cancelled", [3]bool{})
+}
+
+// The list cannot be paid for, or the revocation comes from another program.
+func TestARetirementWithNoListKeepsTheGrantThatItMarks(t *testing.T) {
+	o := newOutsider(t)
+	o.save(o.lead.Next(op.Revocation{Grants: o.coordinator.Uses, Marks: []op.Mark{o.grant.Op().Mark()}}))
+	if !o.letsIn() {
+		t.Error("the volunteer is kept out")
+	}
+}
+
+func TestAHubRepeatsANoticeThatARetirementHasNotListed(t *testing.T) {
+	r := newRetirement(t)
+	hub := r.follower(t, r.lead)
+	hub.hearFrom(r.outsider)
+	hub.save(r.revocation)
+	bare := r.lead.Next(op.Revocation{Grants: r.revoker.Uses, Marks: []op.Mark{r.revocation.Op().Mark()}})
+	hub.save(bare)
+	r.save(bare)
+	r.hearFrom(hub)
+	if r.letsIn() {
+		t.Error("the revoked volunteer may read again")
+	}
+}

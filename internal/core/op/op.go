@@ -206,8 +206,8 @@ type Revocation struct {
 	Grants []GrantRef
 	Cut    []ID   // in the revocation's own partition
 	Marks  []Mark // in groups
-	// Notices has the aliases of the notices that outlast their issuers' grants. Only a
-	// revocation in the root has any. They bear on no verdict, and no such notices need exist.
+	// Notices has the aliases of the notices that outlast their issuers' grants, and of the grants and withdrawals
+	// that the marks keep. Only a revocation in the root has any. They bear on no verdict, and need name nothing that exists.
 	Notices []Alias
 }
 

@@ -1,0 +1,17 @@
+# retired-granter-locks-out: those whom a coordinator had enrolled were refused by other groups' devices once it left
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fixes to revocations, on real processes.
+
+**How it showed.** A founder retired a coordinator with the default cut. A volunteer whom that had enrolled in its group was live, but a device of another group refused it the root, since the coordinator's grant was revoked.
+
+**Cause.** An outsider holds none of the group, so it cannot follow the coordinator's chain back from the revocation's mark. It took every credential that uses a revoked grant as cancelled. The seq cannot decide that, since a thief can sign another operation with the same one. Nor may the volunteer show the chain, which has the group's rows.
+
+**Fix.** A revocation in the root lists the aliases of the grants and withdrawals that it keeps in groups, beside those of the notices. A credential counts if every standing revocation of the grant that it uses lists or marks it. The encoding is the same.
+
+**Test.** `TestAGrantThatIsShownCountsIfEveryRevocationOfItsMakerKeepsIt` in internal/core/ledger/keptnotices_test.go fails without the fix, since nobody is let in. It also has a back-dated puppet and a tighter second cut. The tests beside it have a withdrawal, and a mark with no list.
+
+**Cost.** A revocation has 16 more bytes for each such operation, and tells every member how many there are. A revoker who cannot pay for them, or has more than 16,384 to list, leaves them out and warns: see [unlisted-notice-lapses](unlisted-notice-lapses.md).
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,16 @@
+# unlisted-notice-lapses: a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
+
+**Status:** open. It is what is left of [notice-lapses-with-issuer](notice-lapses-with-issuer.md) and [retired-granter-locks-out](retired-granter-locks-out.md).
+
+**Found by.** A tester who checked changed tests, and saw that the first one's reproduction no longer had a retirement with no list.
+
+**How it showed.** A coordinator revokes a volunteer, and is retired by a revocation that marks that one, but lists no notice. A device of another group lets the volunteer read the root again, until a follower's notice reaches it.
+It likewise refuses those whom the coordinator had enrolled. An honest revoker signs such a revocation only if its allowance in the root cannot pay for the list, or the list is full, and it warns.
+
+**Cause.** Nobody has vouched for the notice, and the outsider holds nothing of the group.
+
+**What was tried.** Only reasoned. To believe a notice whose revocation is marked would pass the test. But a thief can name any operation that the cut will keep as its "revocation", and would so lock out its juniors for good:
+`TestARevocationKeepsNoFalseNotice` has that story, and the outsider holds the same in both. To refuse a revocation that cannot pay for its list would let a thief put that off with notices.
+
+**Test.** `TestBugARevokedKeyReadsAgainWhenItsRevokerRetires` in internal/core/ledger/bug_unlisted_notice_lapses_test.go is the old reproduction, word for word, and is expected to fail.
+`TestAHubRepeatsANoticeThatARetirementHasNotListed` holds that a follower mends it.
