@@ -20,7 +20,7 @@ type Grant struct {
 }
 
 // A Revocation ends every grant of a key that this device outranks. At most one of KeepThrough,
-// KeepNone and Since is set. With none, all of the key's operations that are here now stay,
+// KeepNone, Since and KeepLive is set. With none, all of the key's operations that are here now stay,
 // which is right for someone who is leaving and wrong for a thief.
 type Revocation struct {
 	Key         Key
@@ -29,6 +29,9 @@ type Revocation struct {
 	// work goes too. Set it for a key that never did honest work. The gain was not measured. See journal/authority.md.
 	KeepNone bool      // keep nothing
 	Since    time.Time // keep what this replica had received by then
+	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
+	// If there is such work, a revocation that sets none of these is refused.
+	KeepLive bool
 
 	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
 	// in a partition with no named operation, that may have been written before those that are named.

@@ -137,6 +137,7 @@ type revocation struct {
 	// journal/authority.md.
 	KeepNone        bool       `json:"keep_none"`
 	Since           *time.Time `json:"since"`
+	KeepLive        bool       `json:"keep_live"`
 	CancelUnordered bool       `json:"cancel_unordered"`
 }
 
@@ -154,7 +155,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 		return nil, err
 	}
 	through, err := s.findOps(in.KeepThrough)
-	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, CancelUnordered: in.CancelUnordered}
+	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, KeepLive: in.KeepLive, CancelUnordered: in.CancelUnordered}
 	if in.Since != nil {
 		out.Since = *in.Since
 		if out.Since.IsZero() { // which in Go means that no time was given

@@ -49,7 +49,7 @@ type cutFlags struct {
 	cmd             *cobra.Command
 	through         []string
 	since           string
-	none, all       bool
+	none, all, live bool
 	cancelUnordered bool
 }
 
@@ -64,8 +64,9 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// This loses none of the key's work. It is off because it would keep a thief's too. Set it for someone who is
 	// leaving. The gain was not measured. See journal/authority.md.
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
+	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what an earlier revocation has cancelled")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups that may be earlier")
-	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all")
+	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
 }
 
@@ -73,7 +74,7 @@ func (f *cutFlags) given(flag string) bool { return f.cmd.Flags().Changed(flag) 
 
 // ask has a person choose, unless a flag has.
 func (f *cutFlags) ask(ctx context.Context) error {
-	if f.given("since") || f.given("keep-through") || f.none || f.all {
+	if f.given("since") || f.given("keep-through") || f.none || f.all || f.live {
 		return nil
 	}
 	switch strings.ToLower(terminal.Prompt(ctx, "Was the device stolen or lost (s), or is its owner leaving (l)? [s/l]")) {
@@ -104,6 +105,8 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 		body["since"], err = parseTime(f.since, time.Now())
 	case f.none:
 		body["keep_none"] = true
+	case f.live:
+		body["keep_live"] = true
 	case !f.all:
 		err = errors.New(`choose which of the device's work stays:
   --since TIME       it was stolen then: cancel all that came later

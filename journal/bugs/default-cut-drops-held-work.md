@@ -8,9 +8,9 @@
 
 **Cause.** The default cut went back past every leftover, so as not to carry those to other replicas. Cuts intersect, so it went on cancelling them once the first revocation was gone.
 
-**Fix.** The default cut is the tips of all that the replica holds, leftovers included, as `since` and `keep_through` already had it. What a suspension has cancelled is still left out, with its warning.
+**Fix.** The default cut is the tips of all that the replica holds, leftovers included, as `since` and `keep_through` already had it. What a suspension has cancelled is still left out, with its warning. That caused [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md), so such a cut is now refused, and the revoker chooses.
 
-**Test.** `TestTheDefaultCutKeepsWorkThatAnotherRevocationHasCancelled` in internal/core/ledger/revoke_test.go has a withdrawal and a revoker who falls. Without the fix it fails with "cancelled: [5 6 9], want [9]".
+**Test.** `TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelled` in internal/core/ledger/revoke_test.go has a withdrawal and a revoker who falls. Without the fix its first form failed with "cancelled: [5 6 9], want [9]".
 
 **Cost.** A cut can keep only what it names, so such a revocation descends from or marks cancelled work, and every replica then stores that: at most four branches in each partition. To repeat a thief's revocation without that, repeat its cut too. A proposal with such a cut can be reviewed and submitted only where those operations are held.
 

@@ -76,7 +76,7 @@ const localTime = (ms) => new Date(ms - new Date(ms).getTimezoneOffset() * 60_00
 /** revoke has no default for the cut, since the harmless-looking one would keep a thief's work. */
 export function revoke(key) {
   const radio = (name) => h("input", { type: "radio", name });
-  const [stolen, leaving, until, none] = ["why", "why", "cut", "cut"].map(radio);
+  const [stolen, leaving, again, until, none] = ["why", "why", "why", "cut", "cut"].map(radio);
   const replace = h("input", { type: "checkbox" });
   const since = h("input", {
     type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
@@ -88,6 +88,7 @@ export function revoke(key) {
 
   function chosenCut() {
     if (leaving.checked) return {};
+    if (again.checked) return { keep_live: true };
     if (stolen.checked && none.checked) return { keep_none: true };
     if (stolen.checked && until.checked && since.value) return { since: new Date(since.value).toISOString() };
   }
@@ -103,7 +104,8 @@ export function revoke(key) {
     h("p", tag(key, 64), nameOf(key)),
     h("fieldset", h("legend", "What happened?"),
       h("label", stolen, "It was stolen or lost"),
-      h("label", leaving, "It is leaving, and all its work so far stays")),
+      h("label", leaving, "It is leaving, and all its work so far stays"),
+      h("label", again, "It was revoked before, and only what that left live stays")),
     cuts,
     h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
   ], { done: (answer) => answer.ticket && showTicket(answer) });

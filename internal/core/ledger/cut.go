@@ -17,14 +17,16 @@ import (
 // This file works out what a revocation keeps, for each grant that it ends and each
 // partition in which that grant has been used.
 
-// A Keep says which of a revoked key's operations stay live. At most one of Through, None and SinceMs may be set.
-// With none, all that is here stays, except what a suspension has cancelled.
+// A Keep says which of a revoked key's operations stay live. At most one of Through, None, SinceMs and Live may be set.
+// With none, all that is here stays, except what a suspension has cancelled. That plan is refused if it would have
+// to name a leftover, since every replica would then store that.
 type Keep struct {
 	// Through keeps these operations, and the key's earlier ones. In a partition that has none
 	// of them, those are their ancestors, and what their traces lead to.
 	Through []Pos
 	None    bool   // nothing
 	SinceMs *int64 // what this replica had received by then, on its own clock
+	Live    bool   // as the default, but without the leftovers
 	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work, in a partition
 	// with no named operation, that may have been written before those that are named.
 	CancelUnordered bool
@@ -82,7 +84,7 @@ func (p *planner) cutOf(g authority.Grant) cut {
 			"to keep that, revoke it from a device that follows them", p.target.Short())
 	}
 	if len(p.keep.Through) > 0 && l.Partitioned() && p.named[g.Scope] == nil {
-		p.checkTraces() // The grant may have been used in a group of which nothing has arrived.
+		p.checkTraces(g) // The grant may have been used in a group of which nothing has arrived.
 	}
 	c := cut{}
 	isDefault := p.keep.SinceMs == nil && len(p.keep.Through) == 0
@@ -90,6 +92,7 @@ func (p *planner) cutOf(g authority.Grant) cut {
 		partition := l.source.Partition(chain)
 		if !isDefault || l.authority.Proof(g.ID, partition) == 0 {
 			c[partition] = p.keptOn(oplog.Author(chain))
+			p.checkLeftovers(g, partition)
 			continue
 		}
 		// An earlier revocation may have chosen among the branches, and that choice stands.
@@ -99,6 +102,47 @@ func (p *planner) cutOf(g authority.Grant) cut {
 		}
 	}
 	return c
+}
+
+// checkLeftovers refuses a default cut that leaves out work under a grant. Cuts intersect, so this one would
+// go on cancelling that work when what cancels it now is undone. To name the work would carry it to every
+// replica, and only a person can tell whether it is a thief's.
+func (p *planner) checkLeftovers(g authority.Grant, partition string) {
+	last := p.leftOut[grantUse{g.ID, partition}]
+	if last == 0 {
+		return
+	}
+	reason := fmt.Sprintf("key %s has work here that is cancelled already, such as %s", p.target.Short(), p.l.log.ID(last).Short())
+	if p.keep.Live {
+		p.warn("%s, and this keeps it cancelled even if the earlier revocation is withdrawn", reason)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To leave that out, as for a thief, give keep_live (--keep-live). "+
+			"To keep it, so that it comes back if the earlier revocation is withdrawn, give the present time as since (--since 0s); every replica then stores it",
+			schema.ErrConstraint, reason)
+	}
+}
+
+// A grantUse is a grant, and a partition in which it has been used.
+type grantUse struct {
+	grant     authority.GrantID
+	partition string
+}
+
+// inHistory is the last operation on each of a chain's branches that is no leftover, or zero. It adds to leftOut.
+func (p *planner) inHistory(chain oplog.Author) []Pos {
+	l, partition := p.l, p.l.log.PartitionOf(chain)
+	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
+		if !l.now.Leftover.Has(at) {
+			return false
+		}
+		if !l.now.bars.all.Has(at) { // What a policy bars never comes back.
+			for _, g := range l.source.Op(at).Uses {
+				use := grantUse{g, partition}
+				p.leftOut[use] = max(p.leftOut[use], at)
+			}
+		}
+		return true
+	})
 }
 
 // fitMarks leaves out of a batch's cut the groups that one operation has no room to mark. Cuts
@@ -144,8 +188,8 @@ func (r *markRoom) growTo(next markRoom) bool {
 
 // readKeep checks what was asked for, and sets named.
 func (p *planner) readKeep() error {
-	through, since := len(p.keep.Through) > 0, p.keep.SinceMs != nil
-	if through && since || p.keep.None && (through || since) {
+	ways := []bool{len(p.keep.Through) > 0, p.keep.SinceMs != nil, p.keep.None, p.keep.Live}
+	if first := slices.Index(ways, true); slices.Contains(ways[first+1:], true) {
 		return fmt.Errorf("%w: say what to keep in one way only", schema.ErrConstraint)
 	}
 	p.named = cut{}
@@ -184,13 +228,12 @@ func (p *planner) keptOn(chain oplog.Author) []Pos {
 
 // endsOn is the last operation to keep on each of a chain's branches, or zero.
 func (p *planner) endsOn(chain oplog.Author) []Pos {
-	l, partition := p.l, p.l.log.PartitionOf(chain)
+	partition := p.l.log.PartitionOf(chain)
 	switch {
 	case p.keep.SinceMs != nil:
 		return p.receivedBy(chain, *p.keep.SinceMs)
 	case len(p.keep.Through) == 0:
-		// Leftovers are kept too. Cuts intersect, so this one would cancel them when what cancels them now is undone.
-		return l.tipsThrough(chain, l.log.Len())
+		return p.inHistory(chain)
 	case p.named[partition] != nil:
 		return p.named[partition]
 	}
@@ -218,13 +261,22 @@ func (p *planner) followTraces() {
 }
 
 // checkTraces raises a doubt if a trace leads to an operation that is not here. No cut can keep that one.
-func (p *planner) checkTraces() {
+// It only warns for a grant under which that one is cancelled already, since no peer would then ever send it.
+func (p *planner) checkTraces(g authority.Grant) {
 	p.followTraces()
-	if p.hasGap {
-		p.doubt(fmt.Sprintf("key %s wrote something before the operations that are named which has not reached this replica, "+
-			"so that and earlier work may be cancelled too", p.target.Short()),
-			"Sync first, or revoke it from a device that follows all its groups")
+	if !p.hasGap {
+		return
 	}
+	reason := fmt.Sprintf("key %s wrote something before the operations that are named which has not reached this replica, "+
+		"so that and earlier work may be cancelled too", p.target.Short())
+	state := p.l.authority
+	hasEnded := g.Scope != schema.EveryScope && state.Proof(g.ID, g.Scope) == 0 && !state.WouldAllow(g.ID, g.Scope, 1)
+	if hasEnded {
+		p.warn("%s", reason)
+		return
+	}
+	p.doubt(reason, "Sync first, or revoke it from a device that follows all its groups. "+
+		"A write that is cancelled already never arrives, so if there is one, name the last honest operation in each of its groups")
 }
 
 // doubt refuses the plan, since it may cancel work that it was asked to keep. If the revoker has accepted that, it only warns.

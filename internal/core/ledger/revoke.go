@@ -59,7 +59,7 @@ func (l *Ledger) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 }
 
 func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
-	p := planner{l: l, mine: mine, target: target, keep: keep, chains: map[oplog.Author][]Pos{}}
+	p := planner{l: l, mine: mine, target: target, keep: keep, chains: map[oplog.Author][]Pos{}, leftOut: map[grantUse]Pos{}}
 	err := p.plan()
 	if err := cmp.Or(l.failure(), err, p.refusal); err != nil {
 		return Plan{}, err
@@ -75,6 +75,8 @@ type planner struct {
 
 	named  cut                    // the operations of keep.Through
 	chains map[oplog.Author][]Pos // what keptOn has answered
+
+	leftOut map[grantUse]Pos // the last leftover that the default cut leaves out, of those that may come back
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 

@@ -481,24 +481,74 @@ func TestAThiefWhoBreaksTheTraceCanBeRevokedWithEveryCut(t *testing.T) {
 
 // A coordinator who has not seen a volunteer's reports revokes it, which makes them leftovers at the founder.
 // The founder revokes the volunteer anew, and then undoes the first revocation.
-func TestTheDefaultCutKeepsWorkThatAnotherRevocationHasCancelled(t *testing.T) {
-	for _, isWithdrawn := range []bool{true, false} {
+func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelled(t *testing.T) {
+	for _, c := range []struct{ isWithdrawn, keeps bool }{{true, true}, {false, true}, {true, false}, {false, false}} {
 		g := newGroup()
+		live := g.add(g.volunteer.Next(op.Merge{}))
+		tight := g.add(g.coordinator.Revoke(g.volunteer, live))
 		reports := []op.Verified{g.add(g.volunteer.Next(report("a", "1", 1))), g.add(g.volunteer.Next(report("a", "1", 2)))}
-		tight := g.add(g.coordinator.Revoke(g.volunteer))
 		r := g.replica(t)
-		revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{})
+		_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+		wantErr(t, err, schema.ErrConstraint)
+
+		keep, lost := ledger.Keep{Live: true}, reports
+		if c.keeps {
+			keep, lost = ledger.Keep{SinceMs: new(r.Now)}, nil
+		}
+		warning := must(r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), keep)).Warning
+		revoke(t, r, g.founder.Signer, g.volunteer.Key(), keep)
 		wantCancelled(t, r, reports...)
+		if isOffered := !r.IsLeftover(r.Pos(reports[0])); isOffered != c.keeps || (warning == "") != c.keeps {
+			t.Errorf("%+v: the cancelled work is offered to peers: %v, and the plan warns %q", c, isOffered, warning)
+		}
 		later := g.volunteer.Next(report("a", "1", 3))
 		r.Add(later)
-		if isWithdrawn {
+		if c.isWithdrawn {
 			r.Do(g.founder.Signer, withdraw(tight))
-			wantCancelled(t, r, later)
+			wantCancelled(t, r, append(lost, later)...)
 		} else {
 			revoke(t, r, g.founder.Signer, g.coordinator.Key(), ledger.Keep{Through: positions(r, g.ops[3])})
-			wantCancelled(t, r, tight, later)
+			wantCancelled(t, r, append(lost, tight, later)...)
 		}
 	}
+}
+
+// No withdrawal can bring back a write that a policy bars, so there is nothing to choose.
+func TestTheDefaultCutLeavesOutABarredWrite(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	r.Do(g.founder.Signer, op.Schema{Text: tighten(5)})
+	barred := g.volunteer.Next(report("a", "1", 9))
+	r.Add(barred)
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{})
+	wantCancelled(t, r, barred)
+	if !r.IsLeftover(r.Pos(barred)) {
+		t.Error("the barred write is offered to peers")
+	}
+}
+
+// A coordinator of three groups is revoked in the south, while a write of hers there has not been sent. No peer ever takes it.
+func TestAMissingWriteThatIsCancelledDoesNotHoldUpACutThatNamesEveryOtherGroup(t *testing.T) {
+	g := newPartitioned()
+	target := g.enrol(g.founder, "target", "coordinator", "east")
+	g.enrol(g.founder, "target", "coordinator", "north")
+	inSouth := g.enrol(g.founder, "target", "coordinator", "south")
+	device := g.replica(t)
+	writeIn := func(group string) op.Verified {
+		return device.Do(target.Signer, grant("newcomer", "observer", group))
+	}
+	east, _, north, stolen := writeIn("east"), writeIn("south"), writeIn("north"), writeIn("north")
+
+	r := ledgertest.New(t, append(g.ops, east, north, stolen)...)
+	keep := ledger.Keep{Through: positions(r, east, north)}
+	_, err := r.PlanRevocation(g.founder.Key(), target.Key(), keep)
+	wantErr(t, err, schema.ErrConstraint) // The write may yet come.
+	r.Add(g.founder.Revoke(inSouth))
+	if warning := must(r.PlanRevocation(g.founder.Key(), target.Key(), keep)).Warning; !strings.Contains(warning, "has not reached") {
+		t.Errorf("it warns %q", warning)
+	}
+	revoke(t, r, g.founder.Signer, target.Key(), keep)
+	wantCancelled(t, r, stolen)
 }
 
 // A replica receives the owner's second write before the thief's fork. It drops both, and gets the fork back first.

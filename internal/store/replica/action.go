@@ -23,13 +23,16 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call its holder
 }
 
-// A Revocation ends a key's grants. At most one of KeepThrough, KeepNone and Since is set; with
+// A Revocation ends a key's grants. At most one of KeepThrough, KeepNone, Since and KeepLive is set; with
 // none, what the key has written so far stays.
 type Revocation struct {
 	Key         op.Key
 	KeepThrough []op.ID   // keep these, and what precedes them on the key's chain
 	KeepNone    bool      // keep nothing
 	Since       time.Time // keep what this replica had received by then
+	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
+	// If there is such work, a revocation that sets none of these is refused.
+	KeepLive bool
 
 	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
 	// in a partition with no named operation, that may have been written before those that are named.
@@ -199,8 +202,8 @@ func count(conditions ...bool) (n int) {
 }
 
 func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ plan, err error) {
-	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero()) > 1 {
-		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none and since", ErrBadRequest)
+	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepLive) > 1 {
+		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none, keep_live and since", ErrBadRequest)
 	}
 	if rev.CancelUnordered && len(rev.KeepThrough) == 0 {
 		return plan{}, fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
@@ -209,7 +212,7 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ pla
 		return plan{}, fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
 			ErrBadRequest, rev.Since.Format(time.RFC3339))
 	}
-	keep := ledger.Keep{None: rev.KeepNone, CancelUnordered: rev.CancelUnordered}
+	keep := ledger.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered}
 	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
 		return plan{}, err
 	}

@@ -115,6 +115,10 @@ func (d *delivery) revokeSomeone() {
 	action := replica.Action{Revoke: &replica.Revocation{Key: pick(d.rng, d.g.actors...).Key(), KeepNone: d.rng.IntN(2) == 0}}
 	before := d.given.Current()
 	effect, err := d.DryRun(time.Time{}, action)
+	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
+		action.Revoke.KeepLive = true
+		effect, err = d.DryRun(time.Time{}, action)
+	}
 	if err == nil {
 		_, err = d.StageAction(time.Time{}, action)
 	}

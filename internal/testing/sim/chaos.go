@@ -242,7 +242,8 @@ func (c *chaos) governs() {
 		c.write(n, founder, op.Withdrawal{Revocation: pick(c.world, c.revoked)}, nil)
 		return
 	}
-	plan, _ := n.ledger.PlanRevocation(founder.Key(), pick(c.world, c.targets), ledger.Keep{None: c.Rand.IntN(2) == 0})
+	target, keepsNone := pick(c.world, c.targets), c.Rand.IntN(2) == 0
+	plan, _ := n.ledger.PlanRevocation(founder.Key(), target, ledger.Keep{None: keepsNone, Live: !keepsNone})
 	for _, body := range plan.Revocations {
 		c.write(n, founder, body, func(p oplog.Pos) {
 			c.faults["revocation"]++
