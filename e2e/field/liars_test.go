@@ -135,9 +135,11 @@ type hamlet struct {
 	dir string        // its folder
 }
 
-func foundHamlet(t *testing.T) *hamlet {
+func foundHamlet(t *testing.T) *hamlet { return foundHamletWith(t, examples.Flood) }
+
+func foundHamletWith(t *testing.T, schema string) *hamlet {
 	dir := t.TempDir()
-	w := &hamlet{t: t, dir: dir, id: must(tidewatch.Init(dir, examples.Flood))}
+	w := &hamlet{t: t, dir: dir, id: must(tidewatch.Init(dir, schema))}
 	w.hq = w.open(dir)
 	must(w.hq.Exec(t.Context(), `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Riverside Gym', 50, 1, 100)`))
 	return w

@@ -1,7 +1,7 @@
 // Dealing with a phone that is stolen, lost or leaving.
 
 import { useEffect, useState } from "react";
-import type { Cut, Effect, Ticket } from "tidewatch/index";
+import { type Cut, type Effect, type Ticket, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
 import { ago, count, nameOf, type Person, useWorld } from "./data";
@@ -18,18 +18,34 @@ const reasons = {
 
 type Reason = keyof typeof reasons;
 
+/** Whether a cut has been refused because it leaves something open that only a person can decide. */
+function needsChoice(cut: Cut, error: unknown): boolean {
+  const isOpen = "keep_through" in cut ? !("cancel_unordered" in cut) : Object.keys(cut).length === 0;
+  return isOpen && error instanceof TidewatchError && error.code === "constraint";
+}
+
 export function Revoke({ person }: { person: Person }) {
   const db = useTidewatch();
   const [attempt, problem, busy] = useAttempt();
   const [reason, setReason] = useState<Reason>();
   const [cut, setCut] = useState<Cut>();
+  const [refused, setRefused] = useState<Cut>(); // as it was first chosen
   const [effect, setEffect] = useState<Effect>();
   const [done, setDone] = useState<{ ticket?: Ticket }>();
 
   useEffect(() => {
     setEffect(undefined);
     let current = true;
-    if (cut) void attempt(() => db.dryRun({ revoke: { key: person.key, ...cut } }).then((effect) => current && setEffect(effect)));
+    async function preview(cut: Cut) {
+      try {
+        const effect = await db.dryRun({ revoke: { key: person.key, ...cut } });
+        if (current) setEffect(effect);
+      } catch (error) {
+        if (!needsChoice(cut, error)) throw error;
+        if (current) setRefused((first) => first ?? cut);
+      }
+    }
+    if (cut) void attempt(() => preview(cut));
     return () => void (current = false);
   }, [cut]);
 
@@ -67,10 +83,18 @@ export function Revoke({ person }: { person: Person }) {
     await db.revoke(revocation);
     setDone({});
   }
+  function chooseAfresh(cut: Cut) {
+    setRefused(undefined);
+    setCut(cut);
+  }
+  const lastHonest = refused?.keep_through as string | undefined;
   return (
     <>
-      {reason === "stolen" && <ChooseCut person={person} undone={effect?.cancelled_ops ?? []} onChoose={setCut} />}
+      {reason === "stolen" && <ChooseCut person={person} undone={effect?.cancelled_ops ?? []} onChoose={chooseAfresh} />}
+      {lastHonest && <ChooseUnordered key={lastHonest} person={person} lastHonest={lastHonest} onChoose={setCut} />}
+      {refused && !lastHonest && <ChooseCancelled onChoose={setCut} />}
       {problem}
+      {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
       {effect && (
         <p className={`banner ${effect.cancelled ? "warn" : "off"}`}>
           {effect.cancelled ? `${count(effect.cancelled, "change")} will be undone on every device` : "Nothing here will be undone"},
@@ -84,7 +108,8 @@ export function Revoke({ person }: { person: Person }) {
 
 const shown = 6;
 
-function ChooseCut({ person, undone, onChoose }: { person: Person; undone: string[]; onChoose(cut: Cut): void }) {
+/** A phone's latest changes, newest first. */
+function useRecent(person: Person) {
   const db = useTidewatch(), { shelters } = useWorld();
   const [ops, setOps] = useState<string[]>([]);
   useEffect(() => {
@@ -96,7 +121,14 @@ function ChooseCut({ person, undone, onChoose }: { person: Person; undone: strin
       setOps(latest);
     })().catch(() => {}); // a time can still be chosen
   }, [person.key]);
-  const recent = useExplained(ops) ?? [];
+  return (useExplained(ops) ?? []).map((op) => {
+    const { what, where } = describe(op, shelters);
+    return { op: op.op, what, note: [where, ago(op.received_ms)].filter(Boolean).join(" · ") };
+  });
+}
+
+function ChooseCut({ person, undone, onChoose }: { person: Person; undone: string[]; onChoose(cut: Cut): void }) {
+  const recent = useRecent(person);
   const choice = (label: string, cut: () => Cut, note?: string, struck?: boolean) => (
     <label className="row">
       <input type="radio" name="cut" aria-label={label} onChange={() => onChoose(cut())} />
@@ -107,13 +139,66 @@ function ChooseCut({ person, undone, onChoose }: { person: Person; undone: strin
     <>
       <h3>Pick the last change that was really theirs</h3>
       <ul className="list">
-        {recent.map((op) => {
-          const { what, where } = describe(op, shelters), note = [where, ago(op.received_ms)].filter(Boolean).join(" · ");
-          return <li key={op.op}>{choice(what, () => ({ keep_through: op.op }), note, undone.includes(op.op))}</li>;
-        })}
+        {recent.map(({ op, what, note }) => <li key={op}>{choice(what, () => ({ keep_through: op }), note, undone.includes(op))}</li>)}
         <li>{choice("None: undo everything", () => ({ keep_none: true }))}</li>
       </ul>
       <label>Or undo all that came after<input type="datetime-local" onChange={(e) => e.target.value && onChoose({ since: new Date(e.target.value) })} /></label>
+    </>
+  );
+}
+
+/** Asks about work in other groups that cannot be shown to be earlier or later than the last honest change. */
+function ChooseUnordered({ person, lastHonest, onChoose }: { person: Person; lastHonest: string; onChoose(cut: Cut): void }) {
+  const others = useRecent(person).filter(({ op }) => op !== lastHonest);
+  const [kept, setKept] = useState([lastHonest]);
+  const [undoesRest, setUndoesRest] = useState(false);
+  function choose(keep_through: string[], undoes: boolean) {
+    setKept(keep_through);
+    setUndoesRest(undoes);
+    onChoose(undoes ? { keep_through, cancel_unordered: true } : { keep_through });
+  }
+  const toggle = (op: string) => choose(kept.includes(op) ? kept.filter((other) => other !== op) : [...kept, op], undoesRest);
+  return (
+    <>
+      <h3>Some of their work in other groups may have come before that</h3>
+      <p className="quiet">If this phone is behind, sync and pick again. Otherwise tick what was really theirs, or undo it.</p>
+      <ul className="list">
+        {others.map(({ op, what, note }) => (
+          <li key={op}>
+            <label className="row">
+              <input type="checkbox" aria-label={`Also keep: ${what}`} checked={kept.includes(op)} onChange={() => toggle(op)} />
+              <span className="grow">Also keep: {what}<small>{note}</small></span>
+            </label>
+          </li>
+        ))}
+        <li>
+          <label className="row">
+            <input type="checkbox" aria-label="Undo the rest" checked={undoesRest} onChange={() => choose(kept, !undoesRest)} />
+            <span className="grow">Undo the rest<small>even if it came before</small></span>
+          </label>
+        </li>
+      </ul>
+    </>
+  );
+}
+
+/** Asks about work that an earlier revocation has undone. */
+function ChooseCancelled({ onChoose }: { onChoose(cut: Cut): void }) {
+  const choice = (label: string, note: string, cut: () => Cut) => (
+    <li>
+      <label className="row">
+        <input type="radio" name="cancelled" aria-label={label} onChange={() => onChoose(cut())} />
+        <span className="grow">{label}<small>{note}</small></span>
+      </label>
+    </li>
+  );
+  return (
+    <>
+      <h3>An earlier revocation has undone some of their work</h3>
+      <ul className="list">
+        {choice("Leave it undone", "It may be a thief's", () => ({ keep_live: true }))}
+        {choice("Keep it", "It counts again if that revocation is taken back", () => ({ since: new Date() }))}
+      </ul>
     </>
   );
 }

@@ -1,0 +1,75 @@
+package field_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+	"tidewatch.example/tidewatch/examples"
+)
+
+func deliver(t *testing.T, by *tidewatch.DB, group, item string) {
+	must(by.Exec(t.Context(), `INSERT INTO supplies (org, shelter_org, shelter, item, quantity) VALUES (?, 'north', 'gym', ?, 1)`, group, item))
+}
+
+// beginRevoking opens the app of a lead, at the question of what has happened to Vera's phone.
+func (w *hamlet) beginRevoking(b *browser.Tab) *browser.Tab {
+	lead, dir := w.enrol(w.hq, "lead", "*", "Lena")
+	phone := w.pickUp(b, lead, dir)
+	phone.Press("People")
+	phone.Press("Vera Lind")
+	phone.Press("Stolen, lost or leaving")
+	return phone
+}
+
+// Vera's key is used in two folders, so her delivery in the south neither precedes nor follows the one in the north.
+func TestTheAppAsksAboutWorkThatMayBeEarlierThanTheLastHonestChange(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.FloodGroups)
+	vera, dir := w.enrol(w.hq, "coordinator", "north", "Vera Lind")
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "coordinator", Scope: "south", Name: "Vera Lind"}))
+	copyDir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(copyDir, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	copied := w.open(copyDir)
+	w.carry(w.hq, copied)
+	deliver(t, vera, "north", "Water")
+	deliver(t, copied, "south", "Soap")
+	w.carry(vera, w.hq)
+	w.carry(copied, w.hq)
+
+	phone := w.beginRevoking(b)
+	phone.Press("It was stolen")
+	phone.Press("Water: added 1")
+	phone.See("may have come before that")
+	phone.Press("Undo the rest")
+	phone.See("1 change will be undone")
+	phone.Press("Undo the rest")
+	phone.Press("Also keep")
+	phone.See("Nothing here will be undone")
+	phone.Until("the phone can be revoked", func() bool { return phone.Eval(`document.querySelector("button.danger").disabled`) == "false" })
+}
+
+// Vera was revoked by someone who had not seen her delivery, and has been given a role again.
+func TestTheAppAsksAboutWorkThatIsCancelledAlready(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	carla, _ := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
+	deliver(t, vera, "north", "Water")
+	w.carry(vera, w.hq)
+	must(carla.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key()}))
+	w.carry(carla, w.hq)
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "north", Name: "Vera Lind"}))
+
+	phone := w.beginRevoking(b)
+	phone.Press("They are leaving")
+	phone.Press("Leave it undone")
+	phone.See("keeps it cancelled")
+	phone.Press("Keep it")
+	phone.SeeNo("keeps it cancelled")
+	phone.See("Nothing here will be undone")
+	phone.Press("Revoke this phone")
+	phone.See("The old phone is shut out")
+}
