@@ -15,6 +15,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
+- [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
@@ -324,6 +325,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart †
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore †
+- [field-app-cannot-keep-through](field-app-cannot-keep-through.md): the volunteers' app could not revoke a stolen phone at its last honest change, once that cut was refused †
 - [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed †
 - [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed †
 - [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses †

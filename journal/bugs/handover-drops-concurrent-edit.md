@@ -1,0 +1,17 @@
+# handover-drops-concurrent-edit: a replacement loses another member's concurrent edit to a row whose key it changes
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [replace-leaves-parents-behind](replace-leaves-parents-behind.md), on real processes.
+
+**How it showed.** A row had the lost device's key in its primary key, and pointed at one of that device's rows. Another member edited it while the device was replaced. The edit showed nowhere, and was not in `tidewatch_hidden`. Its operation is still in the history.
+
+**Cause.** A handover is an ordinary write, and a change of key is a delete and an insert. So an update under the old key is lost, as docs/schema.md says of every change of key. But here nobody wrote that change by hand.
+Before that fix, such rows moved only under `ON UPDATE CASCADE`, where the edit was lost too.
+
+**What was tried.** Only reasoned. The inviter cannot know of an edit that has not reached it. For the edit to follow the row, a change of key would have to name the row that it continues, with new rules of merging for two moves of one row and for a move that is cancelled.
+For the inviter to repeat late edits would give them its own name and rights, so that revoking their author would not undo them.
+
+That fix stays, since the old bug was worse: a new device was left for good without every row that another pointed at, with no concurrency needed.
+
+**Test.** `TestBugAHandoverDropsAConcurrentEditToARowWhoseKeyItChanges` in bug_handover_drops_edit_test.go is expected to fail.
