@@ -8,10 +8,10 @@
 
 **Cause.** An outsider holds none of the group, so it cannot follow the coordinator's chain back from the revocation's mark. It took every credential that uses a revoked grant as cancelled. The seq cannot decide that, since a thief can sign another operation with the same one. Nor may the volunteer show the chain, which has the group's rows.
 
-**Fix.** A revocation in the root lists the aliases of the grants and withdrawals that it keeps in groups, beside those of the notices. A credential counts if every standing revocation of the grant that it uses lists or marks it. The encoding is the same.
+**Fix.** A revocation in the root lists the aliases of the grants and withdrawals that it keeps in groups, beside those of the notices. A credential counts if every standing revocation of the grant that it uses lists or marks it. If the coordinator's own grant was in the group, the outsider has only a notice. So a revocation in a group may now have such a list too, and the volunteer shows that revocation with its credentials.
 
-**Test.** `TestAGrantThatIsShownCountsIfEveryRevocationOfItsMakerKeepsIt` in internal/core/ledger/keptnotices_test.go fails without the fix, since nobody is let in. It also has a back-dated puppet and a tighter second cut. The tests beside it have a withdrawal, and a mark with no list.
+**Test.** `TestAGrantThatIsShownCountsIfEveryRevocationOfItsMakerKeepsIt` in internal/core/ledger/keptnotices_test.go fails without the fix, since nobody is let in. It also has a back-dated puppet and a tighter second cut. The tests beside it have a withdrawal, a mark with no list, and a revocation in a group.
 
-**Cost.** A revocation has 16 more bytes for each such operation, and tells every member how many there are. A revoker who cannot pay for them, or has more than 16,384 to list, leaves them out and warns: see [unlisted-notice-lapses](unlisted-notice-lapses.md).
+**Cost.** A revocation in a group may have a list, which was malformed before. A volunteer can show that revocation only once it has synced its own group. A revocation has 16 more bytes for each such operation, and tells every member how many there are. A revoker who cannot pay for them, or has more than 16,384 to list, leaves them out and warns: see [unlisted-notice-lapses](unlisted-notice-lapses.md).
 
 **Attempts to break it.** None yet.

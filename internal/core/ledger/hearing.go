@@ -40,10 +40,14 @@ type hearing struct {
 	shown   map[op.ID]shownGrants
 	ended   map[op.GrantRef]bool // the answers of isEnded so far
 	endedIn string               // the group of the last notice that counted
+
+	standing  map[op.GrantRef][]*Notice // those that end each grant that isEnded has been asked about
+	cancelled map[op.ID]bool            // the answers of isCancelled so far
 }
 
 func newHearing(ns *Notices, credentials []op.Verified) *hearing {
 	h := &hearing{Notices: ns, shown: map[op.ID]shownGrants{}, ended: map[op.GrantRef]bool{}}
+	h.standing, h.cancelled = map[op.GrantRef][]*Notice{}, map[op.ID]bool{}
 	for _, v := range credentials {
 		o := v.Op()
 		h.ops = append(h.ops, o)
@@ -70,7 +74,39 @@ func (h *hearing) isSpent(o *op.Op, k op.Key) bool {
 		}
 		hasEnded = true
 	}
-	return hasEnded || slices.ContainsFunc(o.Uses, h.isEnded)
+	return hasEnded || h.isCancelled(o)
+}
+
+// isCancelled reports whether an operation uses a grant that has ended, and is not shown to be kept.
+func (h *hearing) isCancelled(o *op.Op) bool {
+	cancelled, known := h.cancelled[o.ID]
+	if !known {
+		cancelled = slices.ContainsFunc(o.Uses, func(used op.GrantRef) bool { return h.isEnded(used) && !h.isKept(o, used) })
+		h.cancelled[o.ID] = cancelled
+	}
+	return cancelled
+}
+
+// isKept reports whether a grant has ended only by revocations that are among the credentials, and that list
+// an operation. A notice names its revocation by a hash, so no other operation can pass for that one.
+func (h *hearing) isKept(o *op.Op, used op.GrantRef) bool {
+	standing := h.standing[used]
+	omits := func(n *Notice) bool { return !h.lists(n.Revocation, o) }
+	if len(standing) == 0 || slices.ContainsFunc(standing, omits) {
+		return false
+	}
+	maker := h.ledger.findAmong(h.ops, used.Op)
+	return maker != nil && !h.isCancelled(maker)
+}
+
+// lists reports whether the credentials have a revocation with that alias, which lists an operation as kept.
+func (h *hearing) lists(revocation op.Alias, o *op.Op) bool {
+	alias := op.AliasOf(o.ID)
+	return slices.ContainsFunc(h.ops, func(shown *op.Op) bool {
+		r, _ := shown.Body.(op.Revocation)
+		_, isListed := slices.BinarySearchFunc(r.Notices, alias, op.Alias.Compare)
+		return isListed && op.AliasOf(shown.ID) == revocation
+	})
 }
 
 // areHeldGrantsEnded reports whether the log shows a key as a member only by grants that have ended.
@@ -112,30 +148,36 @@ func (h *hearing) isLive(ref op.GrantRef) bool {
 	return isShown && maker.ended.since == 0 && !h.isEnded(ref)
 }
 
-// isEnded reports whether a notice names a grant, or one under which it was made. Whether a cut
-// keeps it cannot be seen from outside its group, so it is taken not to.
+// grantAt finds a grant that is held or shown, and reports whether it is held.
+func (h *hearing) grantAt(ref op.GrantRef) (g authority.Grant, isHeld bool) {
+	g, isHeld = h.ledger.grantByRef(ref)
+	if made := h.shown[ref.Op].made; !isHeld && int(ref.Index) < len(made) {
+		g = made[ref.Index]
+	}
+	return g, isHeld
+}
+
+// isEnded reports whether a notice ends a grant, or cancels the operation that made it.
 func (h *hearing) isEnded(ref op.GrantRef) bool {
 	if ended, known := h.ended[ref]; known {
 		return ended
 	}
 	l := h.ledger
-	g, isHeld := l.grantByRef(ref)
-	if made := h.shown[ref.Op].made; !isHeld && int(ref.Index) < len(made) {
-		g = made[ref.Index]
-	}
+	g, isHeld := h.grantAt(ref)
 	// The root is always followed, and it is also the partition of a grant that is unknown.
 	if g.Partition == schema.Root || isHeld && l.view.Following.Has(g.Partition) {
 		return false
 	}
 	h.ended[ref] = true // A grant cannot vouch for its own reinstatement.
-	ended := slices.ContainsFunc(h.lastWords(op.AliasOf(ref.ID()), g), func(n *Notice) bool {
+	h.standing[ref] = slices.DeleteFunc(h.lastWords(op.AliasOf(ref.ID()), g), func(n *Notice) bool {
 		_, isLogged := h.logged[n.Revocation] // The log has the last word on what it holds.
-		return n.Stands && !(isHeld && isLogged) && !h.isWithdrawn(n.Revocation, g)
+		return !n.Stands || isHeld && isLogged || h.isWithdrawn(n.Revocation, g)
 	})
+	ended := len(h.standing[ref]) > 0
 	if ended {
 		h.endedIn = g.Partition
 	} else if maker := l.findAmong(h.ops, ref.Op); maker != nil {
-		ended = slices.ContainsFunc(maker.Uses, h.isEnded)
+		ended = h.isCancelled(maker)
 	}
 	h.ended[ref] = ended
 	return ended

@@ -16,7 +16,7 @@ import (
 // can, if it follows the group. So its revocation lists the notices that it keeps, as its cut does the
 // operations. Like cuts, the lists intersect: a notice outlasts its issuer's grant only if all that end the grant list it.
 //
-// Nor can an outsider follow a chain back from a mark, to tell whether the cut keeps a grant or a
+// Nor can an outsider follow a chain back from a mark or a cut, to tell whether the cut keeps a grant or a
 // withdrawal that it is shown. So the list also has the aliases of those operations.
 
 // counts reports whether a notice that was issued under a grant is to be believed. A suspension
@@ -120,35 +120,32 @@ func (p *planner) listKeptActs(planned lifts, hasNotices bool) {
 	}
 }
 
-// actsKeptBy lists the grants and withdrawals in groups that a revocation in the root keeps, and whose grants it ends.
+// actsKeptBy lists the grants and withdrawals in groups that a revocation keeps, and whose grants it ends.
 // It includes those that are cancelled for now, since they may come back.
 func (l *Ledger) actsKeptBy(barrier undoneBarrier) (kept []op.Alias) {
-	isEndedInRoot := func(g authority.GrantID) bool {
-		return barrier.ends(g) && l.source.partitionAt(g.Pos()) == schema.Root
-	}
 	for p, e := range l.source.entries(slices.Values(l.log.ControlOps())) {
 		isTargets := func(target authority.Target) bool { return target.Key == l.log.KeyOf(e.Author) }
 		mayBeShown := e.Kind == op.KindGrants || e.Kind == op.KindWithdrawal
 		if !mayBeShown || l.log.PartitionOf(e.Author) == schema.Root || !slices.ContainsFunc(barrier.revokes, isTargets) {
 			continue
 		}
-		if o := l.source.Op(p); slices.ContainsFunc(o.Uses, isEndedInRoot) && !l.wouldCancel(barrier, o) {
+		if o := l.source.Op(p); slices.ContainsFunc(o.Uses, barrier.ends) && !l.wouldCancel(barrier, o) {
 			kept = append(kept, op.AliasOf(l.log.ID(p)))
 		}
 	}
 	return kept
 }
 
-// canPayForNotices reports whether each revocation that lists notices has one grant that could pay for all of the plan in the root.
+// canPayForNotices reports whether each revocation that lists notices has one grant that could pay for all of the plan in its partition.
 func (p *planner) canPayForNotices() bool {
-	l, cost := p.l, p.costs()[schema.Root]
+	l, costs := p.l, p.costs()
 	for _, r := range p.revocations {
 		if len(r.Notices) == 0 {
 			continue
 		}
 		revoked, _ := l.grantByRef(r.Grants[0])
 		canPay := func(own authority.Grant) bool {
-			return l.firstAble([]authority.Grant{own}, revoked) == 0 && p.leftIn(own, schema.Root) >= cost
+			return l.firstAble([]authority.Grant{own}, revoked) == 0 && p.leftIn(own, revoked.Partition) >= costs[revoked.Partition]
 		}
 		if !slices.ContainsFunc(p.mine, canPay) {
 			return false

@@ -311,3 +311,39 @@ func TestAHubRepeatsANoticeThatARetirementHasNotListed(t *testing.T) {
 		t.Error("the revoked volunteer may read again")
 	}
 }
+
+// The coordinator's own grant is in the north, as it is for any role with no allowance in the root. So it is revoked
+// there, and the outsider has only a notice of that.
+func TestAGrantThatIsShownOutlastsItsMakersRevocationInAGroup(t *testing.T) {
+	o := newOutsider(t)
+	lead := in("north", o.lead)
+	coordinator, first := lead.Enrol(signer("insider"), "coordinator", "north")
+	coordinator.Partition = "north"
+	puppet, backdated := with(coordinator).Enrol(signer("puppet"), "volunteer", "north")
+	recruit, second := coordinator.Enrol(signer("recruit"), "volunteer", "north")
+	hub := o.follower(t, o.lead, first, second, coordinator.Next(op.Merge{}))
+	retire := func(keep ledger.Keep) (credentials []op.Verified) {
+		revoke(t, hub.r, lead.Signer, coordinator.Key(), keep)
+		hub.Update()
+		o.hearFrom(hub)
+		for _, p := range hub.r.Credentials(recruit.Key()) {
+			credentials = append(credentials, hub.r.Get(p))
+		}
+		return credentials
+	}
+	credentials := retire(ledger.Keep{})
+	if !o.isMember(recruit, credentials) {
+		t.Error("the recruit, whose grant is kept, is refused")
+	}
+	if o.isMember(coordinator, credentials) || o.isMember(puppet, append(credentials, backdated)) {
+		t.Error("the coordinator or its puppet is let in")
+	}
+	forged := lead.Next(op.Revocation{Grants: coordinator.Uses, Notices: []op.Alias{op.AliasOf(backdated.Op().ID)}})
+	if o.isMember(puppet, []op.Verified{first, backdated, forged}) {
+		t.Error("a list counts that is not the noticed revocation's")
+	}
+	retire(ledger.Keep{None: true})
+	if o.isMember(recruit, credentials) {
+		t.Error("the recruit outlasts a second cut, which cancels its grant")
+	}
+}

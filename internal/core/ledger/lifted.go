@@ -18,7 +18,8 @@ import (
 const mostWithLifters, mostBytesWithLifters = 32, 256 << 10
 
 // withLifters adds to the operations that made a grant the latest that lifted a revocation of any
-// of their grants, with those that made the lifters' own.
+// of their grants, with those that made the lifters' own. It also adds the revocations in groups that stand
+// against a grant above it. Those must keep the grant, and their lists show that to an outsider.
 func (l *Ledger) withLifters(grant authority.GrantID) []Pos {
 	chain := l.credentialsOf(grant)
 	grants := []authority.GrantID{grant}
@@ -29,6 +30,9 @@ func (l *Ledger) withLifters(grant authority.GrantID) []Pos {
 	for _, g := range grants {
 		for _, r := range l.revocationsOf(g) {
 			lifters = append(lifters, l.undoersOf(r.pos)...)
+			if l.view.stands(r.pos) && l.source.partitionAt(r.pos) != schema.Root {
+				lifters = append(lifters, r.pos)
+			}
 		}
 	}
 	slices.Sort(lifters)

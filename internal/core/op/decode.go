@@ -85,7 +85,6 @@ func assemble(h Header, parents []ID, rest []byte, skim bool) (*Op, error) {
 func (d *decoder) checkPlace(o *Op) {
 	_, isGenesis := o.Body.(Genesis)
 	_, isProof := o.Body.(Proof)
-	revocation, _ := o.Body.(Revocation)
 	bare := Header{Author: o.Author, Seq: 1, Depth: 1}
 	switch {
 	case isGenesis:
@@ -98,8 +97,6 @@ func (d *decoder) checkPlace(o *Op) {
 		d.Failf("it uses no grant")
 	case o.Partition != "" && len(MarksOf(o.Body)) > 0:
 		d.Failf("only an operation in the root has marks")
-	case o.Partition != "" && len(revocation.Notices) > 0:
-		d.Failf("only a revocation in the root keeps notices")
 	}
 }
 

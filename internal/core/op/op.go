@@ -207,7 +207,7 @@ type Revocation struct {
 	Cut    []ID   // in the revocation's own partition
 	Marks  []Mark // in groups
 	// Notices has the aliases of the notices that outlast their issuers' grants, and of the grants and withdrawals
-	// that the marks keep. Only a revocation in the root has any. They bear on no verdict, and need name nothing that exists.
+	// that it keeps in groups. They bear on no verdict, and need name nothing that exists.
 	Notices []Alias
 }
 

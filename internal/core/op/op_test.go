@@ -132,6 +132,8 @@ func goodSamples() []sample {
 	marks := []Mark{{"south", bob.Key(), 1, early}, {"north", bob.Key(), 200, late}}
 	inGroup := draft(Merge{})
 	inGroup.Partition = "north"
+	listing := inGroup
+	listing.Body = Revocation{Grants: []GrantRef{{early, 0}}, Notices: []Alias{{1}}}
 	traced := draft(everyValue)
 	traced.Follows = early.Trace()
 	return []sample{
@@ -149,6 +151,7 @@ func goodSamples() []sample {
 		{"a raise with marks", signed(Schema{Text: "RULES 2", Marks: marks}).Encode()},
 		{"a revocation that keeps notices", signed(Revocation{Grants: []GrantRef{{early, 0}}, Notices: []Alias{{2}, {1}}}).Encode()},
 		{"a revocation with marks", signed(Revocation{Grants: []GrantRef{{early, 0}}, Marks: marks}).Encode()},
+		{"a revocation in a group with a list", must(alice.Sign(listing)).Op().Encode()},
 		{"a merge in a group", must(alice.Sign(inGroup)).Op().Encode()},
 		{"row changes with a trace", must(alice.Sign(traced)).Op().Encode()},
 		{"a proof with five first operations", proof(forks(1, 5)...).Encode()},
@@ -312,7 +315,6 @@ func malformedSamples() []sample {
 		{"a revocation of nothing", byHand{body: "\x03\x00\x00\x00\x00"}},
 		{"a cut out of order", byHand{body: "\x03\x01\x00\x00\x02\x01\x00\x00\x00"}},
 		{"a notice that is kept twice", byHand{body: "\x03\x01\x00\x00\x00\x00\x02" + strings.Repeat("n", 32)}},
-		{"a notice that is kept in a group", byHand{partition: "\x01a", body: "\x03\x01\x00\x00\x00\x00\x01" + strings.Repeat("n", 16)}},
 		{"an empty schema change", byHand{body: "\x05\x00\x00"}},
 		{"a genesis inside a database", inDatabase},
 		{"founders out of order", genesis("\x02" + raw(high) + raw(low) + "\x01")},
