@@ -426,6 +426,11 @@ func (t *trial) actHonestly() {
 	}
 	founder, target := t.signers[0], pick(t.rng, t.signers[1:]).Key()
 	plan, err := t.r.PlanRevocation(founder.Key(), target, ledger.Keep{None: t.chance(0.3)})
+	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
+		// The refusal gives two ways on. The choice draws nothing, so the rest of the history is the same.
+		choices := []ledger.Keep{{Live: true}, {SinceMs: new(t.r.Now)}}
+		plan, err = t.r.PlanRevocation(founder.Key(), target, choices[t.r.Log().Len()%2])
+	}
 	if errors.Is(err, ledger.ErrNotFound) {
 		return
 	}
