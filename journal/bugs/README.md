@@ -300,9 +300,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [destroyed-write-forgets-request-id](destroyed-write-forgets-request-id.md): after a power cut and damage to a write's own record, its retry wrote again
 - [driver-withresult-gives-others-op](driver-withresult-gives-others-op.md): a read replaced the result of `WithResult` with another caller's operation
 - [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md): a drop deleted the last copy of an acknowledged write that was cancelled for the time being
-- [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before †
-- [driver-withresult-gives-others-op](driver-withresult-gives-others-op.md): a read replaced the result of `WithResult` with another caller's operation †
-- [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md): a drop deleted the last copy of an acknowledged write that was cancelled for the time being †
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
