@@ -561,3 +561,15 @@ A tester who made none of these changes read their diffs, and did not run the te
 | bug_many_keys_row_inherits_test.go, the reproduction of stale-insert-adds-up | The marked test moves a task | As strict. Both old bodies are ordinary tests, word for word |
 | internal/store/tables/random_test.go, internal/testing/model/fold.go, check/model/rows.go | The oracles have the rule of stale inserts | They follow the protocol's new text, and the search also compares hidden rows, with the same draws. The fix's author wrote all three, so they cannot show that the rule itself is wrong |
 | internal/store/sandbox/scratch_test.go, intent_test.go | A recount in a new row is `m=4`; a race may have several statements | Right: `m+=4` was the bug. As exact as before |
+## Stale inserts, and the netting of a transaction
+
+A tester who made none of these changes read their diffs. None is weaker. Only the first was run again.
+
+| files | change | verdict |
+| --- | --- | --- |
+| bug_many_keys_row_inherits_test.go | The thieves move a task, in place of entering stock | As strict. The old body is word for word in `TestNoNumberOfRevokedKeysMakesRetypedStockInherit`, and passes. The new one fails by the inherited assignment, and passes with two thieves |
+| bug_stale_insert_adds_up_test.go, bug_deep_tree_row_inherits_test.go | Moved to stale_test.go and retyping_test.go | Word for word, without the mark |
+| internal/store/tables/random_test.go, internal/testing/model/fold.go | The replays have the rule of stale inserts. The search takes a schema and a first seed | Right, since the old ones added up what the promise forbids. The seeds and draws are the same, and hidden rows are now compared too. But both copy the protocol's exception for a `REPLACE`, so they cannot show that it gives a new row the children of an unseen stale insert, as it does |
+| check/model/rows.go | A row shows only if some present insert is not stale | It follows the protocol for its app, and still demands exact rows. Only `assignments` has such a key, and that has no counter and no child. So the outside check does not try a stale insert's counts or children |
+| internal/store/sandbox/scratch_test.go | `TestChanges` expects `m=4` for `m+=4` | Right, and as exact. [schema.md](../docs/schema.md#counters) calls that `SET` a recount |
+| intent_test.go | A race may have several statements | As strict. No old race has the separator, and `Exec` is `Write` of one statement |

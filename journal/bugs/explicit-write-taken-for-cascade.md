@@ -15,4 +15,4 @@ Likewise `SET owner = NULL` lost to the earlier write, if its transaction delete
 
 **Cost.** These deletes and NULLs are now changes, so the policies must allow them, as they always had to if the first parent stayed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced 1,800 random transactions against earlier writes on real processes, each whole and statement by statement, and no delete or NULL was lost. An addition is still lost, as before, if its transaction then cascades over a row that another device has moved.

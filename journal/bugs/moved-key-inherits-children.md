@@ -17,4 +17,4 @@ SQLite gives such a child to the new row, so the app means the key to keep its c
 **Cost.** Such an insert reads its row's history, looks for children once under each foreign key, and has a dot for each author. In a table that has `NO ACTION` or `RESTRICT` children, a `DELETE` and an `INSERT` no longer
 count as saving the row back, so they replace earlier concurrent additions, as they do in two transactions. `REPLACE` is unchanged.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced random and hand-made transactions on real processes, and the children of an insert that the writer had seen were not inherited. They still are if the other device had itself inserted or replaced the old parent, though not if the statements are separate transactions.

@@ -15,4 +15,4 @@ Two devices that each inserted the row and then recounted it to 40 gave 80.
 
 **Cost.** An interactive transaction that inserts a row and recounts it must be run again if another device's addition to that row arrives meanwhile, as any recount must.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced 1,800 random transactions against earlier additions on real processes, each whole and statement by statement. The fix made one of them worse: a row that is moved onto a deleted key, and then added to, gets the additions to the deleted row.

@@ -27,4 +27,4 @@ and `TestStalenessSpreadsThroughAHiddenCycle` holds a case that it misses. The j
 Honest stock at a shelter that only a thief had entered now goes with that shelter even if the same item has been entered at an honest one with its key. Other items always did.
 The volunteer's change stream does not tell her of the insert that is left out, as it does not for any cascade, and `tidewatch_hidden` does not list it, since the row shows. It is in the row's history.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 84 random histories on real processes, with groups, revocations, withdrawals, kills and fresh replicas, and the replicas never disagreed. But the fix brought new faults: a hidden child that is entered again inherits if its parent has had a `REPLACE`, a saved-back count can become 0, a child that stayed can be lost to a concurrent insert of its parent, the history and the change stream misreport a stale insert, dropping the key revives its count, and a folder of the build before disagrees with a fresh replica.
