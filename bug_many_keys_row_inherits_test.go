@@ -9,8 +9,21 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// More revoked keys have moved the old task than one alternative of a cause can mention.
+// More revoked keys have entered the old stock than one alternative of a cause can mention.
 func TestBugManyRevokedKeysMakeARetypedRowInherit(t *testing.T) {
+	knownbug.Expect(t, "many-keys-row-inherits")
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 400)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.plantWaterAndRevoke(limit.CauseTerms)
+	w.exec(w.hq, addWater, 5)
+	w.want(`[["water" 5]]`, selectSupplies)
+}
+
+// More revoked keys have moved the old task than one alternative of a cause can mention.
+func TestBugManyRevokedKeysMakeARetypedTaskInherit(t *testing.T) {
 	knownbug.Expect(t, "many-keys-row-inherits")
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)

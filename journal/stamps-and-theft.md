@@ -16,7 +16,6 @@ The protocol, the slow model and the outside check all agreed on this, so none o
 - It does so only while its cause holds. That is a condition on verdicts, in disjunctive normal form, since a row can be hidden by either of two deletes, or by a move and a delete together, and a thief can cover an honest cascade with writes of its own.
   A cause names operations by id, so it may mention leftovers, and any number of them.
 - An insert says whether its writer knew that the key had been used. Until one has, or a delete, every reference holds. After that, work that names only a cancelled insert goes with it.
-- A row whose primary key includes its parent's has only ever had that parent. There the fold itself leaves out each insert whose own reference fails, seen or not: [stale-insert-adds-up](bugs/stale-insert-adds-up.md).
 - The writer works the cause out from the rows' histories when it signs. Where it reaches a bound, the cause holds less often than it should, so that a row inherits and nothing is lost.
 
 The fold only evaluates the condition. An operation that has not come is not live, and the fold looks at the row again when it does. So however the writer's search is bounded or mistaken, it cannot split replicas.
@@ -26,7 +25,7 @@ The fold only evaluates the condition. An operation that has not come is not liv
 1. **Mend the blame, and keep one cause.** Only reasoned about. Whichever of two operations is chosen, revoking the other gives a wrong answer.
 2. **Generations, with causes that name parents.** Built first. A row's generation was a number that a delete or an insert raised, and a reference named one. A number that must exceed all that its writer holds takes on a thief's, and two writers who hold
    different writes choose different numbers. So concurrent inserts ended one another, and each patch for that made rows inherit. Eight bugs came of it, from [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md) to [revived-cascade-unheard](bugs/revived-cascade-unheard.md).
-3. **Have the fold decide whether a cascade had removed a row,** with no cause at all. Built later for foreign keys inside a primary key, and otherwise only reasoned about. It is exact, but each insert would depend on the history of every row that its row ever pointed at, and a liar chooses how long those are.
+3. **Have the fold decide whether a cascade had removed a row,** with no cause at all. Built later for foreign keys inside a primary key, and [taken out again](bugs/stale-insert-adds-up.md). Otherwise only reasoned about. It is exact, but each insert would depend on the history of every row that its row ever pointed at, and a liar chooses how long those are.
    Rows in a cycle would need a second fixed point. Dropping a foreign key would bring old counts back, unless the fold went on evaluating it. And a change stream, which reads only the log, could not tell a writer what it had lost.
 4. **Name inserts by id.** Only reasoned about. A cut may keep any beginning of a chain, so a child would have to name every insert that its parent ever had. A depth for each author covers them all. A seq would not, since a restored device repeats those.
 5. **The rule above.** Chosen.
@@ -52,7 +51,7 @@ With generations it needed three more excuses, which are gone. To search further
 
 - [many-keys-clock-lasts](bugs/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [many-keys-row-inherits](bugs/many-keys-row-inherits.md).
-- [stale-insert-merges-by-column](bugs/stale-insert-merges-by-column.md), which is what is left of [stale-insert-adds-up](bugs/stale-insert-adds-up.md).
+- [stale-insert-adds-up](bugs/stale-insert-adds-up.md) and [stale-insert-merges-by-column](bugs/stale-insert-merges-by-column.md).
 - [retyped-total-adds-up](bugs/retyped-total-adds-up.md), which has no cure.
 
 Honest work on a row that only a thief had inserted goes with that row, as docs/guarantees.md has always said.

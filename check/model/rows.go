@@ -251,7 +251,7 @@ func (m *Model) shown(r *row) *state {
 		return nil
 	}
 	s := m.state(r)
-	if !slices.ContainsFunc(s.inserts, func(w write) bool { return !m.isStale(r, s, w) }) || m.hasLostValue(r, s) {
+	if !s.exists || m.hasLostValue(r, s) {
 		return nil
 	}
 	shown := s
@@ -265,22 +265,6 @@ func (m *Model) shown(r *row) *state {
 		shown = shown.cleared(fk)
 	}
 	return shown
-}
-
-// isStale reports whether a present insert's own reference fails under a foreign key in the primary key.
-// The app's tables with such keys have neither counters nor children, so that only bears on whether they show.
-func (m *Model) isStale(r *row, s *state, w write) bool {
-	references := w.Changes[w.place].References
-	for i, fk := range r.table.Foreign {
-		var named []wire.Dot
-		if i < len(references) {
-			named = references[i]
-		}
-		if slices.Max(fk.Columns) < r.table.Key && !m.referenceHolds(fk, m.rows[s.parents[i]], named) {
-			return true
-		}
-	}
-	return false
 }
 
 func (m *Model) referenceHolds(fk app.ForeignKey, parent *row, named []wire.Dot) bool {

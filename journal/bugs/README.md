@@ -37,6 +37,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
+- [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 
@@ -294,6 +295,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [deep-tree-row-inherits](deep-tree-row-inherits.md): a row that is entered again under a very deep tree inherits its old counts †
 - [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md): a second revocation with the default cut had every replica store a thief's cancelled work †
 - [default-cut-drops-held-work](default-cut-drops-held-work.md): the default cut silently cancelled held work that another revocation had cancelled for the moment
+- [deep-tree-row-inherits](deep-tree-row-inherits.md): a row that is entered again under a very deep tree inherits its old counts
+- [default-cut-drops-held-work](default-cut-drops-held-work.md): the default cut silently cancelled held work that another revocation had cancelled for the moment †
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [destroyed-record-loses-results](destroyed-record-loses-results.md): the retry of a write whose own record had been destroyed had no `results` †
 - [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
@@ -303,13 +306,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
+- [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md): dropping a foreign key changes the count of a row that shows †
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that had been dropped had no `results`
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused †
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows †
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
-- [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent †
+- [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index
 - [export-during-restore-replaces-backup](export-during-restore-replaces-backup.md): a folder that was an old copy, or half restored, overwrote the good backup
 - [export-overwrites-key](export-overwrites-key.md): `export` replaced a replica's key or log, if that was the file that was named
@@ -373,7 +377,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it †
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
-- [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children †
+- [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
 - [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too †
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
@@ -413,7 +417,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
 - [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child
 - [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count †
+- [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child †
+- [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count
+- [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE †
 - [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md): a replacement made a name that a thief wrote count as the replacer's own choice
+- [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md): each REPLACE of a row takes longer than the last, if the parent in its primary key has been replaced or used again †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [reset-clock-never-raises-quota](reset-clock-never-raises-quota.md): a replica whose clock starts at the same time in every short run can refuse a valid operation for good †
 - [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write
@@ -443,6 +451,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
 - [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert
+- [saved-back-count-goes-zero](saved-back-count-goes-zero.md): a row that is saved back by REPLACE loses its count if another device has replaced its parent †
+- [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert †
 - [scrub-starts-afresh](scrub-starts-afresh.md): a device that ran only briefly never checked the later part of a long log
 - [second-drop-overwrites-kept-work](second-drop-overwrites-kept-work.md): a second drop of a group overwrote the file in which the first had kept the only copy of a write †
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
@@ -460,10 +470,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [sqlite-export-under-old-wal](sqlite-export-under-old-wal.md): `export --sqlite` over an earlier report left its `-wal`, so SQLite read the old rows
 - [squatter-keeps-connection](squatter-keeps-connection.md): whoever had a fixed `--api` port could keep a page's connection, and be sent a login code for the next run
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
-- [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it †
+- [stale-insert-misreported](stale-insert-misreported.md): the history and the change stream treat an insert that the fold has left out as if it counted †
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
+- [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent †
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes †
@@ -491,6 +502,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export †
+- [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads †
 - [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them

@@ -12,7 +12,7 @@ The same follows if the two hold different honest writes to the old row: when a 
 
 **Test.** `TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsAThiefsLiveWrite` and `TestAnInsertAfterACascadeAddsToThatOfADeviceWhichLacksTheOldRow` in retyping_test.go. Both give 20 for 520 without the fix. The judge of thefts no longer excuses such rows.
 
-**Cost.** The format of a change, as that page says. An insert that was concurrent with the cascade, and that the retyper had not seen, was then always added to the retyped row: [stale-insert-adds-up](stale-insert-adds-up.md).
+**Cost.** The format of a change, as that page says. An insert that was concurrent with the cascade, and that the retyper had not seen, is now always added to the retyped row: [stale-insert-adds-up](stale-insert-adds-up.md).
 
 **Attempts to break it.** A reviewer who did not write the fix looked for a split. It read the fold, and ran 900 dense random histories against the naive replay: three authors, two keys a table, crafted dots, causes and anchors,
 late arrivals, changing verdicts, dropped tables and columns, speculations and past views. None differed. Reading found [dropped-table-keeps-ending](dropped-table-keeps-ending.md).

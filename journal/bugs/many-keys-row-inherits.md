@@ -3,7 +3,7 @@
 **Status:** open. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
 
 **How it showed.** An honest cascade removes a task and its assignment. 256 keys each point that task at a new shelter, and are revoked. When the task is entered again, it has the old assignment. Nothing is lost, and a delete or a recount mends the row.
-It first showed with 400 bottles that a delivery of 5 inherited. That case is mended, as is every one in which the foreign key is inside the primary key.
+It first showed with 400 bottles that a delivery of 5 inherited.
 From reading, about 30 keys are enough if each enters the row many times with different references, and 17 that each delete its parent can crowd the honest delete out of a cause.
 Likewise, if over 32 keys have live inserts of a parent, a child names the rest by depth alone, and can outlast a delete whose writer had seen none of them.
 
@@ -11,7 +11,7 @@ Likewise, if over 32 keys have live inserts of a parent, a child names the rest 
 
 **What was tried.** The writer first took the verdicts that did not fit as final, with 16 terms. A thief could then fill the terms with its puppets, cancel a volunteer's delivery for a while, and have an honest insert end that for good.
 Inheriting is the lesser harm, so the alternative is dropped, and the limit was raised. Any signed condition has a bound. The cure is for the fold to decide what a cascade has ended.
-That was built for foreign keys inside a primary key ([stale-insert-adds-up](stale-insert-adds-up.md)), where it needs no cause: `TestNoNumberOfRevokedKeysMakesRetypedStockInherit` is the first reproduction, and passes.
+That was built for foreign keys inside a primary key, where it mended the bottles, and was taken out again for the reasons in [stale-insert-adds-up](stale-insert-adds-up.md).
 [stale-insert-merges-by-column](stale-insert-merges-by-column.md) says what stands in the way for the others.
 
-**Test.** `TestBugManyRevokedKeysMakeARetypedRowInherit` in bug_many_keys_row_inherits_test.go, which is expected to fail.
+**Test.** `TestBugManyRevokedKeysMakeARetypedRowInherit` and `TestBugManyRevokedKeysMakeARetypedTaskInherit` in bug_many_keys_row_inherits_test.go, which are expected to fail.

@@ -1,30 +1,36 @@
 # stale-insert-adds-up: an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 
-**Status:** fixed, where the foreign key is inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
+**Status:** open. A fix was built, caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
 
-**Found by.** The engineer who fixed [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it.
+**Found by.** The engineer who fixed [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it. That fix stays, since its bug lost deliveries.
 
 **How it showed.** A volunteer who is offline enters 400 bottles at a shelter. The founder closes that shelter, opens another under its key, and enters 5 bottles there. When they meet it has 405, though a new parent is promised to inherit no child of the old one.
-It needs no thief.
+The new row also gets the children of her insert, and her insert can bring the row back after the founder has deleted it. It needs no thief. Nothing is lost, and a recount or a delete mends it.
 
-**Cause.** An insert after a cascade ends only the writes that it has seen, and two inserts of one key that have not seen each other add up. The fold asked whether any insert of the row had a reference that held, and then counted them all.
+**Cause.** An insert after a cascade ends only the writes that it has seen, and two inserts of one key that have not seen each other add up. The fold asks whether any insert of the row has a reference that holds, and then counts them all.
 The founder cannot sign that it ends all earlier inserts, since it cannot tell the volunteer's from one made under the new shelter.
 
-**Fix.** The fold judges each insert by its own reference. One that its parent does not admit is [stale](../../docs/protocol.md#foreign-keys): it counts as ended, holds up no children, and cannot make its row show.
-Nothing is signed for this, so it is a function of the live operations, and the insert counts again if the delete is cancelled. Such a row has only ever had one parent under that key, so the fold needs no new index.
-Keys on a cycle of primary keys are exempt, since there an insert's staleness would depend on itself. A writer's cause allows for a parent's stale inserts.
+**What was tried.** A fix was built in the fold, the protocol and all three models. The fold judged each insert by its own reference, and called one *stale* if its parent did not admit that.
+A stale insert counted as ended, held up no children, and could not make its row show. Nothing was signed for this, so the insert counted again if the delete was cancelled. Keys on a cycle of primary keys were exempt.
 
-The first version had two faults, which reading found. A transaction that replaced a parent and put its child back with the same count added 0 to a count that had just become stale. It now recounts.
-And that child lost the children that SQLite had left it under a deferred key, so a `REPLACE` now takes those over. `TestWhatATransactionPutsBackKeepsItsCountsAndChildren` holds both.
+That gave 5, and passed every test that is named below. The judge of thefts passed 3,500 seeds, and replicas never disagreed in a tester's 84 random histories on real processes. But the rule itself was wrong.
 
-An update names no parent. So, as after any delete and insert, an addition goes to whichever row is there at its time: one that the volunteer makes after the founder's insert, by the clock, counts for the new row.
-A stale insert still sets the columns that are no counters, if it is the later.
+An insert is not always a new row. A `REPLACE` that saves a row back adds 0 to its counters, and keeps the children that SQLite leaves it, so it rests on the inserts before it. The fold could find those stale, and the `REPLACE` sound.
+Two patches followed. The writer recounted if its own transaction had ended the parent, and the fold let stale inserts stand if the first sound one was a `REPLACE`. Neither covers what another device does meanwhile. The tester then found these:
 
-**Test.** Those in stale_test.go, which all fail without the fix. The first is the reproduction. `TestStaleInsertsAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys,
-and `TestStalenessSpreadsThroughAHiddenCycle` holds a case that it misses. The judge of thefts passed 2,000 seeds from 210000 and 1,500 from 220000, the slow model 150 from 210000, and the replays 20 from 100 for each schema.
+| bug | what the fix did |
+| --- | --- |
+| [saved-back-count-goes-zero](saved-back-count-goes-zero.md) | It turned a count of 400 into 0 |
+| [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md) | It hid a child that nobody had deleted |
+| [replace-spoils-stale-cause](replace-spoils-stale-cause.md) | It made a writer read 42 after inserting 2 |
+| [stale-insert-misreported](stale-insert-misreported.md) | It made the history and the change stream contradict the table |
+| [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md) | It changed a count when a foreign key was dropped |
+| [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md) | It changed what operations meant that had been signed already |
+| [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md) | It made each `REPLACE` read all those before it |
 
-**Cost.** What shows has changed, and the format of operations has not. A row's state has a few bytes for each stale insert. Under a parent whose key has been used again, a look at a child's references reads all that child's inserts since its last delete.
-Honest stock at a shelter that only a thief had entered now goes with that shelter even if the same item has been entered at an honest one with its key. Other items always did.
-The volunteer's change stream does not tell her of the insert that is left out, as it does not for any cascade, and `tidewatch_hidden` does not list it, since the row shows. It is in the row's history.
+A repair was reasoned about, and not built. Every `REPLACE` would sign which inserts it had seen, and a sound one would take over their counts and children. That should mend the first two.
+But whether an insert counts would then depend on every later one, and the writer's causes would have to say so. The change stream reads only the log, so it cannot know what is stale, and each `REPLACE` would still read its row's history.
+The old bug loses nothing and the new ones did, so the fix was undone.
 
-**Attempts to break it.** A tester ran 84 random histories on real processes, with groups, revocations, withdrawals, kills and fresh replicas, and the replicas never disagreed. But the fix brought new faults: a hidden child that is entered again inherits if its parent has had a `REPLACE`, a saved-back count can become 0, a child that stayed can be lost to a concurrent insert of its parent, the history and the change stream misreport a stale insert, dropping the key revives its count, and a folder of the build before disagrees with a fresh replica.
+**Test.** Those in bug_stale_insert_adds_up_test.go, which are expected to fail. The first is the reproduction. Another attempt must also pass those in nested_keys_test.go, which hold what this one broke.
+`TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.

@@ -1,15 +1,15 @@
 # stale-insert-merges-by-column: an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 
-**Status:** open. It is what is left of [stale-insert-adds-up](stale-insert-adds-up.md).
+**Status:** open. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
 
-**Found by.** The engineer who fixed that bug.
+**Found by.** The engineer who tried to fix that bug.
 
 **How it showed.** A coordinator who is offline enters a task at a shelter, and assigns a volunteer. The founder closes that shelter, opens another under its key, and enters a task with the same id there. When they meet, the new task has her assignment.
 From reading, if her insert is the later then its reference prevails, and the task is hidden until someone enters it again. It needs no thief, but both must choose one key. Nothing is lost.
 
 **Cause.** Two inserts of one key are one row, and the later one's foreign key prevails. So the founder's insert acts as a concurrent move, which saves a row from a cascade.
 
-**What was tried.** The fold now leaves out an insert whose own reference fails, but only where the row cannot move. Three ways to extend that were reasoned about, and none was built, since each loses work in a history without a thief:
+**What was tried.** The attempt at that bug had the fold leave out an insert whose own reference fails, but only where the row cannot move. Three ways to extend that were reasoned about, and none was built, since each loses work in a history without a thief:
 
 - To judge every insert by its own reference. A task that is entered at one shelter and moved to another would lose its assignments when the first is deleted.
 - To judge it by the reference that prevails just before the next insert. Two devices enter one task, at two shelters, and it shows at the later. It would lose the other's assignments when that one's shelter is deleted, however much later.

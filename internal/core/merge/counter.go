@@ -10,8 +10,7 @@ import (
 // since its writer cannot know whether what removed the row will stay live. It is the fold
 // that lets a counter start afresh, as docs/protocol.md specifies:
 //
-//   - An addition or a recount that a later insert has ended does not count, nor does that of a stale
-//     insert. See ending.go and stale.go.
+//   - An addition or a recount that a later insert has ended does not count. See ending.go.
 //   - Once a row's key has been used again, the counters start from 0 at its first live insert that is
 //     not ended, and at the first after each delete, unless that is a REPLACE. The last of those is its birth.
 //
@@ -60,21 +59,21 @@ func (r *Row) count(write Stamp, it Item, isCancelled bool, log Log) {
 // resolveCounters finds the row's birth, and totals the counters for which that or a recount has changed.
 func (r *Row) resolveCounters(a Archive, log Log) (err error) {
 	var counters []int
-	needsEnded := r.endedMoved
+	isStale := r.endedMoved
 	for i := range r.slots {
 		if s := &r.slots[i]; s.counted && (s.moved || r.birthMoved) {
-			counters, needsEnded = append(counters, i), needsEnded || r.endedReach != 0
+			counters, isStale = append(counters, i), isStale || r.endedReach != 0
 		}
 	}
 	var ended op.Seen
-	if needsEnded {
+	if isStale {
 		if ended, err = r.Ended(a, log); err != nil {
 			return err
 		}
 	}
-	endsDiffer := r.endedMoved && (r.endedReach != 0 || ended != "" || len(r.stale) > 0)
+	endsDiffer := r.endedMoved && (r.endedReach != 0 || ended != "")
 	if r.endedMoved { // Only then are all the counters looked at.
-		r.endedReach = max(ended.Reach(), r.staleReach())
+		r.endedReach = ended.Reach()
 	}
 	former := r.birth
 	if r.birthMoved && len(counters) > 0 {
@@ -109,7 +108,7 @@ func (r *Row) findBirth(ended op.Seen, a Archive, log Log) (Stamp, error) {
 }
 
 // birthAfter finds the birth among the writes that follow a delete, or among all. It also
-// reports whether one of those is a live insert that is stale, or is of a key that had been used.
+// reports whether one of those is a live insert of a key that had been used.
 func (r *Row) birthAfter(from Stamp, ended op.Seen, a Archive, log Log) (birth Stamp, isReused bool, err error) {
 	type event struct {
 		Stamp
@@ -120,8 +119,8 @@ func (r *Row) birthAfter(from Stamp, ended op.Seen, a Archive, log Log) (birth S
 		if !insert.After(from, log) || !log.Live(insert.Pos) {
 			return
 		}
-		isReused = isReused || insert.Entry == op.Again || r.isStale(insert.Stamp)
-		if !r.isEnded(insert.Stamp, ended, log) {
+		isReused = isReused || insert.Entry == op.Again
+		if !Covers(ended, insert.Stamp, log) {
 			events = append(events, event{Stamp: insert.Stamp, isReplace: insert.Entry == op.Replace})
 		}
 	})
@@ -146,7 +145,7 @@ func (r *Row) electRecount(slot int, ended op.Seen, a Archive, log Log) error {
 	s := &r.slots[slot]
 	s.winner, s.value = Stamp{}, op.Value{}
 	return r.walk(a, log, laneOf(slot, Recount), &s.winner, func(write Stamp, it Item) {
-		if log.Live(write.Pos) && write.After(s.winner, log) && !r.isEnded(write, ended, log) {
+		if log.Live(write.Pos) && write.After(s.winner, log) && !Covers(ended, write, log) {
 			s.winner, s.value = write, it.Value
 		}
 	})
@@ -160,13 +159,13 @@ func (r *Row) total(slot int, ended op.Seen, a Archive, log Log) error {
 	if s.fresh {
 		from = r.birth
 	}
-	if from.Pos == 0 && ended == "" && len(r.stale) == 0 {
+	if from.Pos == 0 && ended == "" {
 		s.after = s.sum
 		return nil
 	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if r.Counts(slot, write, log) && log.Live(write.Pos) && !r.isEnded(write, ended, log) {
+		if r.Counts(slot, write, log) && log.Live(write.Pos) && !Covers(ended, write, log) {
 			s.after += it.Value.Int()
 		}
 	})

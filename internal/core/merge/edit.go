@@ -14,9 +14,6 @@ type Edit struct {
 	// EndsReferences says, for an insert, that the row which had its key left for good, and that no child
 	// has stayed behind to point at the new one. So the new row inherits none, under any kind of foreign key.
 	EndsReferences bool
-	// UnderNewParent says, for an insert that takes a row's place, that the transaction may have ended the parent
-	// in its primary key. That makes the row's earlier inserts stale.
-	UnderNewParent bool
 	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
 	Unchanged []int
 }

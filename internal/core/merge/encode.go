@@ -12,7 +12,7 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [endedReach  birth  count  {arrived}]  [count  {stale}]  last  ceiling - last.Time  [anchored]  chunk  count  {slot}  tail
+//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored]  chunk  count  {slot}  tail
 //	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [trail] [trail]
 
 // A row's flags.
@@ -22,7 +22,6 @@ const (
 	isReplaced
 	hasEndings
 	hasAnchors
-	hasStale
 )
 
 // A slot's flags. The usual ones come first, and fit one byte.
@@ -46,20 +45,13 @@ func flag(set bool, bit uint64) uint64 {
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
-	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings) | flag(len(r.stale) > 0, hasStale)
+	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = append(b, byte(flags))
 	if flags&hasEndings != 0 {
 		b = appendStamp(codec.AppendInt(b, r.endedReach), r.birth, Stamp{})
 		b = codec.AppendInt(b, len(r.arrived))
 		for _, p := range r.arrived {
 			b = codec.AppendInt(b, p)
-		}
-	}
-	if flags&hasStale != 0 {
-		b = codec.AppendInt(b, len(r.stale))
-		var previous Stamp
-		for _, write := range r.stale {
-			b, previous = appendStamp(b, write, previous), write
 		}
 	}
 	b = appendStamp(b, r.last, Stamp{})
@@ -115,13 +107,6 @@ func (r *Row) Decode(encoded []byte) error {
 		r.birth = readStamp(&in, Stamp{})
 		for range in.Count(in.Len(), 1, "the number of arrivals") {
 			r.arrived = append(r.arrived, bitmap.Pos(in.Uvarint()))
-		}
-	}
-	if flags&hasStale != 0 {
-		var write Stamp
-		for range in.Count(in.Len(), 1, "the number of stale inserts") {
-			write = readStamp(&in, write)
-			r.stale = append(r.stale, write)
 		}
 	}
 	r.last = readStamp(&in, Stamp{})

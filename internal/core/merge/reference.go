@@ -64,18 +64,12 @@ func (l Life) Floor() uint32 {
 
 // SurelyAdmits is a quick test, which reads no history, of what the row's Life admits.
 func (r *Row) SurelyAdmits(named op.Seen, plain bool, log Log) bool {
-	last := r.Winner(Existence)
-	return r.SurelyAdmitsAll(plain) || r.Exists() && !r.isStale(last) && Covers(named, last, log)
+	return r.Exists() && (r.isSurelyFirst(plain) || Covers(named, r.Winner(Existence), log))
 }
-
-// SurelyAdmitsAll is SurelyAdmits for every reference of one kind.
-func (r *Row) SurelyAdmitsAll(plain bool) bool { return r.Exists() && r.isSurelyFirst(plain) }
 
 func (r *Row) isSurelyFirst(plain bool) bool { return !r.reused && (plain || !r.replaced) }
 
-// Life finds the inserts that stand. Of those that follow the last delete and are not stale, they are the
-// last one, and each other that is not ended. If the first of those is a REPLACE, the stale ones before it
-// may stand too, since a REPLACE takes over the children that it does not end.
+// Life finds the inserts that stand: the last one, and each other that follows the last delete and is not ended.
 func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
 	if !r.Exists() || r.isSurelyFirst(plain) {
 		return Life{isFirst: r.Exists()}, nil
@@ -85,25 +79,13 @@ func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
 		return Life{}, err
 	}
 	deleted, ends := r.Winner(deletes), ended.AppendDots(nil)
-	isFirst := deleted.Pos == 0 && len(r.stale) == 0
-	var since, stale []Stamp
-	var first Insert
-	var last Stamp
+	isFirst := deleted.Pos == 0
+	var since []Stamp
 	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
 		if !log.Live(insert.Pos) || !insert.After(deleted, log) {
 			return
 		}
-		if r.isStale(insert.Stamp) {
-			stale = append(stale, insert.Stamp)
-		} else {
-			since = append(since, insert.Stamp)
-			if first.Pos == 0 || first.After(insert.Stamp, log) {
-				first = insert
-			}
-			if insert.After(last, log) {
-				last = insert.Stamp
-			}
-		}
+		since = append(since, insert.Stamp)
 		replaces := insert.Entry == op.Replace && !plain
 		if replaces {
 			ends = insert.Ends.AppendDots(ends)
@@ -113,15 +95,10 @@ func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
 	if isFirst {
 		return Life{isFirst: true}, err
 	}
-	for _, write := range stale {
-		if first.Entry == op.Replace && first.After(write, log) {
-			since = append(since, write)
-		}
-	}
 	ended = op.MakeSeen(ends...)
 	var byAuthor, byID []op.Dot
 	for _, write := range since {
-		if o := log.Origin(write.Pos); write == last || !ended.Covers(o) {
+		if o := log.Origin(write.Pos); write.isSame(r.Winner(Existence)) || !ended.Covers(o) {
 			byAuthor = append(byAuthor, op.Dot{Tag: o.Author, Depth: o.Depth}, op.Dot{Tag: op.Anyone, Depth: o.Depth})
 			byID = append(byID, op.Dot{Tag: o.Op})
 		}

@@ -9,8 +9,8 @@
 // are sets, which only the history holds.
 //
 // ending.go has the rules by which a row ends, reference.go those by which foreign keys hide
-// rows, stale.go those by which an insert goes with its parent, counter.go those by which a
-// counter starts afresh, and anchor.go those by which verdicts move a write in the order.
+// rows, counter.go those by which a counter starts afresh, and anchor.go those by which
+// verdicts move a write in the order.
 //
 // A Row remembers every write, live or not, in about ten bytes: the newest in
 // the Row itself and the rest in immutable chunks (see history.go). Nothing here
@@ -130,14 +130,11 @@ type Row struct {
 	index    *anchorIndex
 
 	// These say what has been recorded, live or not. Most rows have had neither, and need no walk.
-	reused   bool // a delete, an insert of a key that had been used, or a stale insert
+	reused   bool // a delete, or an insert of a key that had been used
 	replaced bool // a REPLACE
 
 	birth      Stamp  // see counter.go; it is kept only while the row has a counter
-	endedReach uint32 // no write that is deeper is stale, or ended by an insert
-
-	// stale has the inserts that SetStale was last given, without their times, in the order of the log.
-	stale []Stamp
+	endedReach uint32 // no write that is deeper is ended by an insert
 
 	// These have the operations in causes that came after the inserts which name them.
 	arrived     []bitmap.Pos

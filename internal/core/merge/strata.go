@@ -15,14 +15,8 @@ type Stratum struct {
 }
 
 // Strata groups a catalog's tables, parents before their children. Whether a row
-// shows depends only on its own stratum and earlier ones.
+// shows depends only on its own stratum and earlier ones. This is Tarjan's algorithm.
 func Strata(c *schema.Catalog) []Stratum {
-	all := func(*schema.Table, *schema.ForeignKey) bool { return true }
-	return append(components(c, all), Stratum{Tables: []*schema.Table{c.Names}})
-}
-
-// components gives the strata that some of the foreign keys make. This is Tarjan's algorithm.
-func components(c *schema.Catalog, counts func(*schema.Table, *schema.ForeignKey) bool) []Stratum {
 	const placed = int(^uint(0) >> 1)
 	var strata []Stratum
 	var stack []*schema.Table
@@ -36,11 +30,7 @@ func components(c *schema.Catalog, counts func(*schema.Table, *schema.ForeignKey
 		height := len(stack)
 		lowest[t.Number] = height
 		cyclic := false
-		for i := range t.ForeignKeys {
-			fk := &t.ForeignKeys[i]
-			if !counts(t, fk) {
-				continue
-			}
+		for _, fk := range t.ForeignKeys {
 			parent := c.TableByID(fk.Parent)
 			if lowest[parent.Number] == 0 {
 				visit(parent)
@@ -63,5 +53,5 @@ func components(c *schema.Catalog, counts func(*schema.Table, *schema.ForeignKey
 			visit(t)
 		}
 	}
-	return strata
+	return append(strata, Stratum{Tables: []*schema.Table{c.Names}})
 }

@@ -194,17 +194,6 @@ func (cs *changeSet) isAnother(r *row) bool {
 	})
 }
 
-// isUnderNewParent reports whether the transaction may have ended a parent that a row has had in its primary key.
-func (cs *changeSet) isUnderNewParent(r *row) bool {
-	for i, id := range r.parents {
-		fk, parent := &r.table.ForeignKeys[i], cs.latest[id]
-		if parent != nil && merge.IsInKey(r.table, fk) && (parent.deleted && !fk.Plain() || cs.isAnother(parent)) {
-			return true
-		}
-	}
-	return false
-}
-
 // lostKeys lists the foreign keys whose parents, as the row first had them, have been deleted.
 func (cs *changeSet) lostKeys(r *row) (lost []*schema.ForeignKey) {
 	for i, id := range r.parents {
@@ -275,7 +264,7 @@ func (cs *changeSet) insertedCount(r *row, column int) op.Set {
 		return recount
 	case !r.existed:
 		return op.Set{Column: column, Add: true, Value: r.values[column]}
-	case cs.isAnother(r) || cs.isUnderNewParent(r):
+	case cs.isAnother(r):
 		return recount
 	}
 	return op.Set{Column: column, Add: true, Value: op.Int(r.values[column].Int() - r.firstCount(column))} // wrapping, as counters do
@@ -319,7 +308,7 @@ func (cs *changeSet) edits() (edits []merge.Edit) {
 		edit := merge.Edit{Change: op.Change{Table: r.table.Number, Verb: r.verb}}
 		switch r.verb {
 		case op.Insert:
-			edit.Sets, edit.Prior, edit.UnderNewParent = cs.inserted(r), r.prior(), cs.isUnderNewParent(r)
+			edit.Sets, edit.Prior = cs.inserted(r), r.prior()
 		case op.Update:
 			edit.Sets, edit.Unchanged = cs.updated(r), r.unchanged()
 		}

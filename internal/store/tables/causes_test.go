@@ -183,3 +183,28 @@ func TestWorkingOutACauseIsNotQuadraticInAnchoredWrites(t *testing.T) {
 		t.Errorf("four times as many keys take %.0f times the work", many/few)
 	}
 }
+
+// The work of folding one more REPLACE of a child is measured in allocations.
+func TestReplacingARowUnderAReusedParentReadsNoHistory(t *testing.T) {
+	work := func(earlier int) float64 {
+		r, writer := forged(t, `CREATE TABLE p (id INTEGER PRIMARY KEY);
+			CREATE TABLE c (id INTEGER PRIMARY KEY, FOREIGN KEY (id) REFERENCES p ON DELETE CASCADE)`)
+		key := []op.Value{op.Int(1)}
+		parent := writer.Next(op.Rows{{Key: key, Entry: op.Again}})
+		r.admit(parent)
+		named := []op.Seen{op.MakeSeen(op.Dot{Tag: parent.Op().ID.Word()})}
+		replace := func() { r.admit(writer.Next(op.Rows{{Table: 1, Key: key, Entry: op.Replace, References: named}})) }
+		for range earlier {
+			replace()
+		}
+		r.commit()
+		r.expect(`SELECT id FROM c`, "1")
+		return testing.AllocsPerRun(20, func() {
+			replace()
+			r.commit()
+		})
+	}
+	if few, many := work(20), work(2000); many > 2*few {
+		t.Errorf("a REPLACE takes %.0f allocations after 20 others, and %.0f after 2,000", few, many)
+	}
+}

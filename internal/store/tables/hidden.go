@@ -49,21 +49,12 @@ func (f *fold) conflictingKeys(t *table) (keys []string) {
 
 func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Conflict {
 	c := merge.Conflict{Key: slices.Clone(key), Values: t.values(nil, key, row), Hidden: !row.Shown}
-	// What a hidden row or its hidden parent has stored of stale inserts depends on the order of arrival.
-	var stale staleness
-	if f.parentsShow(t, c.Values) {
-		stale = f.stalenessOf(t, row, c.Values)
-	}
-	if f.setStale(row, stale.inserts) {
-		c.Values = t.values(c.Values, key, row)
-	}
 	for _, fk := range t.parents {
 		parent, points := fk.parentKey(nil, c.Values)
 		if !points {
 			continue
 		}
-		hidesAllInserts := stale.isTotal && slices.Contains(stale.broken, fk)
-		if p := f.parentRow(string(parent)); hidesAllInserts || !p.Shown || !f.admits(p, string(parent), fk, row) {
+		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, string(parent), fk, row) {
 			c.Broken = append(c.Broken, fk.ID)
 		}
 	}

@@ -33,7 +33,6 @@ func (f *fold) describe(c *schema.Catalog) {
 		t := &table{Table: st, layout: l, slots: bind(st, l.slot).slots, hashOrder: columnsByID(st)}
 		f.tables, f.numbered[l.Number] = append(f.tables, t), t
 	}
-	isIdentifying := merge.IdentifyingKeys(c)
 	for _, t := range f.tables {
 		for i := range t.ForeignKeys {
 			declared := &t.ForeignKeys[i]
@@ -41,9 +40,6 @@ func (f *fold) describe(c *schema.Catalog) {
 			fk := &foreignKey{ForeignKey: declared, child: t, parent: parent, slot: t.layout.knownSlot(declared.ID)}
 			t.parents, parent.children = append(t.parents, fk), append(parent.children, fk)
 			f.parents[parent.ID] = parent
-			if isIdentifying[fk.ID] {
-				t.identifying = append(t.identifying, fk)
-			}
 		}
 		t.describeUniques()
 		for _, filter := range t.Filters {

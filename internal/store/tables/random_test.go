@@ -194,35 +194,25 @@ type naiveRow struct {
 	// These are known before its writes are made.
 	ended  []op.Seen // by the inserts whose causes hold
 	reused bool
-	writes []naiveWrite // those that are yet to be made, in order
 
-	opened  bool         // since the last delete
-	inserts []naiveWrite // the same
+	opened  bool          // since the last delete
+	inserts []naiveInsert // the same
 }
 
-type naiveWrite struct {
+type naiveInsert struct {
 	op.Change
-	table  *schema.Table // as its author had that
 	origin op.Origin
-	stale  bool
 }
-
-func (w naiveWrite) isStale() bool { return w.stale }
 
 func (row *naiveRow) isEnded(o op.Origin) bool {
 	return slices.ContainsFunc(row.ended, func(seen op.Seen) bool { return seen.Covers(o) })
 }
 
 func (row *naiveRow) admits(named []op.Seen, plain bool) bool {
-	replaces := func(by naiveWrite) bool { return by.Entry == op.Replace && !plain }
-	sound := slices.DeleteFunc(slices.Clone(row.inserts), naiveWrite.isStale)
-	if len(sound) > 0 && sound[0].Entry == op.Replace {
-		first := slices.IndexFunc(row.inserts, func(w naiveWrite) bool { return !w.stale })
-		sound = slices.Concat(row.inserts[:first], sound)
-	}
-	for i, insert := range sound {
-		isReplaced := slices.ContainsFunc(row.inserts, func(by naiveWrite) bool { return replaces(by) && by.Ends.Covers(insert.origin) })
-		stands := i == len(sound)-1 || !isReplaced && !row.isEnded(insert.origin)
+	replaces := func(by naiveInsert) bool { return by.Entry == op.Replace && !plain }
+	for i, insert := range row.inserts {
+		isReplaced := slices.ContainsFunc(row.inserts, func(by naiveInsert) bool { return replaces(by) && by.Ends.Covers(insert.origin) })
+		stands := i == len(row.inserts)-1 || !isReplaced && !row.isEnded(insert.origin)
 		if stands && slices.ContainsFunc(named, func(seen op.Seen) bool { return seen.Covers(insert.origin) }) {
 			return true
 		}
@@ -232,7 +222,7 @@ func (row *naiveRow) admits(named []op.Seen, plain bool) bool {
 
 type naiveTables map[schema.TableID]map[string]*naiveRow
 
-// replay sorts the changes of the live operations, and gives each to its row.
+// replay sorts the changes of the live operations, and makes them one by one.
 func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTables {
 	type write struct {
 		*node
@@ -278,47 +268,11 @@ func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTable
 		if slices.ContainsFunc(w.Cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) }) {
 			row.ended = append(row.ended, w.Ends)
 		}
-		row.writes = append(row.writes, naiveWrite{Change: w.Change, table: w.catalog.Tables[w.Table], origin: w.origin()})
-	}
-	return tables
-}
-
-// leadsTo reports whether foreign keys inside primary keys lead from one table to another in at most so many steps.
-func leadsTo(c *schema.Catalog, from, to schema.TableID, steps int) bool {
-	t := c.TableByID(from)
-	return from == to || steps > 0 && slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
-		return slices.Contains(t.Key, fk.Columns[0]) && leadsTo(c, fk.Parent, to, steps-1)
-	})
-}
-
-// play makes a row's writes one by one, once it knows which are stale.
-func (n naiveTables) play(c *schema.Catalog, t *schema.Table, row *naiveRow) {
-	writes := row.writes
-	row.writes = nil
-	for i := len(writes) - 1; i >= 0 && writes[i].Verb != op.Delete; i-- {
-		writes[i].stale = writes[i].Verb == op.Insert && n.isStale(c, t, writes[i])
-		row.reused = row.reused || writes[i].stale
 	}
 	for _, w := range writes {
-		n.write(w)
+		tables.write(w.catalog.Tables[w.Table], w.Change, w.origin())
 	}
-	row.shows = row.shows && slices.ContainsFunc(row.inserts, func(w naiveWrite) bool { return !w.stale })
-}
-
-func (n naiveTables) isStale(c *schema.Catalog, t *schema.Table, insert naiveWrite) bool {
-	return slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
-		place := slices.Index(t.Key, fk.Columns[0])
-		number := slices.IndexFunc(insert.table.ForeignKeys, func(own schema.ForeignKey) bool { return own.ID == fk.ID })
-		if place < 0 || number < 0 || leadsTo(c, fk.Parent, t.ID, len(c.Tables)) {
-			return false
-		}
-		parent := n[fk.Parent][spell(insert.Key[place:place+1])]
-		if parent == nil {
-			return true
-		}
-		n.play(c, c.TableByID(fk.Parent), parent)
-		return !parent.exists || !parent.admits([]op.Seen{insert.Named(number)}, fk.Plain())
-	})
+	return tables
 }
 
 func (n naiveTables) row(t *schema.Table, key []op.Value) *naiveRow {
@@ -333,10 +287,8 @@ func (n naiveTables) row(t *schema.Table, key []op.Value) *naiveRow {
 	return n[t.ID][spell(key)]
 }
 
-func (n naiveTables) write(w naiveWrite) {
-	t, c := w.table, w.Change
+func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
 	row := n.row(t, c.Key)
-	isEnded := w.stale || row.isEnded(w.origin)
 	row.exists = c.Verb == op.Insert || c.Verb == op.Update && row.exists
 	row.shows = row.exists
 	if c.Verb == op.Insert {
@@ -349,9 +301,9 @@ func (n naiveTables) write(w naiveWrite) {
 	case op.Delete:
 		row.opened, row.inserts = false, nil
 	case op.Insert:
-		row.inserts = append(row.inserts, w)
+		row.inserts = append(row.inserts, naiveInsert{c, origin})
 	}
-	if c.Verb == op.Insert && !isEnded && row.reused && !row.opened {
+	if c.Verb == op.Insert && !row.isEnded(origin) && row.reused && !row.opened {
 		row.opened = true
 		for id := range row.counters {
 			if c.Entry != op.Replace {
@@ -367,7 +319,7 @@ func (n naiveTables) write(w naiveWrite) {
 		if s.Add {
 			s.Value = op.Int(row.values[column.ID].Int() + s.Value.Int())
 		}
-		if !column.Counter || !isEnded {
+		if !column.Counter || !row.isEnded(origin) {
 			row.values[column.ID] = s.Value
 		}
 	}
@@ -423,11 +375,6 @@ func (n naiveTables) hide(c *schema.Catalog) {
 
 func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
 	t.Helper()
-	for _, table := range c.Tables {
-		for _, row := range n[table.ID] {
-			n.play(c, table, row)
-		}
-	}
 	n.hide(c)
 	queries := []string{`SELECT name FROM sqlite_schema WHERE name NOT GLOB '_tw_*' AND name NOT GLOB 'tidewatch_*' AND name NOT GLOB 'sqlite_stat?' AND sql NOT NULL`}
 	want := [][]string{{"name"}}

@@ -70,7 +70,7 @@ func (f *fold) drain(s *stratum) {
 // relink decides whether a row shows and which of its references read NULL, and
 // changes the row to say so. Its values are in o.values, with nothing nulled.
 func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
-	if !row.Exists() || f.reviewInserts(t, o, row) || !t.Admits(o.values) {
+	if !row.Exists() || !t.Admits(o.values) {
 		row.Shown = false
 		return
 	}
@@ -118,13 +118,8 @@ func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) bool {
 		t.presumed = append(t.presumed, touch{key: o.key, recheck: true})
 		return true
 	}
-	f.await(key, fk, o, row)
+	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, row))), blobOf(o.key))
 	return false
-}
-
-// await has a row looked at again once its parent may admit more.
-func (f *fold) await(parent []byte, fk *foreignKey, o *outcome, row *merge.Row) {
-	f.db.exec(addWaiting, op.Blob(parent), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, row))), blobOf(o.key))
 }
 
 // admits reports whether a child's reference holds if its parent shows.
@@ -133,18 +128,13 @@ func (f *fold) await(parent []byte, fk *foreignKey, o *outcome, row *merge.Row) 
 // first shows every row whose references are admitted, and then takes away those whose parents do not show.
 func (f *fold) admits(parent *merge.Row, key string, fk *foreignKey, child *merge.Row) bool {
 	admitted, err := child.NamesAny(fk.slot, func(named op.Seen) bool {
-		return f.admitsNamed(parent, key, fk, named)
+		if parent.SurelyAdmits(named, fk.Plain(), f.own) {
+			return true
+		}
+		return parent.Exists() && f.lifeOf(parent, key, fk.Plain()).Admits(named)
 	}, &f.own.archive, f.own)
 	f.db.ok(asDamage(err))
 	return admitted
-}
-
-// admitsNamed is admits for what one write names.
-func (f *fold) admitsNamed(parent *merge.Row, key string, fk *foreignKey, named op.Seen) bool {
-	if parent.SurelyAdmits(named, fk.Plain(), f.own) {
-		return true
-	}
-	return parent.Exists() && f.lifeOf(parent, key, fk.Plain()).Admits(named)
 }
 
 // reach is the greatest depth of an insert that a child names.
@@ -210,10 +200,7 @@ func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
 			f.recheckChildren(fk, o.primary)
 		}
 	}
-	admitsMore := row.Shown && (!o.showed || o.shift.Gained)
-	// In a cycle, whether this row can show may depend on which of a child's inserts are stale.
-	bearsOnCycle := t.stratum.cyclic && row.Exists() && o.shift.Gained && slices.ContainsFunc(t.children, (*foreignKey).identifiesInCycle)
-	if !admitsMore && !bearsOnCycle {
+	if !row.Shown || o.showed && !o.shift.Gained {
 		return
 	}
 	for _, plain := range []bool{false, true} {
@@ -221,10 +208,6 @@ func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
 			f.wake(o.key, plain, f.lifeOf(row, o.key, plain).Floor())
 		}
 	}
-}
-
-func (fk *foreignKey) identifiesInCycle() bool {
-	return fk.child.stratum == fk.parent.stratum && slices.Contains(fk.child.identifying, fk)
 }
 
 type selectChildren struct{ *foreignKey }

@@ -67,10 +67,6 @@ type parentRow struct {
 	*loadedRow
 	inserts []merge.Insert
 	endings []ending // live ones first
-	// names has what each insert names under each identifying key, if there are several inserts.
-	names map[*foreignKey]map[merge.Stamp]op.Seen
-	// isNotReplaced holds while none of its inserts is a live REPLACE. It is set along with names.
-	isNotReplaced condition
 }
 
 // An ending is a delete, or an insert of a key that had been used.
@@ -326,7 +322,10 @@ func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value
 	if !slices.ContainsFunc(entries, func(e merge.Entry) bool { return e.Note != entries[0].Note }) {
 		return r.isBroken(fk, values, op.Seen(entries[0].Note))
 	}
-	named := names(entries)
+	named := make(map[merge.Stamp]op.Seen, len(entries))
+	for _, e := range entries {
+		named[e.Stamp] = op.Seen(e.Note)
+	}
 	return r.eachIsCancelledOr(stampsOf(entries), func(write merge.Stamp) condition { return r.isBroken(fk, values, named[write]) })
 }
 
@@ -385,18 +384,9 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 	if !points {
 		return never
 	}
-	broken, parent := r.isRefused(fk, reference{string(key), named, fk.Plain()})
-	if parent == nil || parent.Shown {
-		return broken
-	}
-	return broken.or(r.hiddenAncestor(parent.key))
-}
-
-// isRefused holds while a reference would not hold even if its parent showed. It gives that parent too, unless
-// this device has just ended it.
-func (r *removals) isRefused(fk *foreignKey, ref reference) (condition, *parentRow) {
+	ref := reference{string(key), named, fk.Plain()}
 	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}, ref.plain) {
-		return always, nil
+		return always
 	}
 	parent := r.parent(ref.parent)
 	broken, found := r.broken[ref]
@@ -404,28 +394,10 @@ func (r *removals) isRefused(fk *foreignKey, ref reference) (condition, *parentR
 		broken = r.isNotAdmitted(parent, ref)
 		r.broken[ref] = broken
 	}
-	return broken, parent
-}
-
-// isStale holds while one of a parent's several inserts is stale. A row that has only one is hidden then.
-func (r *removals) isStale(parent *parentRow, insert merge.Stamp) (c condition) {
-	for _, fk := range parent.table.identifying {
-		if named, found := parent.names[fk][insert]; found {
-			key, _ := fk.parentKey(nil, parent.values())
-			refused, _ := r.isRefused(fk, reference{string(key), named, fk.Plain()})
-			c = c.or(refused)
-		}
+	if parent.Shown {
+		return broken
 	}
-	return c
-}
-
-// names gives what each insert of a row names under a foreign key in its primary key.
-func names(entries []merge.Entry) map[merge.Stamp]op.Seen {
-	named := make(map[merge.Stamp]op.Seen, len(entries))
-	for _, e := range entries {
-		named[e.Stamp] = op.Seen(e.Note)
-	}
-	return named
+	return broken.or(r.hiddenAncestor(parent.key))
 }
 
 // parent takes a key with the table's number.
@@ -448,21 +420,12 @@ func (r *removals) loadParent(t *table, key string) *parentRow {
 	deletes, err := parent.Deletes(&log.archive, log)
 	r.fold.db.ok(asDamage(err))
 	parent.inserts = inserts
-	if len(inserts) > 1 {
-		parent.names = map[*foreignKey]map[merge.Stamp]op.Seen{}
-		for _, fk := range t.identifying {
-			parent.names[fk] = names(r.entries(parent.loadedRow, fk.slot, merge.Note))
-		}
-	}
 
 	// Each kind has its own share, so that an author's many inserts do not crowd out its deletes.
 	byStamp := map[merge.Stamp]merge.Insert{}
 	var kinds [op.Replace + 1][]merge.Stamp
 	for _, insert := range inserts {
 		byStamp[insert.Stamp], kinds[insert.Entry] = insert, append(kinds[insert.Entry], insert.Stamp)
-	}
-	if len(parent.names) > 0 {
-		parent.isNotReplaced = r.eachIsCancelledOr(slices.Clone(kinds[op.Replace]), func(merge.Stamp) condition { return never })
 	}
 	for _, s := range r.stretches(stampsOf(deletes)) {
 		parent.endings = append(parent.endings, ending{merge.Insert{Stamp: s.last}, true})
@@ -496,20 +459,14 @@ func (r *removals) isNotAdmitted(parent *parentRow, ref reference) condition {
 			isNotFirst = isNotFirst.or(r.live(e.Pos))
 		}
 	}
-	if len(others) > 0 && len(parent.names) > 0 {
-		for _, s := range r.stretches(slices.Concat(named, others)) {
-			isNotFirst = isNotFirst.or(r.live(s.last.Pos).and(r.isStale(parent, s.last)))
-		}
-	}
 	ended := r.eachIsCancelledOr(named, func(insert merge.Stamp) condition { return r.isEnded(parent, insert, ref.plain) })
 	return ended.and(r.eachIsCancelledOr(others, func(merge.Stamp) condition { return isNotFirst }))
 }
 
 // isEnded holds while one of a parent's inserts is ended for references of one kind.
-func (r *removals) isEnded(parent *parentRow, insert merge.Stamp, plain bool) condition {
+func (r *removals) isEnded(parent *parentRow, insert merge.Stamp, plain bool) (c condition) {
 	log := r.fold.own
 	origin := log.Origin(insert.Pos)
-	c := r.isStale(parent, insert).and(parent.isNotReplaced) // A REPLACE may let a stale insert stand.
 	for _, e := range parent.endings {
 		switch {
 		case e.isDelete && e.After(insert, log):

@@ -222,7 +222,7 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 		e.Entry, cause = op.Again, always
 	case e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table):
 		e.Entry, e.Ends = op.Replace, s.withOwn(s.insertsSeen(k), known.insertDepth)
-	case e.Prior == merge.Replaced || e.UnderNewParent:
+	case e.Prior == merge.Replaced:
 		e.Entry = op.Replace
 	}
 	if len(cause) > 0 {

@@ -20,7 +20,6 @@ type table struct {
 	slots       []int         // by column; unused in the key
 	hashOrder   []int         // the columns outside the key, by id
 	parents     []*foreignKey // its own
-	identifying []*foreignKey // those of its own under which an insert can be stale
 	children    []*foreignKey // those that point at it
 	uniques     []unique
 	hidingSlots []int // of their columns, and of those that its filters read

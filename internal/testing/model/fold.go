@@ -59,21 +59,6 @@ type row struct {
 	named map[[16]byte][]op.Seen
 	// startsAfresh says that the next opening sets the counters to 0, unless it is a REPLACE.
 	startsAfresh bool
-	// stale is nil until database.stale has worked it out.
-	stale []write
-}
-
-// present lists the inserts since the last delete.
-func (r *row) present() (inserts []write) {
-	for _, w := range r.writes {
-		switch w.Verb {
-		case op.Insert:
-			inserts = append(inserts, w)
-		case op.Delete:
-			inserts = nil
-		}
-	}
-	return inserts
 }
 
 func (w write) isCoveredBy(seen op.Seen) bool {
@@ -130,11 +115,6 @@ func fold(catalog *schema.Catalog, live []*node) []*Table {
 		}
 	}
 	for _, w := range writes {
-		if t, r := db.rowOf(w); r != nil && slices.Contains(db.stale(t, r), w) {
-			r.startsAfresh = true
-		}
-	}
-	for _, w := range writes {
 		db.play(w)
 	}
 	db.decideWhatShows()
@@ -169,7 +149,7 @@ func (db database) play(w write) {
 	if w.Verb != op.Update {
 		r.exists = w.Verb == op.Insert
 	}
-	isEnded := db.isEnded(r, w) || slices.Contains(db.stale(t, r), w)
+	isEnded := db.isEnded(r, w)
 	isOpening := w.Verb == op.Insert && !isEnded
 	for i, c := range t.Columns {
 		if c.Counter && isOpening && r.startsAfresh && w.Entry != op.Replace {
@@ -230,65 +210,23 @@ func isInKey(t *schema.Table, fk schema.ForeignKey) bool {
 	return !slices.ContainsFunc(fk.Columns, func(column int) bool { return !slices.Contains(t.Key, column) })
 }
 
-// isIdentifying holds for a foreign key inside the primary key, unless such keys lead from its parent back to t.
-func (db database) isIdentifying(t *schema.Table, fk schema.ForeignKey) bool {
-	reached := []schema.TableID{fk.Parent}
-	for i := 0; i < len(reached); i++ {
-		above := db.catalog.TableByID(reached[i])
-		for _, next := range above.ForeignKeys {
-			if isInKey(above, next) && !slices.Contains(reached, next.Parent) {
-				reached = append(reached, next.Parent)
-			}
-		}
-	}
-	return isInKey(t, fk) && !slices.Contains(reached, t.ID)
-}
-
-// stale lists the present inserts of r that have a reference under an identifying key which the parent does not admit.
-func (db database) stale(t *schema.Table, r *row) []write {
-	if r.stale != nil {
-		return r.stale
-	}
-	r.stale = []write{}
-	for _, w := range r.present() {
-		own := w.by.catalog.TableByNumber(w.Table)
-		isRefused := func(fk schema.ForeignKey) bool {
-			number := slices.IndexFunc(own.ForeignKeys, func(had schema.ForeignKey) bool { return had.ID == fk.ID })
-			if number < 0 || !db.isIdentifying(t, fk) {
-				return false
-			}
-			parent := db.rows[fk.Parent][spell(r.parentKey(fk))]
-			return parent == nil || !db.admits(parent, []op.Seen{w.Named(number)}, fk)
-		}
-		if slices.ContainsFunc(t.ForeignKeys, isRefused) {
-			r.stale = append(r.stale, w)
-		}
-	}
-	return r.stale
-}
-
-func (r *row) parentKey(fk schema.ForeignKey) (key []op.Value) {
-	for _, column := range fk.Columns {
-		key = append(key, r.values[column])
-	}
-	return key
-}
-
-// admits reports whether a reference to a row holds, if that row shows.
-func (db database) admits(parent *row, named []op.Seen, fk schema.ForeignKey) bool {
-	cascades := fk.OnDelete == schema.Cascade || fk.OnDelete == schema.SetNull
+// admits reports whether a reference to a row that exists holds, if that row shows.
+func (db database) admits(parent *row, named []op.Seen, cascades bool) bool {
 	replaces := func(w write) bool { return cascades && w.Entry == op.Replace }
-	present, stale := parent.present(), db.stale(db.catalog.TableByID(fk.Parent), parent)
-	isReused := len(stale) > 0 || slices.ContainsFunc(parent.writes, write.usesKeyAgain)
-	if !isReused && !slices.ContainsFunc(parent.writes, replaces) {
-		return len(present) > 0
+	if !slices.ContainsFunc(parent.writes, write.usesKeyAgain) && !slices.ContainsFunc(parent.writes, replaces) {
+		return true
 	}
-	inserts := slices.DeleteFunc(slices.Clone(present), func(w write) bool { return slices.Contains(stale, w) })
-	if len(inserts) > 0 && inserts[0].Entry == op.Replace {
-		inserts = slices.Concat(present[:slices.Index(present, inserts[0])], inserts)
+	var inserts []write // since the last delete
+	for _, w := range parent.writes {
+		switch w.Verb {
+		case op.Insert:
+			inserts = append(inserts, w)
+		case op.Delete:
+			inserts = nil
+		}
 	}
 	for i, w := range inserts {
-		isReplaced := slices.ContainsFunc(present, func(by write) bool { return replaces(by) && w.isCoveredBy(by.Ends) })
+		isReplaced := slices.ContainsFunc(inserts, func(by write) bool { return replaces(by) && w.isCoveredBy(by.Ends) })
 		stands := i == len(inserts)-1 || !isReplaced && !db.isEnded(parent, w)
 		if stands && slices.ContainsFunc(named, w.isCoveredBy) {
 			return true
@@ -352,8 +290,8 @@ func newRow(t *schema.Table, key []op.Value) *row {
 	return r
 }
 
-// decideWhatShows starts from the rows that have a present insert which is not stale and pass their filters, and takes
-// away those with a reference that does not hold, or a value that they have lost, until there is none.
+// decideWhatShows starts from the rows that exist and pass their filters, and takes away those with a
+// reference that does not hold, or a value that they have lost, until there is none.
 func (db database) decideWhatShows() {
 	for _, rows := range db.rows {
 		for _, r := range rows {
@@ -362,7 +300,7 @@ func (db database) decideWhatShows() {
 	}
 	for _, t := range db.catalog.Tables {
 		for _, r := range db.rows[t.ID] {
-			r.shows = r.shows && t.Admits(r.values) && len(db.stale(t, r)) < len(r.present())
+			r.shows = r.shows && t.Admits(r.values)
 		}
 	}
 	for again := true; again; {
@@ -380,7 +318,10 @@ func (db database) decideWhatShows() {
 
 // broken holds if a foreign key of r is a reference, and does not hold.
 func (db database) broken(r *row, fk schema.ForeignKey) bool {
-	key := r.parentKey(fk)
+	var key []op.Value
+	for _, column := range fk.Columns {
+		key = append(key, r.values[column])
+	}
 	if slices.Contains(key, op.Value{}) {
 		return false
 	}
@@ -388,7 +329,7 @@ func (db database) broken(r *row, fk schema.ForeignKey) bool {
 	if parent == nil || !parent.shows {
 		return true
 	}
-	return !db.admits(parent, r.named[fk.ID], fk)
+	return !db.admits(parent, r.named[fk.ID], fk.OnDelete == schema.Cascade || fk.OnDelete == schema.SetNull)
 }
 
 // read is the values of a row that shows, with NULL for each reference that is broken or gives way.
