@@ -87,3 +87,52 @@ func TestAnInsertedRowsCounterIsNettedAsAnUpdatedOnesIs(t *testing.T) {
 		{`INSERT INTO t VALUES (1, 'n', 5); UPDATE t SET note = 'x', q = 5`, `[[45]]`},
 	})
 }
+
+// The other device's child names an insert of the old list that the writer has not seen.
+func TestAVacatedKeyInheritsNoChildOfAnUnseenInsert(t *testing.T) {
+	const (
+		schema = `CREATE TABLE lists (id TEXT PRIMARY KEY, title TEXT); CREATE POLICY members ON lists USING (has_role('member'));
+			CREATE TABLE t (id INTEGER PRIMARY KEY, list TEXT REFERENCES lists);`
+		earlier = "REPLACE INTO lists VALUES ('current', 'older')\nINSERT INTO t VALUES (1, 'current')"
+		insert  = `INSERT INTO lists VALUES ('current', 'new')`
+	)
+	runRaces(t, schema, `INSERT INTO lists VALUES ('current', 'old')`, earlier, `SELECT t.id, title FROM t JOIN lists ON list = lists.id`, []race{
+		{`UPDATE lists SET id = 'archived'; ` + insert, `[]`},
+		{`DELETE FROM lists; ` + insert, `[]`},
+		{`DELETE FROM lists; ` + insert + `; INSERT INTO t VALUES (2, 'current')`, `[[2 "new"]]`},
+		{`REPLACE INTO lists VALUES ('current', 'new')`, `[[1 "new"]]`},
+	})
+}
+
+func TestARowThatMovesOntoAKeyGetsNoAdditionsOfTheOldRow(t *testing.T) {
+	const (
+		schema = `CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER);`
+		move   = `DELETE FROM t WHERE id = 2; UPDATE t SET id = 2`
+	)
+	runRaces(t, schema, `INSERT INTO t VALUES (1, 10), (2, 10)`, `UPDATE t SET n = n + 4 WHERE id = 2`, `SELECT n FROM t`, []race{
+		{move, `[[10]]`},
+		{move + `; UPDATE t SET n = n + 1000`, `[[1010]]`},
+		{`UPDATE OR REPLACE t SET id = 2 WHERE id = 1; UPDATE t SET n = n + 1000`, `[[1010]]`},
+	})
+}
+
+// The other device has given the task to Cy, so it outlasts Ann.
+func TestAnUpdateIsKeptThoughACascadeThenRemovesItsRow(t *testing.T) {
+	const (
+		schema = `CREATE TABLE people (id TEXT PRIMARY KEY);
+			CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT REFERENCES people ON DELETE CASCADE, helper TEXT REFERENCES people, tag TEXT UNIQUE, n COUNTER);`
+		rows  = "INSERT INTO people VALUES ('ann'), ('bob'), ('cy')\nINSERT INTO t VALUES (1, 'ann', 'cy', 'a', 10), (2, 'cy', 'cy', 'b', 0)"
+		leave = `; DELETE FROM people WHERE id = 'ann'`
+	)
+	runRaces(t, schema, rows, `UPDATE t SET owner = 'cy' WHERE id = 1`, `SELECT helper, tag, n FROM t WHERE id = 1`, []race{
+		{`UPDATE t SET n = n + 1000` + leave, `[["cy" "a" 1010]]`},
+		{`UPDATE t SET helper = 'bob', tag = 'x' WHERE id = 1` + leave, `[["bob" "x" 10]]`},
+		{`UPDATE t SET owner = 'ann' WHERE id = 1` + leave, `[]`},
+	})
+	// Such an update neither brings its row back, nor takes a value from a row that shows.
+	runRaces(t, schema, rows, `UPDATE t SET n = n + 1 WHERE id = 2`, `SELECT id, tag FROM t`, []race{
+		{`UPDATE t SET owner = 'ann' WHERE id = 1; REPLACE INTO people VALUES ('ann')`, `[[2 "b"]]`},
+		{`UPDATE t SET n = n + 1 WHERE id = 2; UPDATE t SET tag = 'x' WHERE id = 1` + leave + `; UPDATE t SET tag = 'x'`, `[[2 "x"]]`},
+		{`UPDATE t SET helper = 'bob' WHERE id = 1` + leave + `; DELETE FROM people WHERE id = 'bob'`, `[[2 "b"]]`},
+	})
+}

@@ -11,6 +11,7 @@ So it was after a `DELETE` and an `INSERT` in one transaction, under `NO ACTION`
 
 **Fix.** That insert now ends the writes that it has seen, with a cause that always holds, and recounts the counters. It does not end them if a child has stayed behind, as one can under a deferred key.
 SQLite gives such a child to the new row, so the app means the key to keep its children, and the unseen ones follow it too.
+A delete has since taken the place of those ends, unless a cascade removed the row: [one-transaction-still-inherits](one-transaction-still-inherits.md).
 
 **Test.** `TestAKeyThatOneTransactionVacatesAndUsesInheritsNoChild` in netting_test.go, which fails without the fix under each action. `TestWhatATransactionPutsBackKeepsItsCountsAndChildren` holds the exception.
 

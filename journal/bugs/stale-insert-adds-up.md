@@ -13,7 +13,7 @@ The founder cannot sign that it ends all earlier inserts, since it cannot tell t
 **What was tried.** A fix was built in the fold, the protocol and all three models. The fold judged each insert by its own reference, and called one *stale* if its parent did not admit that.
 A stale insert counted as ended, held up no children, and could not make its row show. Nothing was signed for this, so the insert counted again if the delete was cancelled. Keys on a cycle of primary keys were exempt.
 
-That gave 5, and passed every test that is named below. The judge of thefts passed 3,500 seeds, and replicas never disagreed in a tester's 84 random histories on real processes. But the rule itself was wrong.
+That gave 5, and passed the tests that are now expected to fail. The judge of thefts passed 3,500 seeds, and replicas never disagreed in a tester's 84 random histories on real processes. But the rule itself was wrong.
 
 An insert is not always a new row. A `REPLACE` that saves a row back adds 0 to its counters, and keeps the children that SQLite leaves it, so it rests on the inserts before it. The fold could find those stale, and the `REPLACE` sound.
 Two patches followed. The writer recounted if its own transaction had ended the parent, and the fold let stale inserts stand if the first sound one was a `REPLACE`. Neither covers what another device does meanwhile. The tester then found these:
@@ -27,6 +27,8 @@ Two patches followed. The writer recounted if its own transaction had ended the 
 | [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md) | It changed a count when a foreign key was dropped |
 | [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md) | It changed what operations meant that had been signed already |
 | [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md) | It made each `REPLACE` read all those before it |
+
+It also still let the new row inherit if one transaction had put the parent and the row back: [one-transaction-still-inherits](one-transaction-still-inherits.md).
 
 A repair was reasoned about, and not built. Every `REPLACE` would sign which inserts it had seen, and a sound one would take over their counts and children. That should mend the first two.
 But whether an insert counts would then depend on every later one, and the writer's causes would have to say so. The change stream reads only the log, so it cannot know what is stale, and each `REPLACE` would still read its row's history.

@@ -55,7 +55,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		if direct {
 			s.conn.noteInsert(t.GeneratesKey)
 		}
-		return errors.Join(s.frames.top().checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values))
+		return errors.Join(s.frames.top().checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, false))
 	}
 	return s.captureUpdate(t, old, values, named, direct)
 }
@@ -71,7 +71,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		if direct && !s.running.inserts && !t.GeneratesKey {
 			s.moved[idOf(t, values, t.Key)] = true
 		}
-		return errors.Join(s.changes.remove(t, old, byNewKey), s.changes.insert(t, values))
+		return errors.Join(s.changes.remove(t, old, byNewKey), s.changes.insert(t, values, true))
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)
@@ -206,14 +206,13 @@ func (s *Scratch) endsReferences(edit *merge.Edit) (ends bool, err error) {
 	if edit.Verb != op.Insert || edit.Prior == merge.Absent {
 		return false, nil
 	}
-	t := s.catalog.Tables[edit.Table]
-	r := s.changes.latest[idOf(t, valuesOf(t, edit), t.Key)]
+	r := s.changes.rowOf(edit)
 	if !s.changes.isAnother(r) {
 		return false, nil
 	}
 	for _, child := range s.catalog.Tables {
 		for i := range child.ForeignKeys {
-			if child.ForeignKeys[i].Parent != t.ID {
+			if child.ForeignKeys[i].Parent != r.table.ID {
 				continue
 			}
 			_, hasStayed, err := s.findChildren(r, child, &child.ForeignKeys[i])

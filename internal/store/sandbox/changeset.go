@@ -55,7 +55,9 @@ type row struct {
 	existed  bool // the row showed when the transaction began
 	deleted  bool // it has been deleted since, with ON DELETE actions; a change of key is not that
 	moved    bool // a row has left this key for another since
+	movedIn  bool // a row has come to this key from another since
 	left     bool // it has been removed other than by REPLACE
+	vacated  bool // it has been removed in a way that, had the key stayed free, would be recorded as a delete
 	cascaded bool // only the deletes of its first parents have removed it, so the fold hides it as it was
 
 	// These describe the row as it was when the transaction began.
@@ -131,8 +133,10 @@ func (cs *changeSet) add(r *row) error {
 
 var errTooManyChanges = fmt.Errorf("%w: a transaction may write %d rows and %d MB; split it", op.ErrTooLarge, limit.Changes, limit.OpBytes>>20)
 
-func (cs *changeSet) insert(t *schema.Table, values []op.Value) error {
+// insert records a new row, or one that has come from another key.
+func (cs *changeSet) insert(t *schema.Table, values []op.Value, hasMoved bool) error {
 	r := cs.next(t, values, false)
+	r.movedIn = r.movedIn || hasMoved
 	if r.verb == op.Delete {
 		r.noteRecounts(r.held, values, func(int) setKind { return restated })
 	}
@@ -158,6 +162,7 @@ func (cs *changeSet) remove(t *schema.Table, old []op.Value, why removal) error 
 	r.deleted = r.deleted || why != byNewKey
 	r.moved = r.moved || why == byNewKey
 	r.left = r.left || why != byReplace
+	r.vacated = r.vacated || why != byReplace && !r.cascaded
 	r.verb, r.values, r.held = op.Delete, nil, countersOf(t, old)
 	return cs.add(r)
 }
@@ -186,12 +191,12 @@ func (cs *changeSet) followsFirstParent(r *row, values []op.Value) bool {
 }
 
 // isAnother reports whether an inserted row is not the one that had its key when the transaction began, saved again.
-// A delete and an insert are as good as a REPLACE, unless the table has children that outlast a REPLACE.
+// A delete and an insert are as good as a REPLACE, unless the row has come from another key, or the table has
+// children that outlast a REPLACE.
 func (cs *changeSet) isAnother(r *row) bool {
 	outlasts := func(fk schema.ForeignKey) bool { return fk.Parent == r.table.ID && fk.Plain() }
-	return r.moved || r.left && slices.ContainsFunc(cs.catalog.Tables, func(t *schema.Table) bool {
-		return slices.ContainsFunc(t.ForeignKeys, outlasts)
-	})
+	hasOutlasting := func(t *schema.Table) bool { return slices.ContainsFunc(t.ForeignKeys, outlasts) }
+	return r.moved || r.left && (r.movedIn || slices.ContainsFunc(cs.catalog.Tables, hasOutlasting))
 }
 
 // lostKeys lists the foreign keys whose parents, as the row first had them, have been deleted.
@@ -264,7 +269,7 @@ func (cs *changeSet) insertedCount(r *row, column int) op.Set {
 		return recount
 	case !r.existed:
 		return op.Set{Column: column, Add: true, Value: r.values[column]}
-	case cs.isAnother(r):
+	case r.movedIn || cs.isAnother(r):
 		return recount
 	}
 	return op.Set{Column: column, Add: true, Value: op.Int(r.values[column].Int() - r.firstCount(column))} // wrapping, as counters do
@@ -320,6 +325,57 @@ func (cs *changeSet) edits() (edits []merge.Edit) {
 		}
 	}
 	return edits
+}
+
+// editsBeforeCascades lists the updates to rows that a cascade has removed since. A concurrent
+// write, or a revocation, may bring such a row back.
+func (cs *changeSet) editsBeforeCascades() (edits []merge.Edit) {
+	for _, r := range cs.history {
+		wasUpdated := r.previous != nil && r.previous.verb == op.Update
+		if !r.cascaded || !wasUpdated || cs.latest[r.id] != r {
+			continue
+		}
+		edit := merge.Edit{Change: op.Change{Table: r.table.Number, Verb: op.Update, Key: r.id.key(), Sets: cs.updated(r.previous)}}
+		cs.unsetReusedParents(r.table, &edit)
+		if len(edit.Sets) > 0 {
+			edits = append(edits, edit)
+		}
+	}
+	return edits
+}
+
+// unsetReusedParents takes out of an update the cells that point at a key which the transaction has freed
+// and used again. The change would name the new parent, where its statement meant the old one.
+func (cs *changeSet) unsetReusedParents(t *schema.Table, edit *merge.Edit) {
+	values := valuesOf(t, edit)
+	for _, fk := range t.ForeignKeys {
+		parent := cs.latest[idOf(cs.catalog.TableByID(fk.Parent), values, fk.Columns)]
+		if parent == nil || parent.verb != op.Insert || !parent.deleted && !parent.moved {
+			continue
+		}
+		edit.Sets = slices.DeleteFunc(edit.Sets, func(set op.Set) bool {
+			return slices.ContainsFunc(fk.Columns, func(n int) bool { return t.Columns[n].Cell == t.Columns[set.Column].Cell })
+		})
+	}
+}
+
+// withDeletes puts a delete before each insert that ends the references to a vacated key. Only a delete
+// ends the earlier inserts that this device has not seen.
+func (cs *changeSet) withDeletes(edits []merge.Edit) []merge.Edit {
+	all := make([]merge.Edit, 0, len(edits))
+	for _, edit := range edits {
+		if edit.EndsReferences && cs.rowOf(&edit).vacated {
+			all = append(all, merge.Edit{Change: op.Change{Table: edit.Table, Verb: op.Delete, Key: edit.Key}})
+			edit.Prior, edit.EndsReferences = merge.Absent, false
+		}
+		all = append(all, edit)
+	}
+	return all
+}
+
+func (cs *changeSet) rowOf(edit *merge.Edit) *row {
+	t := cs.catalog.Tables[edit.Table]
+	return cs.latest[idOf(t, valuesOf(t, edit), t.Key)]
 }
 
 func (r *row) prior() merge.Prior {

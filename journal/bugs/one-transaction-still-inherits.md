@@ -1,0 +1,22 @@
+# one-transaction-still-inherits: a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
+
+**Status:** fixed. The tester's other case is part of [stale-insert-adds-up](stale-insert-adds-up.md), which is open.
+
+**Found by.** A tester of the fixes to rows, on real processes.
+
+**How it showed.** Two devices have each inserted the list `current`, or one has replaced it, and that one adds an item. Later the other, in one transaction, renames the list and inserts a new `current`. When they meet the item is in the new list.
+In two transactions it is not.
+
+In the other case, a device that is offline enters a line and a label under an order. Another deletes that order, and enters the order and the line again. The label shows under the new line.
+That differed between one transaction and several only under the fix of stale-insert-adds-up. Since that was undone, the label shows either way.
+
+**Cause.** The fix of [moved-key-inherits-children](moved-key-inherits-children.md) signed one insert, which ends only the writes that it has seen. A delete ends all earlier ones.
+
+**Fix.** The operation has a delete and then an insert of that row, as two transactions would. The format has always allowed that. Where only a cascade removed the row there is still no delete, as there would be none in two transactions.
+
+**Test.** `TestAVacatedKeyInheritsNoChildOfAnUnseenInsert` in netting_test.go. Three of its four races fail without the fix, and the last holds that a `REPLACE` is unchanged.
+
+**Cost.** The policies must allow that delete. Such a row takes two of a transaction's 10,000 changes, so one transaction can shift only 5,000 keys of a table that has a foreign key pointing at it.
+The change stream treats it as any delete: a device that updated the old row meanwhile is told that it was overwritten, even if its update is the later and so applies to the new row.
+
+**Attempts to break it.** None yet.
