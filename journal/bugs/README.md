@@ -453,9 +453,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [rsync-skips-pulse](rsync-skips-pulse.md): `rsync -r` from a backup that had kept its times was not noticed, and the key forked
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
-- [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert
 - [saved-back-count-goes-zero](saved-back-count-goes-zero.md): a row that is saved back by REPLACE loses its count if another device has replaced its parent †
-- [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert †
+- [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert
 - [scrub-starts-afresh](scrub-starts-afresh.md): a device that ran only briefly never checked the later part of a long log
 - [second-drop-overwrites-kept-work](second-drop-overwrites-kept-work.md): a second drop of a group overwrote the file in which the first had kept the only copy of a write †
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
