@@ -43,6 +43,23 @@ var mergingStories = []Story{
 		query:      "SELECT n FROM stock WHERE id = 'water'",
 		want:       "[[40]]",
 	}.play},
+	{"a row that moves onto a deleted key takes none of its additions", []int{67, 68}, clash{
+		schema:     stock,
+		setUp:      []string{"INSERT INTO stock VALUES ('new', 10), ('old', 10)"},
+		elsewhere:  "UPDATE stock SET n = n + 4 WHERE id = 'old'",
+		statements: []string{"DELETE FROM stock WHERE id = 'old'", "UPDATE stock SET id = 'old'", "UPDATE stock SET n = n + 1000"},
+		query:      "SELECT * FROM stock",
+		want:       "[[old 1010]]",
+	}.play},
+	{"an addition counts though its transaction deletes the row's former parent", []int{42, 67}, clash{
+		schema: `CREATE TABLE owners (id TEXT PRIMARY KEY);
+			CREATE TABLE stock (id TEXT PRIMARY KEY, owner TEXT REFERENCES owners ON DELETE CASCADE, n COUNTER);`,
+		setUp:      []string{"INSERT INTO owners VALUES ('ann'), ('cy')", "INSERT INTO stock VALUES ('water', 'ann', 10)"},
+		elsewhere:  "UPDATE stock SET owner = 'cy'",
+		statements: []string{"UPDATE stock SET n = n + 1000", "DELETE FROM owners WHERE id = 'ann'"},
+		query:      "SELECT * FROM stock",
+		want:       "[[water cy 1010]]",
+	}.play},
 }
 
 const stock = "CREATE TABLE stock (id TEXT PRIMARY KEY, n COUNTER);"
