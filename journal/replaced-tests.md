@@ -573,3 +573,20 @@ A tester who made none of these changes read their diffs. None is weaker. Only t
 | check/model/rows.go | A row shows only if some present insert is not stale | It follows the protocol for its app, and still demands exact rows. Only `assignments` has such a key, and that has no counter and no child. So the outside check does not try a stale insert's counts or children |
 | internal/store/sandbox/scratch_test.go | `TestChanges` expects `m=4` for `m+=4` | Right, and as exact. [schema.md](../docs/schema.md#counters) calls that `SET` a recount |
 | intent_test.go | A race may have several statements | As strict. No old race has the separator, and `Exec` is `Write` of one statement |
+
+## Changes that came with the fixes to stale inserts, drops and new columns
+
+A tester who made none of these changes read their diffs. The tests were not run again for this.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/node/speculation_test.go | The four waits have the 10 s of `after` again, except under the race detector | As strict as the original without the detector. **Still less strict with it:** there each wait may take a minute more. The limit is the product's, and is not promised for such a build |
+| drop_test.go | `TestADropSetsCancelledWorkAside` adds a write of the device's own, and drops twice | Stricter about a second drop. **Narrower** in that it no longer drops a group of which the device has only another's cancelled write. Setting work aside only where the device has written would now pass it |
+| drop_test.go | `TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo` no longer demands a refusal | Right, since the device now hands the write over. As strict about loss: the hub must have it as soon as the drop succeeds. Other tests still demand refusals |
+| drop_test.go | Two more ways of leaving a group out | As strict. The old two also import their own export, which adds nothing, and have the same assertions |
+| internal/store/tables/random_test.go, internal/testing/model/fold.go | The models reset new columns at an insert | Right: they had a rule that [broke a promise](bugs/reused-key-keeps-new-column.md). The comparison is still exact. The model in check/ did not get this rule |
+| The same, and check/model/rows.go | The models have the rule of stale inserts | As strict, with the same seeds and draws, and hidden rows are compared too. The fix's author wrote them, so they show that the fold follows the rule, and not that the rule is right |
+| bug_many_keys_row_inherits_test.go | The marked test moves a task | Stricter. Its old body is an ordinary test, word for word |
+| internal/store/sandbox/scratch_test.go, intent_test.go | A recount in a new row is expected as a recount; a race may have several statements | Right: the old line demanded an addition for `m = 4`. It is as exact |
+| theft_test.go, e2e/openapi/openapi_test.go | Exports are asked for with credentials; one more call | As strict. A key that shows no grant is now refused, which a test in groups_test.go demands |
+| internal/node/awareness_test.go, overwritten_test.go, internal/sync/wire/wire_test.go, check/liar | One more argument, more stories, three more messages | Only additions. An `Offer` also counts as naming operations, which is stricter |

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester repeated it with several writers, a grant, a change of schema and a full disk's error, and each that turned up had got a 500 or a 507, unless it had a request id. Such a write still gets a 503 and is saved, as before the fix (request-id-fsync-answered-503).

@@ -15,4 +15,4 @@ Links are judged again when the save ends. A peer's staged operations still coun
 
 **Cost.** A key that links during the fsync of its own grant is refused, and is then told to ask again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made each fsync slow and fail under a wider grant, a grant for every scope, a withdrawal and a join, and asked for an export meanwhile. Nothing leaked, and a grant whose slow fsync succeeded let its key read.

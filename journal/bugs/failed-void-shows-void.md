@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester failed the fsync, and then the rename, of two voids, repeated one, and killed the replica. The list was the same before and after, and only the ticket that it showed as open let anyone join.

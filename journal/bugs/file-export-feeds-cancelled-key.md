@@ -14,4 +14,4 @@
 
 **Cost.** Holdings have a new field. A device that holds nothing yet must get its first file from one that has its grant.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester asked a founder and another group's device for files for a puppet and two revoked volunteers, with their own credentials, none, other members' and junk. None got a later row, and a live volunteer who showed its credentials got the root and no other group.

@@ -14,4 +14,4 @@
 
 **Cost.** A synced replica that is idle writes that small file once a minute.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed a replica that had been synced and idle for 200 s, and the time went back by all of that, as before the fix. Nothing wakes an idle replica to write the file (idle-last-sync-still-stale).

@@ -21,4 +21,4 @@ It now takes 9 to 11 simulated seconds over five seeds, and 13 to 16 with 1,000 
 
 **Cost.** Such devices still link again for each 250 groups or so, and show the remaining grants again each time. On the simulator's phone line, whose uplink has 0.75 Mbit/s, 600 groups take 66 to 82 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester linked two volunteers of 40 and of 300 groups, one of whom had lost 5 or 12 of them without knowing. It learnt of every loss and had all other rows within 13 s, and got no row of a lost group.

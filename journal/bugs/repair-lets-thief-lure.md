@@ -17,4 +17,4 @@ In a file that is imported, they are those that come first at each fork, since a
 **Cost.** The log's marks have one more flag. A forked key that is restored from another device's export takes the branch which that device had first, and no longer the longest.
 So does one whose backup was made after a repair that brought its write back behind the thief's. A device that has only its key has no record of its branch, and still takes the longest.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that it holds through repeated, killed and file-fed repairs and a restore from the device's own export, but not after a drop of the group, or if the device links before it imports its backup (drop-lets-thief-lure). The fix has also caused two bugs: its flag makes an earlier build's log read as damaged (recall-flag-spoils-old-logs), and a restore from a hub's export cancelled five writes that the old rule kept (restore-takes-thiefs-first-branch).

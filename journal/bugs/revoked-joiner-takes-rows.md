@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester cut the join and then only voided the ticket, or only revoked the key, and killed the inviter before the next try. No rows moved, and with neither they did.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester dropped a group six times, with a kill and a new fetch after each, while three members' writes were cancelled in turn. The files that were set aside brought all three back.

@@ -18,4 +18,4 @@ Its cause is then exactly what it would be if the two had been sent one after th
 **Cost.** Such a transaction runs twice and waits for one more fsync, as do those behind it. That is an insert of a row which is hidden, or of a used key whose row or parent an earlier write of the same save has changed.
 The operations of one transaction that also changes the schema still take one another for granted. Only a sole founder can write one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced 45 cascades of two levels against inserts of their rows, beside five busy clients, with and without groups, request ids and slow statements. Once the deletes were cancelled every row had its whole count, and no transaction had counted twice.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester compared 14 shapes of trigger with SQLite, among them nested ones and `WHEN` clauses. Each agreed or was refused, except that the count is still the outer one after a trigger's write to a view that matches nothing (trigger-changes-after-view).
