@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -303,7 +304,7 @@ func TestACauseThatNamesAnotherGroupSplitsNoReplicas(t *testing.T) {
 
 // A command without serve opens the folder offline, and follows every group. It must not take what it has of south for all of it.
 func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T) {
-	for _, how := range []string{"dropped", "left out", "dropped and restored", "dropped and met by a newcomer"} {
+	for _, how := range []string{"dropped", "left out", "dropped and restored", "dropped and met by a newcomer", "dropped and met by a newcomer twice"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -331,7 +332,7 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 			}
 			founder = c.open(dir, tidewatch.Options{Offline: true})
 			must(founder.Import(t.Context(), &backup, 0, nil))
-			if how == "dropped and met by a newcomer" {
+			if strings.Contains(how, "newcomer") {
 				newcomer := c.open(t.TempDir(), tidewatch.Options{Offline: true})
 				must(founder.Grant(t.Context(), tidewatch.Grant{Key: newcomer.Key(), Role: "lead", Scope: "*"}))
 				carry(t, founder, newcomer)
@@ -340,6 +341,19 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 					rows := tasksOf(t, founder)
 					return rows.Synced && len(rows.UnsyncedGroups) == 0
 				})
+				if strings.HasSuffix(how, "twice") {
+					later := *must(addTask(t, newcomer, "south", "later")).Op
+					awaitOp(t, founder, later)
+					founder = c.onlyNorth(founder, dir, newcomer)
+					eventually(t, "south is dropped again", func() bool { return founder.DropGroup(t.Context(), "south") == nil })
+					must(0, founder.Close())
+					founder = c.open(dir, tidewatch.Options{Peers: must(newcomer.Status()).Addrs})
+					awaitOp(t, founder, later)
+					eventually(t, "south counts as synced again", func() bool {
+						rows := tasksOf(t, founder)
+						return rows.Synced && len(rows.UnsyncedGroups) == 0
+					})
+				}
 			}
 			changes := []string{
 				`ALTER TABLE tasks ADD kind AS (title ->> 'kind')`,
@@ -363,7 +377,12 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 }
 
 // The hub has revoked the writer without having seen the write, so only the laptop has it, cancelled.
-func TestADropSetsCancelledWorkAside(t *testing.T) {
+func TestADropSetsCancelledWorkAside(t *testing.T) { dropCancelledWork(t, false) }
+
+// The second drop has the same last operation to set aside, and not the cancelled one.
+func TestASecondDropKeepsWhatTheFirstSetAside(t *testing.T) { dropCancelledWork(t, true) }
+
+func dropCancelledWork(t *testing.T, isDroppedTwice bool) {
 	c := newCounty(t)
 	laptop, dir := c.enrol("lead", "*")
 	writer, _ := c.enrol("volunteer", "south")
@@ -373,14 +392,18 @@ func TestADropSetsCancelledWorkAside(t *testing.T) {
 	carry(t, writer, laptop)
 	must(c.hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: writer.Key()}}))
 	carry(t, c.hub, laptop)
-	own := *must(addTask(t, laptop, "south", "own")).Op
-	for range 2 { // The second drop has the same last operation to set aside, and not the cancelled one.
+	drop := func() {
 		laptop = c.onlyNorth(laptop, dir, c.hub)
 		eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	}
+	if isDroppedTwice {
+		own := *must(addTask(t, laptop, "south", "own")).Op
+		drop()
 		must(0, laptop.Close())
 		laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
 		awaitOp(t, laptop, own)
 	}
+	drop()
 
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "dropped.*.ops"))) {
 		must(c.hub.Import(t.Context(), bytes.NewReader(must(os.ReadFile(path))), 0, nil))

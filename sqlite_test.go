@@ -506,3 +506,16 @@ func TestChangesInATriggerCountsItsOwnStatementThatChangedNothing(t *testing.T) 
 		t.Errorf("a query gives %v for total_changes()", rows.Rows)
 	}
 }
+
+func TestChangesInATriggerCountsItsWriteToAView(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE sales (item TEXT); CREATE TABLE totals (item TEXT PRIMARY KEY, n INTEGER);
+		CREATE VIEW shown AS SELECT * FROM totals;
+		CREATE TRIGGER through INSTEAD OF UPDATE ON shown BEGIN UPDATE totals SET n = new.n WHERE item = old.item; END;
+		CREATE TRIGGER tally AFTER INSERT ON sales BEGIN
+			UPDATE shown SET n = n + 1 WHERE item = new.item;
+			INSERT INTO totals SELECT new.item, 1 WHERE changes() = 0 AND total_changes() >= 0;
+		END`)
+	must(db.Exec(t.Context(), `INSERT INTO sales VALUES ('a')`))
+	wantRows(t, `[["a" 1]]`, must(db.Query(t.Context(), `SELECT * FROM totals`)))
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"time"
 
@@ -45,10 +46,15 @@ func retrying[In retriable](s *server, f func(*http.Request, In) (any, error)) f
 			return out, refusal
 		}
 		first, found, err := s.db.Answered(r.Context(), in.retryID())
-		if !found {
-			return nil, cmp.Or(err, refusal)
+		// The failure of a save allows for its turning up. That of the search must not hide it.
+		mayBeSaved := errors.Is(refusal, tidewatch.ErrInternal) || errors.Is(refusal, tidewatch.ErrDiskFull)
+		switch {
+		case found:
+			return in.answer(first), nil
+		case mayBeSaved:
+			return nil, refusal
 		}
-		return in.answer(first), nil
+		return nil, cmp.Or(err, refusal)
 	}
 }
 

@@ -90,7 +90,9 @@ func (n *Node) retract(ctx context.Context, group string) error {
 	if !slices.Contains(n.peers.dropped, group) {
 		n.peers.dropped = append(n.peers.dropped, group)
 	}
-	n.peers.droppedAt[group] = heads
+	// The heads of an earlier drop that are back are now ancestors of these, or leftovers. The others are still owed.
+	owed := slices.DeleteFunc(slices.Clone(n.peers.droppedAt[group]), func(id op.ID) bool { return n.history.Find(id) != 0 })
+	n.peers.droppedAt[group] = append(owed, heads...)
 	if chain, found := n.history.AuthorIn(n.key, group); found {
 		n.peers.ownDropped[group] = max(n.peers.ownDropped[group], n.history.Top(chain))
 	}

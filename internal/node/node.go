@@ -90,6 +90,7 @@ type Config struct {
 	AfterOwnSave  func() // see oplog.Options
 	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
+	syncSaveGap   time.Duration // in place of lastSyncSaveGap, for a test
 	rebuildTables bool
 	leaf          bool // as SetLeaf last said
 	inviter       []transport.Addr

@@ -461,10 +461,6 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	if w.newAcks && now.Sub(w.savedAt) > limit.AckSaveGap {
 		w.unsaid = true
 	}
-	// A device that is killed would otherwise say that it was last synced when its peers last changed.
-	if now.Sub(w.savedAt) > lastSyncSaveGap && n.synced() {
-		w.unsaid = true
-	}
 }
 
 func (n *Node) holding() holding {
@@ -510,6 +506,7 @@ func (n *Node) rememberPeers() {
 		if failures == 0 {
 			select {
 			case <-n.peers.saving:
+			case <-time.After(cmp.Or(n.config.syncSaveGap, lastSyncSaveGap)): // Nothing is written unless it is synced.
 			case <-n.life.Done():
 			}
 		}

@@ -10,7 +10,7 @@
 
 **Fix.** It is named by a hash of all its operations.
 
-**Test.** `TestADropSetsCancelledWorkAside` in drop_test.go now drops twice, and fails without the fix. The tester's script passes.
+**Test.** `TestASecondDropKeepsWhatTheFirstSetAside` in drop_test.go, which fails without the fix. The tester's script passes.
 
 **Cost.** None known.
 

@@ -38,6 +38,8 @@ type update struct {
 	fedBack []int
 	// deletes says that the statement is a DELETE. Any other removes rows only by replacing them.
 	deletes bool
+	// writes says that the statement, which is a trigger's, is no SELECT.
+	writes bool
 }
 
 // A frame is a statement that is running: the client's, or one in a trigger.
@@ -50,7 +52,7 @@ type frame struct {
 	depth int
 	// replaced has the rows that it has deleted since its last insert, if it has counters in fedBack.
 	replaced [][]op.Value
-	// followsWrite says that an earlier statement of its trigger has written to a table, or has tried to.
+	// followsWrite says that an earlier statement of its trigger is a write, even one that changed nothing.
 	followsWrite bool
 }
 
@@ -84,7 +86,7 @@ func (s *callStack) step(p *plan, trigger string, statement int) {
 		*s = (*s)[:i]
 	}
 	if body := p.inTriggers[trigger]; statement >= 0 && statement < len(body) {
-		followsWrite := slices.ContainsFunc(body[:statement], func(u update) bool { return u.table != nil })
+		followsWrite := slices.ContainsFunc(body[:statement], func(u update) bool { return u.writes })
 		*s = append(*s, frame{trigger: trigger, update: body[statement], depth: -1, followsWrite: followsWrite})
 	}
 }

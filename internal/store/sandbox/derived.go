@@ -224,6 +224,7 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 		if err != nil {
 			return fmt.Errorf("in the trigger %s: %w", w.trigger.Name, err)
 		}
+		u.writes = IsWrite(w.sql)
 		p.inTriggers[w.trigger.Name] = append(p.inTriggers[w.trigger.Name], u)
 		p.replaces = p.replaces || w.replaces
 	}

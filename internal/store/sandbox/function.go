@@ -179,7 +179,9 @@ func (c *conn) changes() (op.Value, error) {
 }
 
 func (c *conn) totalChanges() (op.Value, error) {
-	if c.tally.untotalled {
+	// A trigger counts from the start of the request, or its table could not be written at all.
+	isInTrigger := c.scratch != nil && len(c.scratch.frames) > 1
+	if c.tally.untotalled && !isInTrigger {
 		return op.Value{}, fmt.Errorf("%w: total_changes() has no value, since requests share no connection", ErrSyntax)
 	}
 	return op.Int(c.tally.TotalChanges + c.changedSinceStart()), nil
