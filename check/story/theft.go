@@ -20,7 +20,7 @@ var theftStories = []Story{
 	{"a thousand shelters that were deleted one by one are loaded again", []int{59, 69}, reloadedShelters},
 	{"a key reads nothing while one revocation takes over from another", []int{130}, repeatedRevocation},
 	{"two devices that were reinstated sync with each other", []int{8, 87}, bothReinstated},
-	{"the default cut keeps work that another revocation cancels for now", []int{86, 87}, mendedCut},
+	{"no cut silently drops work that another revocation cancels for now", []int{86, 87}, mendedCut},
 }
 
 const relief = `
@@ -253,6 +253,7 @@ func bothReinstated(s *stage) {
 }
 
 // mendedCut replaces a cut that was too tight in the safe order, so that the key is never let back in.
+// The default cut must be refused, since it would leave the cancelled work out, and a cut at the present must keep that.
 func mendedCut(s *stage) {
 	founder := s.found(relief)
 	vera := founder.enrol("vera", "volunteer", "north")
@@ -261,7 +262,10 @@ func mendedCut(s *stage) {
 	founder.take(vera)
 	tight := lead.revoke(vera, "")
 	founder.take(lead)
-	founder.call("POST /v1/revocations", object{"key": vera.key})
+	before := founder.status().text("position")
+	founder.refuses("409 constraint", "POST /v1/revocations", object{"key": vera.key})
+	require(founder.status().text("position") == before, "a revocation that was refused has saved something")
+	founder.call("POST /v1/revocations", object{"key": vera.key, "since": time.Now().Format(time.RFC3339Nano)})
 	founder.call("DELETE /v1/revocations/"+tight, nil)
 	s.agree(founder, lead)
 	lead.expect("SELECT id FROM shifts", "[[monday]]")
