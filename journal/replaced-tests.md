@@ -590,3 +590,13 @@ A tester who made none of these changes read their diffs. The tests were not run
 | internal/store/sandbox/scratch_test.go, intent_test.go | A recount in a new row is expected as a recount; a race may have several statements | Right: the old line demanded an addition for `m = 4`. It is as exact |
 | theft_test.go, e2e/openapi/openapi_test.go | Exports are asked for with credentials; one more call | As strict. A key that shows no grant is now refused, which a test in groups_test.go demands |
 | internal/node/awareness_test.go, overwritten_test.go, internal/sync/wire/wire_test.go, check/liar | One more argument, more stories, three more messages | Only additions. An `Offer` also counts as naming operations, which is stricter |
+## The fixes to the clients and to streams
+
+A tester who made none of these changes read the diffs of f0857b20, ffd25df7, b7931150, c01b1ac5, a1cc232d and cd24bcc0. The tests were not run again for this.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/node/awareness_test.go | `TestAwarenessIsBoundedWhenParentsAreOld` gives `newOverwriteWatch` one more `nil` | As strict. No step or assertion changed |
+| overwritten_test.go | `TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother` gains the story "a winner in between" | Stricter. The other stories and the assertions are as they were |
+
+All else that those commits did to tests is an addition.

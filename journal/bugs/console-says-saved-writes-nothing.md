@@ -14,4 +14,4 @@
 
 **Cost.** A statement that is run again after another has succeeded is a new write, even if it was meant as a retry.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester lost the answer to `SET n = n + 5`, ran a statement that wrote no row, and ran the first again: it said "Saved" and added 5 a second time, which the build before the fix did not. With a failing statement in between, it was saved once and said so.

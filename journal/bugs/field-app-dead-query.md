@@ -14,4 +14,4 @@
 
 **Cost.** A query that keeps failing runs every 5 to 10 s. A list that is too large is still not current until the thief is revoked.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester stopped the replica seven times under the open app, and its list never went blank. A list that is too large was not tried again.

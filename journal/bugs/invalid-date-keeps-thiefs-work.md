@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave an invalid date to `revoke`, `dryRun`, `replace`, a named parameter and a live query: each was refused, and other subscriptions went on. A caller who turns it into `null` first still gets the default cut.

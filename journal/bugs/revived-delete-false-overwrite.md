@@ -14,4 +14,4 @@
 
 **Cost.** A flush of the tables and a read of one row's history, when a delete meets a later update of this device's.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried a late delete on an open stream and in replays after a rebuild, an added column, a rename and on a full disk, which held, though with 2,000 such rows a replay took 8 s in place of 0.06 s. Once the table is dropped a replay names the delete again, and, as before the fix, a replay that is broken off after a withdrawal and resumed loses a real overwrite by the revived write.
