@@ -92,6 +92,7 @@ func runSQL(page *browser.Tab, statement, said string) {
 	page.See(said)
 }
 
+// The page cannot tell a retry from a new write with the same text, so it must not give a plain "Saved".
 func TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite(t *testing.T) {
 	page := browser.New(t)
 	r := found(t, `CREATE TABLE shelters (id INTEGER PRIMARY KEY, closed INTEGER)`)
@@ -100,6 +101,8 @@ func TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite(t *testing.T) {
 	loseAnAnswer(page)
 	runSQL(page, "UPDATE shelters SET closed = 1", "does not answer")
 	runSQL(page, "UPDATE shelters SET closed = 0", "Saved: 1 row")
+	runSQL(page, "UPDATE shelters SET closed = 1", "nothing more was written now")
+	page.SeeNo("Saved: 1 row")
 	runSQL(page, "UPDATE shelters SET closed = 1", "Saved: 1 row")
 	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT closed FROM shelters`)).Rows); got != "[[1]]" {
 		t.Errorf("the page says that the shelter is closed, and the table has %s", got)
@@ -119,5 +122,21 @@ func TestTheSQLBoxSaysWhenItRepeatsAnEarlierTry(t *testing.T) {
 	runSQL(page, "UPDATE shelters SET closed = 1", "Saved: 1 row")
 	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT closed FROM shelters`)).Rows); got != "[[1]]" {
 		t.Errorf("the page says that the shelter is closed, and the table has %s", got)
+	}
+}
+
+func TestTheSQLBoxSavesARetryOnceWhateverRanInBetween(t *testing.T) {
+	const add = "UPDATE supplies SET quantity = quantity + 5"
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE supplies (item TEXT PRIMARY KEY, quantity COUNTER, note TEXT)`)
+	r.exec(`INSERT INTO supplies (item, quantity) VALUES ('cots', 0)`)
+	page.Open(r.link()).Press("SQL")
+	loseAnAnswer(page)
+	runSQL(page, add, "does not answer")
+	runSQL(page, "UPDATE supplies SET note = 'folding'", "Saved: 1 row")
+	runSQL(page, "DELETE FROM supplies WHERE item = 'none'", "No row was written")
+	runSQL(page, add, "as operation")
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT quantity FROM supplies`)).Rows); got != "[[5]]" {
+		t.Errorf("5 were added to 0, and the table has %s", got)
 	}
 }

@@ -8,10 +8,10 @@
 
 **Cause.** The page kept the request id of an unanswered write, by its text, for as long as it was open.
 
-**Fix.** A form forgets its unanswered ids once any of its writes has succeeded. It cannot know of a write made elsewhere meanwhile, so the SQL box says when it has sent an earlier id, and that nothing more may have been written.
+**Fix.** The SQL box says when it has sent an earlier id, that nothing more may have been written, and how to write anew. At first a form also forgot its unanswered ids after any success, which caused [console-retry-adds-twice](console-retry-adds-twice.md) and was undone.
 
 **Test.** `TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite` and `TestTheSQLBoxSaysWhenItRepeatsAnEarlierTry`, in e2e/console.
 
-**Cost.** A statement that is run again after another has succeeded is a new write, even if it was meant as a retry.
+**Cost.** The user must read that notice, and run the statement once more.
 
 **Attempts to break it.** A tester lost the answer to `SET n = n + 5`, ran a statement that wrote no row, and ran the first again: it said "Saved" and added 5 a second time, which the build before the fix did not. With a failing statement in between, it was saved once and said so.

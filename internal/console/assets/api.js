@@ -79,7 +79,7 @@ export const mayHaveSaved = ["unreachable", "internal", "disk_full"];
 /**
  * writer returns a function that posts the writes of one form to path. A write that may have been saved
  * keeps its request id, so that sending it again saves it once, and the answer then has `repeated` set.
- * Once any write has succeeded the user has moved on, and the same text is a new write.
+ * The same text may also be meant as a new write, so a caller that stays open must tell the user of that.
  */
 export function writer(path) {
   const unanswered = new Map(); // the request ids, by the bodies that were sent under them
@@ -91,7 +91,7 @@ export function writer(path) {
       if (!repeated && !mayHaveSaved.includes(error.code)) unanswered.delete(text);
       throw error;
     });
-    unanswered.clear();
+    unanswered.delete(text);
     return { ...answer, repeated };
   };
 }
