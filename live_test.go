@@ -1,6 +1,8 @@
 package tidewatch_test
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -30,4 +32,26 @@ func TestALiveQueryOutlastsAWaitForOtherQueries(t *testing.T) {
 		wantRows(t, "[[100000]]", update.Answer)
 		break
 	}
+}
+
+// There are more than twice as many as may run at once, so that some are always waiting for a turn.
+func TestLiveQueriesThatAreTooSlowAllFail(t *testing.T) {
+	const endless = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n`
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	defer time.AfterFunc(10*limit.StatementTime, giveUp).Stop()
+	var subscribers sync.WaitGroup
+	for i := range 2*limit.Queries + 4 {
+		subscribers.Go(func() {
+			var last error
+			for _, last = range db.Subscribe(ctx, tidewatch.Query{SQL: endless}) {
+			}
+			if !errors.Is(last, tidewatch.ErrTimeout) || ctx.Err() != nil {
+				t.Errorf("query %d was never refused, and ended with %v", i, last)
+			}
+		})
+		time.Sleep(200 * time.Millisecond) // so that they do not all run out of time together
+	}
+	subscribers.Wait()
 }

@@ -23,6 +23,8 @@ type Query struct {
 	After    []op.ID
 	Stale    bool
 	At, From []op.ID
+
+	isLive bool // It is a Subscription's.
 }
 
 func (q *Query) past() bool { return len(q.At)+len(q.From) > 0 }
@@ -80,12 +82,7 @@ func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapsh
 		return Rows{}, nil, err
 	}
 	defer snapshot.Release()
-	var result sandbox.Result
-	var reads sandbox.Reads
-	err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
-		result, reads, err = snapshot.Query(ctx, q.Statement)
-		return err
-	})
+	result, reads, err := q.timedOn(ctx, snapshot)
 	if err != nil {
 		return Rows{}, nil, err
 	}
@@ -101,6 +98,29 @@ func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapsh
 		}
 		return q.past() || s.Affects(reads)
 	}, nil
+}
+
+// timedOn runs q under its time limit. A live query's time starts with its turn, so that a wait for
+// other queries cannot end it. That wait has a limit of its own, since it holds the snapshot.
+func (q *Query) timedOn(ctx context.Context, snapshot *replica.Snapshot) (result sandbox.Result, reads sandbox.Reads, err error) {
+	query := snapshot.Query
+	if q.isLive {
+		var endTurn func()
+		err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
+			endTurn, err = snapshot.AwaitTurn(ctx)
+			return err
+		})
+		if err != nil {
+			return result, reads, err
+		}
+		defer endTurn()
+		query = snapshot.QueryInTurn
+	}
+	err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
+		result, reads, err = query(ctx, q.Statement)
+		return err
+	})
+	return result, reads, err
 }
 
 func (n *Node) synced() bool { return n.coverage().Synced }
@@ -161,6 +181,7 @@ type Subscription struct {
 
 // Subscribe makes a live query. The caller must Close it.
 func (n *Node) Subscribe(q Query) *Subscription {
+	q.isLive = true
 	return &Subscription{node: n, query: q, share: n.liveAnswers.Share()}
 }
 
@@ -200,7 +221,7 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			}
 			last, began := s.last, time.Now()
 			s.last, s.outdated, err = n.run(ctx, &s.query)
-			for errors.Is(err, sandbox.ErrCrowded) && ctx.Err() == nil { // It has not had its whole time.
+			for errors.Is(err, sandbox.ErrCrowded) && ctx.Err() == nil { // It has not run yet.
 				began = time.Now()
 				s.last, s.outdated, err = n.run(ctx, &s.query)
 			}

@@ -112,8 +112,23 @@ func (d *sqlDevice) Conflicts(ctx context.Context, table schema.TableID, visit f
 // Query runs a SELECT. One that asks who wrote a row, or which rows are hidden, fails with
 // tables.ErrUnflushed unless s comes from Flush.
 func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
+	end, err := s.AwaitTurn(ctx)
+	if err != nil {
+		return sandbox.Result{}, sandbox.Reads{}, err
+	}
+	defer end()
+	return s.QueryInTurn(ctx, st)
+}
+
+// AwaitTurn waits until another query may run. The caller must end the turn.
+func (s *Snapshot) AwaitTurn(ctx context.Context) (end func(), err error) {
+	return s.box.AwaitTurn(ctx)
+}
+
+// QueryInTurn is Query for a caller that has a turn.
+func (s *Snapshot) QueryInTurn(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
 	d := &sqlDevice{snapshot: s}
-	result, reads, err := s.box.Query(ctx, d.version(), st)
+	result, reads, err := s.box.QueryInTurn(ctx, d.version(), st)
 	if d.finder != nil {
 		d.finder.Close()
 	}

@@ -131,24 +131,29 @@ func (b *Box) Close() {
 
 // Query runs a SELECT or a PRAGMA on a version that the caller holds.
 func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
-	hasWaited := len(b.turns) == cap(b.turns)
-	select {
-	case b.turns <- struct{}{}:
-		defer func() { <-b.turns }()
-	case <-ctx.Done():
-		return Result{}, Reads{}, fmt.Errorf("%w: %w", ErrCrowded, ctx.Err())
+	end, err := b.AwaitTurn(ctx)
+	if err != nil {
+		return Result{}, Reads{}, err
 	}
-	result, reads, err := b.queryInTurn(ctx, v, st)
-	if hasWaited && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
-		err = fmt.Errorf("%w, %w", ErrCrowded, err)
-	}
-	return result, reads, err
+	defer end()
+	return b.QueryInTurn(ctx, v, st)
 }
 
-// ErrCrowded comes with the context's error if a query spent some of its time waiting for a turn.
+// AwaitTurn waits until another query may run. The caller must end the turn.
+func (b *Box) AwaitTurn(ctx context.Context) (end func(), err error) {
+	select {
+	case b.turns <- struct{}{}:
+		return func() { <-b.turns }, nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrCrowded, ctx.Err())
+	}
+}
+
+// ErrCrowded comes with the context's error if a query never had its turn.
 var ErrCrowded = errors.New("after waiting for other queries")
 
-func (b *Box) queryInTurn(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
+// QueryInTurn is Query for a caller that has a turn.
+func (b *Box) QueryInTurn(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
 	if asksForOutline(v.Catalog, st.SQL) {
 		var result Result
 		err := b.describeSchema(ctx, v, st, &result)
