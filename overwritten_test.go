@@ -374,3 +374,106 @@ func TestAWriterHearsOfNoOverwriteThatNeverShowed(t *testing.T) {
 		})
 	}
 }
+
+// aRevivedDelete has a delete cancelled, the row updated by me, and the delete revived. Other operations come between
+// the last two steps and after them. It returns me, the overwrite, and the position of the revival.
+func aRevivedDelete(t *testing.T, onceCancelled func(me *tidewatch.DB)) (me *tidewatch.DB, want [2]tidewatch.ID, revival int64) {
+	ctx := t.Context()
+	me, other := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	revokeAStranger := func() {
+		device := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(me.Status()).DB, Offline: true}))
+		defer device.Close()
+		stranger := device.Key()
+		must(me.Grant(ctx, tidewatch.Grant{Key: stranger, Role: "member", Scope: "*"}))
+		must(me.Revoke(ctx, tidewatch.Revocation{Key: stranger}))
+	}
+	winner := must(other.Exec(ctx, `DELETE FROM t`)).Op
+	carry(t, other, me)
+	revocation := must(me.Revoke(ctx, tidewatch.Revocation{Key: other.Key(), KeepNone: true})).Op
+	onceCancelled(me)
+	mine := must(me.Exec(ctx, `UPDATE t SET a = 'x'`)).Op
+	revokeAStranger()
+	must(me.Do(ctx, tidewatch.Action{Withdraw: revocation}))
+	revival = must(me.Status()).Position
+	revokeAStranger()
+	must(me.Exec(ctx, `INSERT INTO t (id) VALUES ('l')`))
+	return me, [2]tidewatch.ID{*mine, *winner}, revival
+}
+
+// Were it told any later, a reader who broke off in between would never hear of it.
+func TestAReplayTellsOfAnOverwriteWhereItsWinnerWasRevived(t *testing.T) {
+	me, want, revival := aRevivedDelete(t, func(*tidewatch.DB) {})
+	end := must(me.Status()).Position
+	for after := range revival {
+		var told []int64
+		for batch, err := range me.Changes(t.Context(), after) {
+			for _, c := range must(batch, err) {
+				if c.Overwritten && want == [2]tidewatch.ID{c.Op, c.By} {
+					told = append(told, c.Position)
+				}
+			}
+			if len(batch) > 0 && batch[len(batch)-1].Position == end {
+				break
+			}
+		}
+		if !slices.Equal(told, []int64{revival}) {
+			t.Errorf("a replay from %d told of it at %v, want %d", after, told, revival)
+		}
+	}
+}
+
+func TestASlowReaderHearsOfAnOverwriteByARevivedWrite(t *testing.T) {
+	var stream *openStream
+	_, want, _ := aRevivedDelete(t, func(me *tidewatch.DB) { stream = newOpenStream(t, me) })
+	stream.catchUp()
+	if !slices.Equal(stream.heard, [][2]tidewatch.ID{want}) {
+		t.Errorf("heard of %v, want %v", stream.heard, want)
+	}
+}
+
+// One delete is of an earlier row, and the other beats an update. Both come late.
+func TestAReplayTellsTheSameOnceTheTableIsDropped(t *testing.T) {
+	ctx := t.Context()
+	me, other := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k'), ('l')`)
+	must(other.Exec(ctx, `DELETE FROM t WHERE id = 'k'`))
+	winner := must(other.Exec(ctx, `DELETE FROM t WHERE id = 'l'`)).Op
+	time.Sleep(5 * time.Millisecond) // so that the clocks tell the writes apart
+	must(me.Exec(ctx, `DELETE FROM t WHERE id = 'k'`))
+	must(me.Exec(ctx, `INSERT INTO t (id) VALUES ('k')`))
+	must(me.Exec(ctx, `UPDATE t SET a = 'x' WHERE id = 'k'`))
+	mine := must(me.Exec(ctx, `UPDATE t SET a = 'x' WHERE id = 'l'`)).Op
+	carry(t, other, me)
+	want := [][2]tidewatch.ID{{*mine, *winner}}
+	if heard := overwrites(t, me, 0); !slices.Equal(heard, want) {
+		t.Fatalf("before the drop: heard of %v, want %v", heard, want)
+	}
+	must(me.Exec(ctx, `DROP TABLE t`))
+	if heard := overwrites(t, me, 0); !slices.Equal(heard, want) {
+		t.Errorf("heard of %v, want %v", heard, want)
+	}
+}
+
+// The row is gone before the first delete is revived, so that one overwrites nothing.
+func TestAResumedStreamNamesNoRevivedWriteThatCameTooLate(t *testing.T) {
+	ctx := t.Context()
+	me, other := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	third := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(me.Status()).DB, Offline: true}))
+	defer third.Close()
+	must(me.Grant(ctx, tidewatch.Grant{Key: third.Key(), Role: "member", Scope: "*"}))
+	carry(t, me, third)
+	must(0, third.Ready(ctx))
+	must(other.Exec(ctx, `DELETE FROM t`))
+	carry(t, other, me)
+	revocation := must(me.Revoke(ctx, tidewatch.Revocation{Key: other.Key(), KeepNone: true})).Op
+	mine := must(me.Exec(ctx, `UPDATE t SET a = 'x'`)).Op
+	winner := must(third.Exec(ctx, `DELETE FROM t`)).Op
+	carry(t, third, me)
+	beaten := must(me.Status()).Position
+	must(me.Do(ctx, tidewatch.Action{Withdraw: revocation}))
+	want := [][2]tidewatch.ID{{*mine, *winner}}
+	for after := range beaten {
+		if heard := overwrites(t, me, after); !slices.Equal(heard, want) {
+			t.Errorf("a replay from %d told of %v, want %v", after, heard, want)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (c *Cursor) addBookmarks() error {
 	if err := log.Err(); err != nil {
 		return err
 	}
-	hasMore := c.told >= c.newsAt && len(c.rejudged)+len(c.news) > 0
+	hasMore := c.owesNews()
 	for i := range c.batch {
 		line := &c.batch[i]
 		isLast := !hasMore

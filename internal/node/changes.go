@@ -41,13 +41,18 @@ type Cursor struct {
 	rejudged []replica.Pos
 	news     []Change
 	newsAt   replica.Pos
-	// revived is the live operations that were cancelled for a time, in the part of the log that a replay covers.
-	revived []replica.Pos
-	// foretold is the overwrites by those that are among the news.
-	foretold  map[overwrite]bool
+	// revivals is those that lie between told and the goal, in order.
+	revivals  []revival
 	batch     []Change
 	watch     *overwriteWatch
 	cancelled bitmap.Set // as the reader will have it, on reaching to
+}
+
+// A revival is a place in the log at which some operations that had been cancelled became live. What they
+// overwrite is told there, since a stream that is resumed from any later place does not look for it.
+type revival struct {
+	at  replica.Pos
+	ops []replica.Pos
 }
 
 // Changes makes a cursor that starts after a bookmark.
@@ -67,7 +72,7 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 			if err := c.node.follow(ctx, func(s *replica.Snapshot) bool { return s.Position() > c.told }); err != nil {
 				return nil, err
 			}
-			if err := c.aim(); err != nil {
+			if err := c.aim(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -92,7 +97,7 @@ func (c *Cursor) begin(ctx context.Context) error {
 	c.to.Release()
 	c.told, c.cancelled = replica.Pos(c.after.Position), c.to.View().Cancelled
 	var rejudged []replica.Pos
-	rejudged, c.revived, err = c.rejudgedSince(ctx)
+	rejudged, c.revivals, err = c.rejudgedSince(ctx)
 	if err != nil || c.told == 0 {
 		return err
 	}
@@ -139,16 +144,9 @@ func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 
 	rewound, found, err := c.watch.reconsider(c.to.Log(), c.to.View(), rejudged, c.ownTips, c.told)
 	c.watch = rewound
-	c.foretold = map[overwrite]bool{}
 	for _, o := range found {
 		c.news = append(c.news, c.lineOf(o, c.newsAt))
-		if o.by < o.own {
-			c.foretold[o] = true
-			c.revived = append(c.revived, o.by)
-		}
 	}
-	slices.Sort(c.revived)
-	c.revived = slices.Compact(c.revived)
 	return err
 }
 
@@ -177,15 +175,13 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 			c.batch = append(c.batch, c.lineOf(o, c.told))
 		}
 	}
-	if err == nil && len(c.revived) > 0 && c.told >= c.to.Position() {
+	if err == nil && c.isAtRevival() && !c.owesNews() {
 		var late []overwrite
-		c.watch, late, err = c.watch.takeRevived(c.revived, c.ownTips)
+		c.watch, late, err = c.watch.takeRevived(c.revivals[0].ops, c.ownTips)
 		for _, o := range late {
-			if !c.foretold[o] {
-				c.batch = append(c.batch, c.lineOf(o, c.told))
-			}
+			c.batch = append(c.batch, c.lineOf(o, c.told))
 		}
-		c.revived, c.foretold = nil, nil
+		c.revivals = c.revivals[1:]
 	}
 	if len(found) > 0 {
 		slices.SortStableFunc(c.batch, func(a, b Change) int { return cmp.Compare(a.Position, b.Position) })
@@ -194,12 +190,26 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 }
 
 // aim moves the goal to the latest snapshot.
-func (c *Cursor) aim() error {
+func (c *Cursor) aim(ctx context.Context) (err error) {
 	c.to = c.node.shown.current()
 	c.to.Release()
 	before := c.cancelled
 	c.cancelled = c.to.View().Cancelled
-	return c.noteRejudged(differing(before, c.cancelled, c.told))
+	rejudged := differing(before, c.cancelled, c.told)
+	if slices.ContainsFunc(rejudged, before.Has) {
+		if _, c.revivals, err = c.rejudgedSince(ctx); err != nil {
+			return err
+		}
+	}
+	return c.noteRejudged(rejudged)
+}
+
+// isAtRevival reports whether the reader has been told of the place of the next revival.
+func (c *Cursor) isAtRevival() bool { return len(c.revivals) > 0 && c.told >= c.revivals[0].at }
+
+// owesNews reports whether lines with the position told are still to come from rejudged or news.
+func (c *Cursor) owesNews() bool {
+	return c.told >= c.newsAt && len(c.rejudged)+len(c.news) > 0
 }
 
 // fill makes the next batch, but for the overwrites among its new operations.
@@ -214,7 +224,7 @@ func (c *Cursor) fill() {
 		case isDue && len(c.news) > 0:
 			c.batch, c.news = append(c.batch, c.news[0]), c.news[1:]
 			continue
-		case c.told >= c.to.Position():
+		case c.told >= c.to.Position() || c.isAtRevival():
 			return
 		default:
 			c.told++
@@ -229,51 +239,58 @@ func (c *Cursor) fill() {
 // have in the goal, at any time since the log ended there. The net difference would not do:
 // a reader who resumes there may have been told of a change that was undone later.
 //
-// It also gives all the operations that are live in the goal, and have been cancelled.
-func (c *Cursor) rejudgedSince(ctx context.Context) (rejudged, revived []replica.Pos, err error) {
-	n, p, s := c.node, c.told, c.to
-	var changed bitmap.Set
-	for _, length := range c.lengthsToJudge() {
-		before, err := n.cancelledAt(ctx, length)
-		if err != nil {
-			return nil, nil, err
-		}
-		changed = changed.With(differing(before, s.View().Cancelled, length), nil)
-	}
-	for q := range changed.All() {
-		if q <= p {
-			rejudged = append(rejudged, q)
-		}
-		if !s.View().Cancelled.Has(q) {
-			revived = append(revived, q)
-		}
-	}
-	return rejudged, revived, s.Log().Err()
-}
-
-// lengthsToJudge lists a length of the log for each state of the verdicts that a replay
-// passes through, but the last. One from the start has no earlier operations to tell of, and
-// needs only the states in which this device wrote.
-func (c *Cursor) lengthsToJudge() (lengths []replica.Pos) {
+// It also gives the revivals of the operations that are live in the goal. A replay from the start has no earlier
+// operations to tell of. It needs only the states in which this device wrote, and the revivals of what was then cancelled.
+func (c *Cursor) rejudgedSince(ctx context.Context) (rejudged []replica.Pos, revivals []revival, err error) {
 	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
 	points = slices.DeleteFunc(points, func(p replica.Pos) bool { return p > c.to.Position() })
 	if len(points) == 0 {
+		return nil, nil, nil
+	}
+	followsOwnWrite := c.pointsAfterOwnWrites(points)
+	cancelled := c.to.View().Cancelled
+	var changed bitmap.Set
+	var dormant []replica.Pos // These are live in the goal, and were cancelled just before the previous point.
+	for i, point := range points {
+		if c.told == 0 && !followsOwnWrite[point] && len(dormant) == 0 {
+			continue
+		}
+		before, err := c.node.cancelledAt(ctx, point-1)
+		if err != nil {
+			return nil, nil, err
+		}
+		if revived := slices.DeleteFunc(dormant, before.Has); len(revived) > 0 {
+			revivals = append(revivals, revival{points[i-1], revived})
+		}
+		differ := differing(before, cancelled, point-1)
+		changed = changed.With(differ, nil)
+		dormant = slices.DeleteFunc(slices.Clone(differ), cancelled.Has)
+	}
+	if len(dormant) > 0 {
+		revivals = append(revivals, revival{points[len(points)-1], dormant})
+	}
+	for p := range changed.All() {
+		if p <= c.told {
+			rejudged = append(rejudged, p)
+		}
+	}
+	return rejudged, revivals, c.to.Log().Err()
+}
+
+// pointsAfterOwnWrites finds the turning points that are the first after a watched write of this device's.
+// Only a replay from the start needs them.
+func (c *Cursor) pointsAfterOwnWrites(points []replica.Pos) map[replica.Pos]bool {
+	if c.told > 0 {
 		return nil
 	}
-	if c.told > 0 {
-		lengths = append(lengths, c.told)
-		for _, point := range points {
-			lengths = append(lengths, point-1)
-		}
-		return slices.Compact(lengths)
-	}
+	found := map[replica.Pos]bool{}
 	for _, own := range latestOwn(c.to.Log(), c.ownTips(), c.to.Position()) {
 		next, _ := slices.BinarySearch(points, own)
 		if next < len(points) && c.to.Log().Entry(own).Kind == op.KindRows {
-			lengths = append(lengths, points[next]-1)
+			found[points[next]] = true
 		}
 	}
-	return slices.Compact(lengths)
+	return found
 }
 
 // cancelledAt is what was cancelled, of the operations that it then had, when the log had a length.

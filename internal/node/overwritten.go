@@ -43,8 +43,6 @@ type overwriteWatch struct {
 	// device's operations, so it does not know what is left of them. Other devices' writes take nothing from
 	// those, and whatever seems to beat one must be confirmed.
 	recalled oplog.Pos
-	// isPeeking is set while no write is to take anything from this device's.
-	isPeeking bool
 
 	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
 	mentioned map[oplog.Pos]bool   // those in the causes of inserts of watched rows
@@ -87,6 +85,8 @@ type ownChange struct {
 	echo merge.Stamp
 	// inserted is the latest live insert of the row that has been looked up, or zero.
 	inserted merge.Stamp
+	// searched is how far the log itself has been searched for such inserts, which it is if the table has been dropped.
+	searched oplog.Pos
 }
 
 // An ownClaim is a UNIQUE value that one of this device's changes wrote.
@@ -136,7 +136,7 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 
 // isTentative reports whether a write only seems to beat one of this device's changes, and so must leave it watched.
 func (w *overwriteWatch) isTentative(write merge.Stamp, own *ownChange) bool {
-	return w.isPeeking || own.stamp.Pos <= w.recalled && !w.isOwn(write.Pos)
+	return own.stamp.Pos <= w.recalled && !w.isOwn(write.Pos)
 }
 
 // needsConfirming reports whether any of some overwrites is of a write that was only recalled.
@@ -207,11 +207,8 @@ func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudg
 	if err != nil || again == w {
 		return w, nil, err
 	}
-	again.isPeeking = true
-	earlier, err := again.takeEarlier(rejudged)
-	again.isPeeking = false
 	isOld := func(o overwrite) bool { return !concerned[o.own] && !again.recaused[o] }
-	return again, slices.DeleteFunc(append(found, earlier...), isOld), err
+	return again, slices.DeleteFunc(found, isOld), nil
 }
 
 // reread returns a watch that has read the log up to a position, and what that found.

@@ -2,17 +2,19 @@ package node
 
 import (
 	"cmp"
+	"errors"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A delete that precedes one of this device's updates still ends its row, unless the row has been
 // inserted again since. That insert may be anywhere in the log, so an overwriteWatch asks the row's history.
 
-// An insertFinder lists the operations that insert a row, live or not.
+// An insertFinder lists the operations that insert a row, live or not. It fails with tables.ErrNoTable after a drop.
 type insertFinder func(table schema.TableID, key string) ([]oplog.Pos, error)
 
 // insertsOf is the node's insertFinder. It takes a flush.
@@ -32,18 +34,57 @@ func (w *overwriteWatch) isInsertedAfter(deleted merge.Stamp, own *ownChange) bo
 	if own.inserted.After(deleted, ids) {
 		return true
 	}
-	ops, err := w.inserts(own.table, own.key)
-	for _, p := range ops {
-		if err != nil || p > w.taken || w.view.Cancelled.Has(p) {
-			continue
-		}
-		err = w.readChanges(p, func(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) {
-			isInsert := raw.Verb == op.Insert && table.ID == own.table && string(raw.Key) == own.key
-			if isInsert && stamp.After(own.inserted, ids) {
-				own.inserted = stamp
-			}
-		})
-	}
-	w.err = cmp.Or(w.err, err)
+	w.err = cmp.Or(w.err, w.findInserts(own))
 	return own.inserted.After(deleted, ids)
+}
+
+// findInserts brings own.inserted up to date.
+func (w *overwriteWatch) findInserts(own *ownChange) error {
+	ops, err := w.inserts(own.table, own.key)
+	if errors.Is(err, tables.ErrNoTable) {
+		return w.searchForInserts(own)
+	}
+	for _, p := range ops {
+		if err == nil && p <= w.taken && p != own.inserted.Pos {
+			err = w.noteInserts(p, own)
+		}
+	}
+	return err
+}
+
+// searchForInserts is findInserts for a table that has been dropped, with the histories of its rows.
+// One pass over the log serves all the watched changes.
+func (w *overwriteWatch) searchForInserts(own *ownChange) error {
+	for p := own.searched + 1; p <= w.taken; p++ {
+		if err := w.noteInserts(p, own); err != nil {
+			return err
+		}
+	}
+	from := own.searched
+	for _, watched := range w.queue {
+		if watched.searched >= from {
+			watched.searched = w.taken
+		}
+	}
+	return nil
+}
+
+// noteInserts records the inserts of the operation at p, if it is live, in own and in the watched changes.
+// So an operation that inserts many of their rows is read once.
+func (w *overwriteWatch) noteInserts(p oplog.Pos, own *ownChange) error {
+	if w.view.Cancelled.Has(p) {
+		return nil
+	}
+	return w.readChanges(p, func(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) {
+		note := func(change *ownChange) {
+			isOfItsRow := table.ID == change.table && string(raw.Key) == change.key
+			if raw.Verb == op.Insert && isOfItsRow && stamp.After(change.inserted, idsOf{log: w.log}) {
+				change.inserted = stamp
+			}
+		}
+		note(own) // It may be a copy.
+		for _, watched := range w.byKey[string(raw.Key)] {
+			note(watched)
+		}
+	})
 }

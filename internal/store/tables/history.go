@@ -2,6 +2,7 @@ package tables
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -56,10 +57,13 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 	return h, nil
 }
 
+// ErrNoTable says that a table has been dropped, and the histories of its rows with it.
+var ErrNoTable = errors.New("the table has been dropped")
+
 // Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must be flushed.
 func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (ops []oplog.Pos, err error) {
 	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
-		return nil, nil
+		return nil, ErrNoTable
 	}
 	err = onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		prefix := f.tableOf(s.Catalog.TableByID(table)).layout.appendKey(nil, nil)
