@@ -252,9 +252,18 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	if refusal, ok := errors.AsType[*tidewatch.Error](err); ok {
 		return refusal // by a chargedBody
 	}
-	if err == nil {
-		err = op.CheckJSONText(body)
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		return errorf(tidewatch.ErrTooLarge, "a request may have %d bytes", limit.RequestBytes)
 	}
+	if err != nil {
+		return badRequest("reading the request's JSON: %v", err)
+	}
+	return decodeBytes(body, into)
+}
+
+// decodeBytes is decode for JSON that has been read.
+func decodeBytes(body []byte, into any) error {
+	err := op.CheckJSONText(body)
 	d := json.NewDecoder(bytes.NewReader(body))
 	d.DisallowUnknownFields()
 	if err == nil {
@@ -267,9 +276,6 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
-	}
-	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		return errorf(tidewatch.ErrTooLarge, "a request may have %d bytes", limit.RequestBytes)
 	}
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		return wrongType(mismatch)

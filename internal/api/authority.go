@@ -141,10 +141,22 @@ type revocation struct {
 	KeepThrough opList `json:"keep_through"`
 	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
 	// journal/authority.md.
-	KeepNone        bool       `json:"keep_none"`
-	Since           *time.Time `json:"since"`
-	KeepLive        bool       `json:"keep_live"`
-	CancelUnordered bool       `json:"cancel_unordered"`
+	KeepNone        bool    `json:"keep_none"`
+	Since           cutTime `json:"since"`
+	KeepLive        bool    `json:"keep_live"`
+	CancelUnordered bool    `json:"cancel_unordered"`
+}
+
+// A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an
+// invalid date, and the default cut would then keep all that a thief has written.
+type cutTime struct{ given *time.Time }
+
+func (c *cutTime) UnmarshalJSON(text []byte) error {
+	if string(text) == "null" {
+		return errors.New(`"since" is null; give a time, or leave it out`)
+	}
+	c.given = new(time.Time)
+	return c.given.UnmarshalJSON(text)
 }
 
 type revokeRequest struct {
@@ -162,8 +174,8 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	}
 	through, err := s.findOps(in.KeepThrough)
 	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, KeepLive: in.KeepLive, CancelUnordered: in.CancelUnordered}
-	if in.Since != nil {
-		out.Since = *in.Since
+	if in.Since.given != nil {
+		out.Since = *in.Since.given
 		if out.Since.IsZero() { // which in Go means that no time was given
 			out.Since = out.Since.Add(time.Nanosecond)
 		}

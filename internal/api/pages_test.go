@@ -102,3 +102,22 @@ func TestSubscriptionsShareAStream(t *testing.T) {
 	next().Want(t, "id", "2", "data.changes.0.op", hall)
 	a.Refused("404 not_found", "POST /v1/streams/none", "")
 }
+
+func TestAMalformedSubscriptionEndsNoOther(t *testing.T) {
+	a := apitest.Found(t)
+	lines := a.Stream("POST /v1/streams", "")
+	edit := "POST /v1/streams/" + apitest.Parse([]byte(lines())).At("stream")
+	a.OK(edit, `{"open": [
+		{"id": 0, "fates": {"resume": "12"}},
+		{"id": 1, "fates": {"after": 1.5}},
+		{"id": 2, "query": {"sql": 7}},
+		{"id": 3, "query": {"sql": "SELECT 1", "stael": true}},
+		{"id": 4, "query": {"sql": "SELECT 1"}}]}`)
+	for range 5 {
+		if line := apitest.Parse([]byte(lines())); line.At("id") == "4" {
+			line.Want(t, "event", "rows")
+		} else {
+			line.Want(t, "event", "error", "data.error.code", "bad_request")
+		}
+	}
+}

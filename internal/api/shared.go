@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"net/http"
 	"sync"
 
@@ -101,13 +102,16 @@ func (s *sharedStream) stop(id int64) {
 }
 
 // A subscription follows either a query, or what becomes of this device's writes.
+// Those are decoded only once it has started, so that a fault in one ends no other.
 type subscription struct {
-	ID    int64         `json:"id"`
-	Query *queryRequest `json:"query"`
-	Fates *struct {
-		After  *int64              `json:"after"`
-		Resume *tidewatch.Bookmark `json:"resume"`
-	} `json:"fates"`
+	ID    int64            `json:"id"`
+	Query *json.RawMessage `json:"query"`
+	Fates *json.RawMessage `json:"fates"`
+}
+
+type fatesRequest struct {
+	After  *int64              `json:"after"`
+	Resume *tidewatch.Bookmark `json:"resume"`
 }
 
 type editRequest struct {
@@ -137,22 +141,36 @@ func (s *server) followSubscription(ctx context.Context, sub subscription, emit 
 	switch {
 	case (sub.Query == nil) == (sub.Fates == nil):
 		return badRequest(`a subscription has either "query" or "fates"`)
-	case sub.Fates != nil && sub.Fates.Resume != nil && sub.Fates.After != nil:
-		return badRequest(`"fates" has either "after" or "resume"`)
-	case sub.Fates != nil && sub.Fates.Resume != nil:
-		return s.followFates(ctx, *sub.Fates.Resume, emit)
 	case sub.Fates != nil:
-		after, err := s.db.Bookmark(ctx, *cmp.Or(sub.Fates.After, new(int64(tidewatch.Now))))
+		from, err := s.resolveFates(ctx, *sub.Fates)
 		if err != nil {
 			return err
 		}
-		return s.followFates(ctx, after, emit)
+		return s.followFates(ctx, from, emit)
 	}
-	q, err := s.resolveQuery(*sub.Query)
+	var in queryRequest
+	if err := decodeBytes(*sub.Query, &in); err != nil {
+		return err
+	}
+	q, err := s.resolveQuery(in)
 	if err != nil {
 		return err
 	}
 	return s.followQuery(ctx, q, emit)
+}
+
+// resolveFates gives the place from which a fatesRequest asks to follow.
+func (s *server) resolveFates(ctx context.Context, request []byte) (tidewatch.Bookmark, error) {
+	var in fatesRequest
+	switch err := decodeBytes(request, &in); {
+	case err != nil:
+		return tidewatch.Bookmark{}, err
+	case in.Resume != nil && in.After != nil:
+		return tidewatch.Bookmark{}, badRequest(`"fates" has either "after" or "resume"`)
+	case in.Resume != nil:
+		return *in.Resume, nil
+	}
+	return s.db.Bookmark(ctx, *cmp.Or(in.After, new(int64(tidewatch.Now))))
 }
 
 // A fatesEvent has the changes that concern this device's writes, and the
