@@ -75,3 +75,40 @@ func TestTheAppSaysThatItCannotReadAListAndRecovers(t *testing.T) {
 	tab.See("Riverside Gym")
 	tab.SeeNo("cannot be read")
 }
+
+// Any server on the host can set the app's cookies.
+func TestTheAppIgnoresAKeptGroupThatIsNotTheDevices(t *testing.T) {
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	cookie := "field.org." + w.id.String()[:12] + "." + vera.Key().String()[:12] + "=elsewhere; path=/"
+	must(0, vera.Close())
+	tab := browser.New(t).NewTab().Phone("light")
+	phone := openApp(t, tab, dir)
+	tab.See("volunteer · north")
+	tab.Eval(`document.cookie = %s`, cookie)
+	tab.Open("about:blank")
+	must(0, phone.Close())
+	openApp(t, tab, dir)
+	tab.See("volunteer · north", "Riverside Gym")
+	tab.SeeNo("was revoked")
+}
+
+// That is so once the write's group has been dropped.
+func TestANoticeThatCannotBeExplainedHidesNoOther(t *testing.T) {
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	var writes []tidewatch.ID
+	for _, note := range []string{"No power", "No water", "No cots"} {
+		writes = append(writes, *must(vera.Exec(t.Context(), `UPDATE shelters SET note = ?`, note)).Op)
+		time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+		must(w.hq.Exec(t.Context(), `UPDATE shelters SET note = ?`, "Fine"))
+		w.carry(w.hq, vera)
+	}
+	tab := w.pickUp(browser.New(t), vera, dir)
+	tab.See("No power", "Next (2 more)")
+	tab.Eval(`(real => window.fetch = (url, init) => real(String(url).replace(%s, "0".repeat(64)), init))(fetch)`, writes[1].String())
+	tab.Press("Next (2 more)")
+	tab.See("cannot be read")
+	tab.Press("Next (1 more)")
+	tab.See("No cots", "Got it")
+}

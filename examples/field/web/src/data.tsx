@@ -144,9 +144,14 @@ function homeOf({ home }: Status, grants: Person[]): string | undefined {
   return home ?? (scopes.size === 1 ? grants[0]!.scope : undefined);
 }
 
-/** The group that this device works for. Only its owner's choice is kept, since a suggestion may rest on a thief's grant alone. */
-function useOrg(status: Status, suggested?: string): [org: string, choose: (org: string) => void] {
-  const [chosen, choose] = useState(() => kept("org", status));
+/**
+ * The group that this device works for. Only its owner's choice is kept, since a suggestion may rest on a thief's grant alone.
+ * Another program may have changed what was kept, so that counts only while it is among the groups that the device's grants reach.
+ */
+function useOrg(status: Status, reached: string[], suggested?: string): [org: string, choose: (org: string) => void] {
+  const [earlier] = useState(() => kept("org", status));
+  const [latest, choose] = useState<string>();
+  const chosen = latest ?? reached.find((org) => org === earlier);
   useEffect(() => {
     if (chosen !== undefined) keep("org", status, chosen);
   }, [chosen]);
@@ -161,19 +166,20 @@ export function WorldProvider({ status, children }: { status: Status; children: 
   const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
   const grants = founder ? [{ ...nobody, role: "founder", scope: "*", live: 1 }] : listed.rows;
   const sheltering = [...new Set(shelters.map((s) => s.org))];
+  const groupsOf = (grant: Person) => grant.scope === "*" ? sheltering : [grant.scope];
 
   // A grant for every group says nothing of which to work for, unless there is only one. That stays when others come.
   const scope = founder ? "*" : homeOf(status, grants);
   const [onlyGroup, setOnlyGroup] = useState<string>();
   if (onlyGroup === undefined && sheltering.length === 1) setOnlyGroup(sheltering[0]);
-  const [org, chooseOrg] = useOrg(status, founder === undefined ? undefined : scope === "*" ? onlyGroup : scope);
+  const [org, chooseOrg] = useOrg(status, grants.flatMap(groupsOf), founder === undefined ? undefined : scope === "*" ? onlyGroup : scope);
   if (listed.loading || founder === undefined) return <p className="empty">Starting…</p>;
   if (grants.length === 0 && listed.error) return <p className="empty">This phone's rights cannot be read just now.</p>;
   if (grants.length === 0 && status.behind > 0) return <p className="empty">Fetching the database…</p>;
 
   const live = grants.filter((grant) => grant.live);
   const holds = (role: string, group: string) => group !== "" && live.some((grant) => covers(grant, group) && !outranks(role, grant.role));
-  const orgs = [...new Set(live.flatMap((grant) => grant.scope === "*" ? sheltering : [grant.scope]))].toSorted();
+  const orgs = [...new Set(live.flatMap(groupsOf))].toSorted();
   const best = grants.filter((grant) => !org || covers(grant, org)).toSorted((a, b) => b.live - a.live || ranks.indexOf(a.role) - ranks.indexOf(b.role))[0];
   const me: Me = {
     ...best ?? nobody, // a grant that was cancelled is not listed

@@ -112,12 +112,13 @@ function useNotices() {
   return { notices: known.unread, dismiss };
 }
 
+/** Explains some operations. The answer is undefined until it has come, and empty if it cannot be had. */
 export function useExplained(ops: string[]): Explanation[] | undefined {
   const db = useTidewatch();
   const [explained, setExplained] = useState<Explanation[]>();
   useEffect(() => {
     const stop = new AbortController();
-    Promise.all(ops.map((op) => db.explain(op, { signal: stop.signal }))).then(setExplained, () => {});
+    Promise.all(ops.map((op) => db.explain(op, { signal: stop.signal }))).then(setExplained, () => stop.signal.aborted || setExplained([]));
     return () => stop.abort();
   }, [ops.join()]);
   return explained;
@@ -139,8 +140,18 @@ const sameRow = (a: RowChange, b: RowChange) => a.table === b.table && String(a.
 
 function Overwritten({ change, more, onDismiss }: { change: Change; more: number; onDismiss(): void }) {
   const { shelters } = useWorld();
-  const [own, winner] = useExplained([change.op, change.by!]) ?? [];
-  if (!own || !winner) return null;
+  const explained = useExplained([change.op, change.by!]);
+  if (!explained) return null;
+  const [own, winner] = explained;
+  const button = <button className="small" onClick={onDismiss}>{more > 0 ? `Next (${more} more)` : "Got it"}</button>;
+  if (!own || !winner) {
+    return (
+      <article className="card notice">
+        <b><TriangleAlert />A change of yours was overwritten</b>
+        <div className="spread"><small className="grow">Its details cannot be read.</small>{button}</div>
+      </article>
+    );
+  }
   const theirs = winner.changes!.find((a) => own.changes!.some((b) => sameRow(a, b))) ?? winner.changes![0]!;
   const mine = own.changes!.find((a) => sameRow(a, theirs)) ?? own.changes![0]!;
   const who = nameOf({ key: winner.author, name: winner.author_name }), place = placeOf(mine, shelters);
@@ -153,7 +164,7 @@ function Overwritten({ change, more, onDismiss }: { change: Change; more: number
       </dl>
       <div className="spread">
         <small className="grow">They had not seen yours yet.</small>
-        <button className="small" onClick={onDismiss}>{more > 0 ? `Next (${more} more)` : "Got it"}</button>
+        {button}
       </div>
     </article>
   );
