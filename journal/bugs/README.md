@@ -328,18 +328,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md): a key whose grant was never saved read the database while the failing fsync lasted
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart
-- [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore †
-- [field-app-cannot-keep-through](field-app-cannot-keep-through.md): the volunteers' app could not revoke a stolen phone at its last honest change, once that cut was refused †
-- [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed †
-- [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed †
-- [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses
-- [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart †
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore
 - [field-app-cannot-keep-through](field-app-cannot-keep-through.md): the volunteers' app could not revoke a stolen phone at its last honest change, once that cut was refused †
 - [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed
 - [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed
 - [field-notice-blocks-the-rest](field-notice-blocks-the-rest.md): a notice that could not be explained hid all later ones in the volunteers' app †
-- [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses †
+- [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
