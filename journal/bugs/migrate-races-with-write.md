@@ -14,4 +14,4 @@
 
 **Cost.** Local writes wait while a migration is vetted, which can take a scan of a table. A migration waits for an open transaction that has written.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced 40 migrations against quick writes, slow writes and open libSQL transactions while another founder changed the schema, and no answered row was hidden. A proposal that is drafted before such a write and submitted after it still hides the row with no warning, as it did before the fix.

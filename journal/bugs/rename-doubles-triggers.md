@@ -14,4 +14,4 @@
 
 **Cost.** The schema language has one more clause. If a clash of names has also added words to the text, the last rename's text is taken whole, so it lacks the new name of a concurrent rename, and fails until it is replaced.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried odd names and comments, concurrent renames of tables and columns under some fifty views, and a restart, which held; but the fix made a rename to `begin` spoil a trigger's `WHEN`. As before the fix, a trigger with `UPDATE OF` that is created concurrently with a rename silently stops firing, and such a view can read another column that takes the old name.

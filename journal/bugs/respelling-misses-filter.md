@@ -18,4 +18,4 @@ The parser's known holes are mended too, and a result column now keeps its name,
 Some texts fail that could have worked: `*` over a view or a subquery that passes the column on by `*` and is joined by its name, and a respelt view whose inner view has since been replaced with one that names the suffix.
 The check does not cover the subquery that is put round a table for a join by name, which both sides have, nor names inside strings, such as a column filter in `MATCH`. `sqlite_master` shows the respelt text even if it has failed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester took about 160 respelt views through later changes and a restart with no wrong answer, but found that the new check makes sound triggers refuse writes: if their table is renamed or gets a suffix, if they feed a full-text index whose columns were renamed, or if a view that they read is replaced after a rename. It also runs at every read under an earlier schema, which took a second with 100 such views.
