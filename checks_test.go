@@ -95,8 +95,8 @@ func TestATransactionDoesNotWriteOverRowsThatItBringsBack(t *testing.T) {
 		founder, _ := tightenedOverALateWrite(t)
 		play(t, founder, `BEGIN
 			ALTER TABLE t DROP CHECK (cots BETWEEN 0 AND 100)
-			`+write+`
-			COMMIT => !brings back hidden rows of t
+			`+write+` => !brings back hidden rows of t
+			ROLLBACK
 			BEGIN
 			ALTER TABLE t ALTER CHECK (cots BETWEEN 0 AND 100) TO (cots BETWEEN 0 AND 150)
 			UPDATE t SET cots = 150
@@ -144,10 +144,14 @@ func TestNothingThatDependsOnRowsFollowsTheirReturn(t *testing.T) {
 		`SELECT count(*) FROM t`,
 	} {
 		for _, first := range []string{drop, loosen} {
-			play(t, founder, "BEGIN\n"+first+"\n"+then+"\nCOMMIT => !"+refusal)
+			if _, err := founder.Write(t.Context(), transactionOf(first+"; "+then)); !strings.Contains(fmt.Sprint(err), refusal) {
+				t.Fatalf("%s; %s: sent whole, the transaction gives %v", first, then, err)
+			}
 			if !strings.HasPrefix(then, "ALTER") && !strings.HasPrefix(then, "CREATE") {
+				play(t, founder, "BEGIN\n"+first+"\n"+then+" => !"+refusal+"\n"+then+" => !"+refusal+"\nROLLBACK")
 				continue
 			}
+			play(t, founder, "BEGIN\n"+first+"\n"+then+"\nCOMMIT => !"+refusal)
 			migration := tidewatch.Action{Schema: first + ";" + then}
 			_, done := founder.Do(t.Context(), migration)
 			_, tried := founder.DryRun(t.Context(), migration)

@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -709,6 +710,167 @@ func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
 	must(b.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "b")}))
 	exchange(t, a, b)
 	play(t, a, reading)
+}
+
+// inEitherOrder has two founders play a transcript each while apart, and then checks the merge. It does so once with each sorting later.
+func inEitherOrder(t *testing.T, schema, first, second, check string) {
+	t.Helper()
+	for later := range 2 {
+		a, b := twoFounders(t, schema+"; CREATE TABLE padding (n)")
+		play(t, []*tidewatch.DB{a, b}[later], strings.Repeat("INSERT INTO padding VALUES (1)\n", 6))
+		play(t, a, first)
+		play(t, b, second)
+		exchange(t, a, b)
+		play(t, a, check)
+	}
+}
+
+const twoColumns = `CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT, b TEXT); CREATE TABLE log (id INTEGER PRIMARY KEY AUTOINCREMENT, m TEXT UNIQUE)`
+
+func TestARespeltTriggerOutlivesTheRenameOfATable(t *testing.T) {
+	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
+		CREATE TRIGGER on_@ AFTER INSERT ON t BEGIN DELETE FROM log WHERE m = 'old'; INSERT INTO log (m) VALUES (new.line); END`
+	for rename, use := range map[string]string{
+		`ALTER TABLE t RENAME TO u`:       "INSERT INTO u (id) VALUES (1)\nSELECT m FROM log",
+		`ALTER TABLE log RENAME TO audit`: "INSERT INTO t (id) VALUES (1)\nSELECT m FROM audit",
+	} {
+		t.Run(rename, func(t *testing.T) {
+			inEitherOrder(t, twoColumns, strings.ReplaceAll(clash, "@", "a"), strings.ReplaceAll(clash, "@", "b"), rename+"\n"+use+` ORDER BY m => [["a"] ["b"]]`)
+		})
+	}
+}
+
+func TestARespeltTriggerReadsAViewThatHasBeenReplaced(t *testing.T) {
+	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
+		CREATE TRIGGER on_@ AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT new.line || k FROM n; END`
+	for _, query := range []string{
+		`SELECT count(y) k FROM t`,
+		`SELECT count(line) k FROM t`,
+		`SELECT * FROM (SELECT count(y) k FROM t)`,
+	} {
+		t.Run(query, func(t *testing.T) {
+			inEitherOrder(t, twoColumns+"; CREATE VIEW n AS SELECT count(*) k FROM t", strings.ReplaceAll(clash, "@", "a"), strings.ReplaceAll(clash, "@", "b"),
+				`ALTER TABLE t RENAME b TO y
+				DROP VIEW n
+				CREATE VIEW n AS `+query+`
+				INSERT INTO t (id, y) VALUES (1, 'y')
+				SELECT m FROM log ORDER BY m => [["a1"] ["b1"]]`)
+		})
+	}
+}
+
+func TestARespeltTriggerFollowsTheRenamesOfWhatHasReplacedItsTable(t *testing.T) {
+	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
+		CREATE TRIGGER on_@ AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.line); END`
+	inEitherOrder(t, twoColumns, strings.ReplaceAll(clash, "@", "a"), strings.ReplaceAll(clash, "@", "b"), `DROP TABLE log
+		CREATE TABLE log (m TEXT)
+		ALTER TABLE log RENAME m TO message
+		ALTER TABLE log RENAME TO audit
+		INSERT INTO t (id) VALUES (1)
+		SELECT message FROM audit ORDER BY 1 => [["a"] ["b"]]`)
+}
+
+func TestATriggerThatFeedsAFullTextIndexOutlivesConcurrentRenames(t *testing.T) {
+	inEitherOrder(t, twoColumns+`; CREATE VIRTUAL TABLE f USING fts5(a, b, content = 't', content_rowid = 'id');
+		CREATE TRIGGER feed AFTER INSERT ON t BEGIN INSERT INTO f (rowid, a, b) VALUES (new.id, new.a, new.b); END`,
+		`ALTER TABLE t RENAME a TO x`, `ALTER TABLE t RENAME b TO y`,
+		"INSERT INTO t VALUES (1, 'p', 'q')\nSELECT rowid FROM f('q') => [[1]]")
+}
+
+func TestAColumnThatATriggerTestsMayBeCalledBegin(t *testing.T) {
+	db := found(t, twoColumns+`; CREATE TRIGGER g BEFORE INSERT ON t WHEN new.a > new.b BEGIN SELECT RAISE(ABORT, 'backwards'); END`)
+	play(t, db, `ALTER TABLE t RENAME a TO begin
+		INSERT INTO t VALUES (1, '1', '2')
+		INSERT INTO t VALUES (2, '2', '1') => !backwards
+		CREATE TRIGGER h BEFORE INSERT ON t WHEN new.begin = '' BEGIN SELECT RAISE(ABORT, 'empty'); END
+		INSERT INTO t VALUES (3, '', '1') => !empty`)
+}
+
+func TestATriggerThatARenameHasMissedDoesNotFallSilent(t *testing.T) {
+	const (
+		guard  = `CREATE TRIGGER g BEFORE UPDATE OF a ON t BEGIN SELECT RAISE(ABORT, 'frozen ' || old.b); END`
+		rename = `ALTER TABLE t RENAME a TO x`
+		check  = `INSERT INTO t VALUES (1, 'aa', 'bb')
+			UPDATE t SET x = 'changed' => !could not be respelt
+			ALTER TABLE t RENAME b TO y
+			UPDATE t SET x = 'changed' => !could not be respelt
+			DROP TRIGGER g
+			UPDATE t SET x = 'changed'`
+	)
+	inEitherOrder(t, twoColumns, guard, rename, check)
+
+	db := found(t, twoColumns+";"+guard)
+	must(db.Do(t.Context(), tidewatch.Action{Schema: rename})) // A migration rewrites no text.
+	play(t, db, check)
+}
+
+func TestAViewThatARenameHasMissedReadsNoOtherColumn(t *testing.T) {
+	a, b := twoFounders(t, twoColumns)
+	play(t, a, `CREATE VIEW v AS SELECT a FROM t`)
+	play(t, b, `INSERT INTO t VALUES (1, 'aa', 'bb')
+		ALTER TABLE t RENAME a TO x
+		ALTER TABLE t RENAME b TO a`) // The insert makes these sort later.
+	exchange(t, a, b)
+	playEverywhere(t, a, `SELECT * FROM v => !could not be respelt`)
+}
+
+func TestAConcurrentRenameSparesTextsThatOnlySeemToNameTheColumn(t *testing.T) {
+	inEitherOrder(t, twoColumns, `CREATE VIEW v AS SELECT b AS a FROM t
+		CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES ('a'); END`, `ALTER TABLE t RENAME a TO x`,
+		"INSERT INTO t VALUES (1, 'aa', 'bb')\nSELECT a, m FROM v, log => [[\"bb\" \"a\"]]")
+}
+
+func TestAJoinByNameOutlivesChangesToOtherColumns(t *testing.T) {
+	for _, change := range []string{`ALTER TABLE t RENAME b TO y`, `ALTER TABLE t DROP COLUMN b`} {
+		t.Run(change, func(t *testing.T) {
+			inEitherOrder(t, twoColumns, `ALTER TABLE t ADD m TEXT DEFAULT 'other'`,
+				"ALTER TABLE t ADD m TEXT DEFAULT 'own'\nCREATE VIEW v AS SELECT t.id FROM t JOIN log USING (m)\n"+change,
+				"INSERT INTO t (id) VALUES (1)\nINSERT INTO log (m) VALUES ('own')\nSELECT * FROM v => [[1]]")
+		})
+	}
+}
+
+// The trigger reads the table a thousand times over, and is compiled once for each of 200 columns.
+func TestTheCheckOfARespellingGivesUpOnATextThatIsSlowToCompile(t *testing.T) {
+	schema := `CREATE TABLE log (n); CREATE VIEW v0 AS SELECT n FROM log WHERE n + n + n + n + n + n + n + n; CREATE TABLE t (id INTEGER PRIMARY KEY`
+	for i := range 200 {
+		schema += fmt.Sprintf(", c%d INTEGER", i)
+	}
+	schema += ")"
+	for i := range 10 {
+		schema += fmt.Sprintf("; CREATE VIEW v%d AS SELECT (SELECT n FROM v%d) + (SELECT n FROM v%[2]d) AS n", i+1, i)
+	}
+	a, b := twoFounders(t, schema)
+	for _, db := range []*tidewatch.DB{a, b} {
+		play(t, db, "ALTER TABLE t ADD line TEXT\nCREATE TRIGGER g AFTER UPDATE ON t BEGIN SELECT new.line FROM v10; END")
+	}
+	exchange(t, a, b)
+	play(t, a, "INSERT INTO t (id) VALUES (1)\nUPDATE t SET c0 = 1 => !could not be respelt")
+}
+
+func TestAProposalIsVettedAgainstRowsThatWereWrittenSinceItsDrafting(t *testing.T) {
+	for _, change := range []string{
+		`ALTER TABLE t ADD UNIQUE (x)`,
+		`ALTER TABLE t ALTER CHECK (x < 100) TO (x < 10)`,
+		`DROP INDEX IF EXISTS i; CREATE INDEX i ON t (json_extract(note, '$.a'))`,
+	} {
+		t.Run(change, func(t *testing.T) {
+			db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, x INTEGER CHECK (x < 100), note TEXT)`)
+			file := must(db.Propose(t.Context(), tidewatch.Action{Schema: change})).File
+			play(t, db, `INSERT INTO t VALUES (1, 50, 'no JSON')`)
+			if warning := must(db.ReviewProposal(t.Context(), file)).Warning; !strings.Contains(warning, "do not fit") {
+				t.Errorf("the dry run's warning is %q", warning)
+			}
+			if _, err := db.Submit(t.Context(), file); !errors.Is(err, tidewatch.ErrConstraint) {
+				t.Fatalf("submitting gives %v", err)
+			}
+			play(t, db, `SELECT x FROM t => [[50]]`)
+			if warning := must(db.ForceSubmit(t.Context(), file)).Warning; !strings.Contains(warning, "do not fit") {
+				t.Errorf("a forced submission's warning is %q", warning)
+			}
+			must(db.Submit(t.Context(), file))
+		})
+	}
 }
 
 // The member has not heard of the columns when it gives Ann's bed to Bob.

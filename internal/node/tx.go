@@ -131,6 +131,9 @@ func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Resu
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
+		if err := t.vet(ctx, st); err != nil {
+			return Rows{}, err
+		}
 		result, err = t.draft.Run(ctx, st)
 		if err == nil && !t.isWriting() && t.mode != ReadOnly {
 			t.reads = append(t.reads, read{st, digestOf(result)})
@@ -138,6 +141,19 @@ func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Resu
 		return newRows(result, t.draft.Position(), t.covered), err
 	})
 	return result, rows, err
+}
+
+// vet refuses a statement whose answer would lack rows that the transaction's schema changes bring back.
+func (t *Tx) vet(ctx context.Context, st sandbox.Statement) error {
+	if !t.draft.MayMissRows(st.SQL) {
+		return nil
+	}
+	flushed, err := locked(t.node, t.node.projector.flushed)
+	if err != nil {
+		return err
+	}
+	defer flushed.Release()
+	return flushed.VetStatement(ctx, t.draft)
 }
 
 func (t *Tx) isWriting() bool { return t.idle != nil }

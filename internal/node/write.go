@@ -462,6 +462,44 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 
 // ReviewProposal says what a proposal would do here.
 func (n *Node) ReviewProposal(ctx context.Context, v op.Verified) (replica.Effect, error) {
+	effect, err := n.reviewInLedger(ctx, v)
+	if err != nil {
+		return effect, err
+	}
+	doubt, err := ready(ctx, n, nil, func(ctx context.Context) (string, error) { return n.doubtAboutRows(ctx, v) })
+	effect.Warning = joinWarnings(effect.Warning, doubt)
+	return effect, err
+}
+
+func joinWarnings(a, b string) string {
+	if a == "" || b == "" {
+		return a + b
+	}
+	return a + "; " + b
+}
+
+// doubtAboutRows says so if a proposal changes the schema, and a row that is here does not fit it.
+// The row may have been written since the proposal was drafted.
+func (n *Node) doubtAboutRows(ctx context.Context, v op.Verified) (doubt string, err error) {
+	change, changesSchema := v.Op().Body.(op.Schema)
+	if !changesSchema {
+		return "", nil
+	}
+	isSubmitted, err := locked(n, func() (bool, error) { return n.replica.Log.Find(v.Op().ID) != 0, nil })
+	if err != nil || isSubmitted {
+		return "", err
+	}
+	latest := n.shown.current()
+	defer latest.Release()
+	err = latest.VetProposedSchema(ctx, change.Text)
+	if errors.Is(err, schema.ErrConstraint) || errors.Is(err, sandbox.ErrSyntax) {
+		return "rows that are here do not fit it (" + err.Error() + ")", nil
+	}
+	return "", err
+}
+
+// reviewInLedger is ReviewProposal without regard to the rows.
+func (n *Node) reviewInLedger(ctx context.Context, v op.Verified) (replica.Effect, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (replica.Effect, error) {
 		review := func(postpones bool) (replica.Effect, error) {
 			return locked(n, func() (replica.Effect, error) {
@@ -488,14 +526,29 @@ func (n *Node) ReviewProposal(ctx context.Context, v op.Verified) (replica.Effec
 	})
 }
 
-// Submit saves a proposal that they have signed.
+// Submit saves a proposal that they have signed. A schema change takes its turn among the transactions, as in migrate.
 func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.Result, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (replica.Result, error) {
+		if v.Op().Body.Kind() == op.KindSchema {
+			if err := n.writeLock.acquire(ctx, exclusive); err != nil {
+				return replica.Result{}, err
+			}
+			defer n.writeLock.release(exclusive)
+		}
+		doubt, err := n.doubtAboutRows(ctx, v)
+		if err != nil {
+			return replica.Result{}, err
+		}
+		if doubt != "" && !force {
+			return replica.Result{}, fmt.Errorf("%w: nothing was submitted, since %s. Change those rows, or force it", schema.ErrConstraint, doubt)
+		}
 		return n.saveAct(ctx, func(time.Time) (replica.Result, error) {
 			if err := n.history.StageBefore(v.Op()); err != nil {
 				return replica.Result{}, err
 			}
-			return n.replica.StageProposal(v, force)
+			result, err := n.replica.StageProposal(v, force)
+			result.Warning = joinWarnings(result.Warning, doubt)
+			return result, err
 		})
 	})
 }

@@ -368,7 +368,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [loans-slow-saves](loans-slow-saves.md): a thief with many puppets can slow a replica's saves by enlarging the file `loans` †
 - [long-causes-stop-fold](long-causes-stop-fold.md): a few megabytes of crafted causes stop the fold, or fill the disk
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
-- [loosened-check-still-unseen](loosened-check-still-unseen.md): what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children †
+- [loosened-check-still-unseen](loosened-check-still-unseen.md): what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children
 - [loss-record-decays](loss-record-decays.md): a bad bit in `salvage.json` made a repair forget what it had lost, or wait for what never was
 - [lost-address-keeps-link](lost-address-keeps-link.md): a device that lost its address kept its dead links for 40 seconds
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
@@ -380,7 +380,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [marks-in-another-group](marks-in-another-group.md): a coordinator of the south could make the north store cancelled work
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
-- [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it †
+- [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
@@ -396,6 +396,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen †
+- [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back †
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group †
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
@@ -419,13 +420,16 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
-- [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER †
+- [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
+- [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column †
+- [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text †
 - [repair-lets-thief-lure](repair-lets-thief-lure.md): after a repair or a restore, a thief's longer branch took over the owner's next write
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
 - [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child
 - [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count
 - [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE †
+- [replaced-view-fails-trial](replaced-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced †
 - [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md): a replacement made a name that a thief wrote count as the replacer's own choice
 - [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md): each REPLACE of a row takes longer than the last, if the parent in its primary key has been replaced or used again †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
@@ -433,7 +437,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reset-clock-never-raises-quota](reset-clock-never-raises-quota.md): a replica whose clock starts at the same time in every short run can refuse a valid operation for good †
 - [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
-- [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed †
+- [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write †
@@ -487,6 +491,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent †
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
+- [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting †
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes †
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage` †
@@ -502,6 +507,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
 - [timeless-restore-unnoticed](timeless-restore-unnoticed.md): a restore that skips unchanged files and keeps no times is not noticed, if the backup was made in a run that was then killed
 - [torn-write-taken-for-bad-bit](torn-write-taken-for-bad-bit.md): an ordinary power cut could be taken for decay of the log
+- [trial-compiles-fts-feed](trial-compiles-fts-feed.md): after concurrent renames, a table with a full-text trigger refused inserts †
+- [trial-has-no-bound](trial-has-no-bound.md): nothing bounded the time that the check of a respelt text could take †
+- [trial-rejects-renamed-table](trial-rejects-renamed-table.md): a sound trigger refused every write once its table was renamed or got a suffix †
+- [trials-slow-past-reads](trials-slow-past-reads.md): respelt views made reads of the past slow, and long migrations time out †
 - [trigger-changes-after-view](trigger-changes-after-view.md): in a trigger, `changes()` was wrong after a write to a view that matched nothing †
 - [trigger-changes-is-outer-count](trigger-changes-is-outer-count.md): in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
@@ -518,4 +527,5 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
+- [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column †
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

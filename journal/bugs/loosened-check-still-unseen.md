@@ -12,6 +12,6 @@
 
 **Test.** `TestNothingThatDependsOnRowsFollowsTheirReturn` in checks_test.go.
 
-**Cost.** The refusal is wider than it must be: it takes in statements on other tables, and two loosenings of which each brings back its own rows. It comes at the commit, so a query in an open transaction is first answered without those rows. With no row to bring back, nothing is refused.
+**Cost.** The refusal is wider than it must be: it takes in statements on other tables, and two loosenings of which each brings back its own rows. It came only at the commit, until [open-query-misses-returning-rows](open-query-misses-returning-rows.md) was fixed. With no row to bring back, nothing is refused.
 
 **Attempts to break it.** A tester ran 193 random mixes of loosened `CHECK`s, other schema changes and writes over hidden rows, as one transaction and, where possible, as one migration, on real processes. Each was refused, or ended as its statements did when run apart.

@@ -16,8 +16,8 @@ type View struct {
 	Name string
 	Rest string // what follows the name in CREATE VIEW
 
-	late      lateReferents
-	originals []original
+	late lateReferents
+	provenance
 }
 
 // A Trigger runs on the device that writes, and its effects are ordinary changes.
@@ -28,9 +28,9 @@ type Trigger struct {
 	When  string   // what stands between the table's name and BEGIN
 	Body  []string // its statements
 
-	target    [16]byte // a table or a view
-	late      lateReferents
-	originals []original
+	target [16]byte // a table or a view
+	late   lateReferents
+	provenance
 }
 
 // A FullText is an FTS5 index of a table's columns, which every device keeps by itself.

@@ -23,6 +23,11 @@ func (r referent) table() [16]byte {
 	return r.object
 }
 
+// isSameThing disregards the names.
+func (r referent) isSameThing(other referent) bool {
+	return r.object == other.object && r.column == other.column
+}
+
 // referents lists the tables, views and full-text indexes that some texts may name, and the columns that they may name. Target is a trigger's, or "".
 func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	names := []string{fold(target)}

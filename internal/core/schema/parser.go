@@ -173,7 +173,11 @@ func (p *parser) since(first int) string {
 // which open among them, and returns their text. They are for SQLite to understand.
 func (p *parser) skipUntil(phrases ...string) string {
 	first := p.next
-	for depth := 0; depth > 0 || p.peek().kind != tokenEnd && !p.seesAny(phrases...); p.take() {
+	isAtEnd := func() bool {
+		isQualified := p.next > first && p.tokens[p.next-1].is(".") && p.peek().kind == tokenWord // as in new.begin
+		return p.peek().kind == tokenEnd || !isQualified && p.seesAny(phrases...)
+	}
+	for depth := 0; depth > 0 || !isAtEnd(); p.take() {
 		switch {
 		case p.sees("("):
 			depth++

@@ -12,25 +12,28 @@ import (
 
 // A dependent is a view or a trigger, as far as it is text.
 type dependent interface {
+	id() [16]byte
 	texts() []string
 	setTexts([]string)
 	// targetIn is the name of a trigger's table or view, or "".
 	targetIn(*Catalog) string
 	referentsIn(*Catalog) []referent
-	originalsOf() *[]original
+	provenanceOf() *provenance
 }
 
 func (v *View) texts() []string                   { return []string{v.Rest} }
 func (v *View) setTexts(texts []string)           { v.Rest = texts[0] }
 func (v *View) targetIn(*Catalog) string          { return "" }
 func (v *View) referentsIn(c *Catalog) []referent { return c.viewReferents(v) }
-func (v *View) originalsOf() *[]original          { return &v.originals }
+func (v *View) id() [16]byte                      { return v.ID }
 
 func (t *Trigger) texts() []string                   { return append([]string{t.Event, t.When}, t.Body...) }
 func (t *Trigger) setTexts(texts []string)           { t.Event, t.When, t.Body = texts[0], texts[1], texts[2:] }
 func (t *Trigger) targetIn(c *Catalog) string        { return c.Target(t) }
 func (t *Trigger) referentsIn(c *Catalog) []referent { return c.triggerReferents(t) }
-func (t *Trigger) originalsOf() *[]original          { return &t.originals }
+func (t *Trigger) id() [16]byte                      { return t.ID }
+
+func (p *provenance) provenanceOf() *provenance { return p }
 
 // dependent finds a view or a trigger by its id, or returns nil.
 func (c *Catalog) dependent(id [16]byte) dependent {
@@ -43,11 +46,19 @@ func (c *Catalog) dependent(id [16]byte) dependent {
 	return nil
 }
 
-// renameInTexts reads the IN clause of a RENAME, if it has one. IsBare says that the new name needs no quotes.
+// renameInTexts ends a RENAME, and reads its IN clause, if it has one. IsBare says that the new name needs no quotes.
 func (c *compiler) renameInTexts(renamed referent, isBare bool) {
-	if !c.accept("IN") {
-		return
+	if c.accept("IN") {
+		c.renameInListed(renamed, isBare)
 	}
+	version := c.version
+	c.edit(func(c *Catalog) {
+		c.relist(renamed)
+		c.doubtMissed(version, renamed)
+	})
+}
+
+func (c *compiler) renameInListed(renamed referent, isBare bool) {
 	c.each(func() {
 		id := c.lookUpDependent()
 		places := namePlaces{at: map[int]bool{}, isBare: isBare}
@@ -96,7 +107,7 @@ func (c *compiler) renameIn(id [16]byte, renamed referent, places namePlaces) {
 		case slices.EqualFunc(d.texts(), before, differOnlyInNames):
 			d.setTexts(places.fill(d.texts(), name))
 		default: // A respelling has moved the places, so it is done afresh.
-			d.setTexts(after)
+			d.setTexts(slices.Clone(after))
 			c.respelling(seen.referents).applyTo(d)
 		}
 		seen.keepOriginal(c, d, !slices.Equal(d.texts(), after))

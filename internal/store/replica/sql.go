@@ -168,8 +168,33 @@ func (s *Snapshot) VetSchema(ctx context.Context, text string) error {
 	if err := d.scratch.Migrate(ctx, m.Text); err != nil {
 		return err
 	}
+	return s.returnCheck(ctx).Transaction(d.scratch)
+}
+
+// VetProposedSchema fails if a row does not fit a schema change that has been drafted already.
+func (s *Snapshot) VetProposedSchema(ctx context.Context, change string) error {
+	d, err := s.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := d.begin(); err != nil {
+		return err
+	}
+	return d.scratch.CheckRows(ctx, change)
+}
+
+// MayMissRows reports whether a statement needs VetStatement before it runs.
+func (d *Draft) MayMissRows(sql string) bool { return d.scratch != nil && d.scratch.MayMissRows(sql) }
+
+// VetStatement fails if a draft's next statement would miss rows that its schema changes bring back. S must come from Flush.
+func (s *Snapshot) VetStatement(ctx context.Context, d *Draft) error {
+	return s.returnCheck(ctx).Statement(d.scratch)
+}
+
+func (s *Snapshot) returnCheck(ctx context.Context) sandbox.ReturnCheck {
 	conflicts := func(table schema.TableID, visit func(merge.Conflict) bool) error {
 		return tables.Conflicts(ctx, s.state, s.log, table, visit)
 	}
-	return sandbox.ReturnCheck{Base: s.view.Catalog, Conflicts: conflicts}.Transaction(d.scratch)
+	return sandbox.ReturnCheck{Base: s.view.Catalog, Conflicts: conflicts}
 }

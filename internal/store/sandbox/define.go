@@ -98,6 +98,18 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	return nil
 }
 
+// CheckRows fails if a row does not fit what a schema change adds. It leaves the transaction's
+// schema as it is, and does not judge a text that is invalid under that.
+func (s *Scratch) CheckRows(ctx context.Context, text string) error {
+	next, err := Extend(s.catalog, text)
+	if err != nil {
+		return nil
+	}
+	return s.own(ctx, func() error {
+		return cmp.Or(s.refuseUniqueOverRows(next), s.refuseBrokenChecks(next), s.refuseFailingExpressions(next))
+	})
+}
+
 // CheckSchema fails if SQLite cannot take all of a valid schema that would found a database.
 func CheckSchema(text string) error {
 	none := schema.Merge(nil)

@@ -3,11 +3,14 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
@@ -22,26 +25,136 @@ import (
 // trialHeapBytes bounds the memory of one side of a trial.
 const trialHeapBytes = 64 << 20
 
+// trialSteps bounds the work of one side of a trial: see budget.
+const trialSteps = 1 << 20
+
+// keptVerdicts is how many trials' verdicts a process remembers.
+const keptVerdicts = 1 << 14
+
 // misspeltReason says why such a view or trigger cannot be used. It follows the name.
-const misspeltReason = "could not be respelt after concurrent schema changes; drop it and create it again"
+const misspeltReason = "could not be respelt after changes to the schema; drop it and create it again"
 
 // findMisspelt gives the ids of the views and triggers that cannot be shown to mean what their authors meant.
 func findMisspelt(catalog *schema.Catalog) (ids map[[16]byte]bool, err error) {
 	ids = map[[16]byte]bool{}
 	for trial := range catalog.Trials {
-		merged, err := programsOf(trial.Merged)
-		var original []string
-		if err == nil {
-			original, err = programsOf(trial.Original)
-		}
-		if err != nil && !errors.Is(err, errNoProgram) {
+		passed, err := verdicts.of(trial)
+		if err != nil {
 			return nil, err
 		}
-		if err != nil || !slices.Equal(merged, original) {
+		if !passed {
 			ids[trial.ID] = true
 		}
 	}
 	return ids, nil
+}
+
+// A verdictCache remembers whether trials passed, by the hash of all that they consist of.
+// Most schema changes leave a trial as it was, and each read under an earlier schema repeats them all.
+type verdictCache struct {
+	mu     sync.Mutex
+	passed map[[sha256.Size]byte]bool
+}
+
+var verdicts = verdictCache{passed: map[[sha256.Size]byte]bool{}}
+
+func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
+	sides, err := json.Marshal([]schema.TrialSide{trial.Merged, trial.Original})
+	if err != nil {
+		return false, err
+	}
+	key := sha256.Sum256(sides)
+	c.mu.Lock()
+	passed, isKnown := c.passed[key]
+	c.mu.Unlock()
+	if isKnown {
+		return passed, nil
+	}
+	if passed, err = passes(trial); err != nil {
+		return false, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.passed) >= keptVerdicts {
+		clear(c.passed)
+	}
+	c.passed[key] = passed
+	return passed, nil
+}
+
+// passes runs a trial. The subject depends on a later view only by the names of its columns, so a table
+// stands in for that on both sides. One that selects * takes its names from the side, and stays if it compiles there.
+func passes(trial schema.Trial) (bool, error) {
+	hasStar := func(v schema.LaterView) bool { return v.HasStar }
+	isSame, err := compareSides(trial, hasStar)
+	if errors.Is(err, errNoProgram) && slices.ContainsFunc(trial.Merged.LaterViews, hasStar) {
+		isSame, err = compareSides(trial, func(schema.LaterView) bool { return false })
+	}
+	if errors.Is(err, errNoProgram) {
+		return false, nil
+	}
+	return isSame, err
+}
+
+func compareSides(trial schema.Trial, keeps func(schema.LaterView) bool) (isSame bool, err error) {
+	standIns := standIns{keeps, map[int][]string{}}
+	merged, err := programsOf(trial.Merged, standIns)
+	if err != nil {
+		return false, err
+	}
+	original, err := programsOf(trial.Original, standIns)
+	return slices.Equal(merged, original), err
+}
+
+// standIns are the tables that take the places of a trial's later views.
+type standIns struct {
+	keeps func(schema.LaterView) bool
+	// columns is by the place in LaterViews. The merged side fills it in.
+	columns map[int][]string
+}
+
+func (s standIns) replace(db *sqlite3.Conn, views []schema.LaterView) (err error) {
+	for i, v := range views {
+		if _, isKnown := s.columns[i]; isKnown || s.keeps(v) {
+			continue
+		}
+		// A view that does not compile has no columns, and stays. The subject may not need it.
+		if s.columns[i], err = quotedColumnsOf(db, v.Name); err != nil && !errors.Is(err, sqlite3.ERROR) {
+			return err
+		}
+	}
+	for i, v := range views {
+		if len(s.columns[i]) == 0 {
+			continue
+		}
+		if err := db.Exec(fmt.Sprintf("DROP VIEW %s; CREATE TABLE %[1]s (%s)", Quote(v.Name), strings.Join(s.columns[i], ", "))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A budget ends SQLite's work after trialSteps. A step is a question to the authorizer, or a look for an
+// interrupt, and SQLite makes both as it compiles. It reads no clock, so a slow replica decides as a fast one does.
+type budget struct {
+	context.Context
+	steps int
+}
+
+// Err takes a step. The driver only ever polls it.
+func (b *budget) Err() error {
+	b.steps++
+	if b.steps > trialSteps {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func (b *budget) authorize(sqlite3.AuthorizerActionCode, string, string, string, string) sqlite3.AuthorizerReturnCode {
+	if b.Err() != nil {
+		return sqlite3.AUTH_DENY
+	}
+	return sqlite3.AUTH_OK
 }
 
 // WithoutMisspelt takes out of some definitions of a catalog those that are misspelt, and lists them.
@@ -92,7 +205,7 @@ const engineTables = `
 	CREATE TABLE tidewatch_hidden (table_name, key, hidden, reason, row)`
 
 // programsOf lists the instructions of the statements that use the subject of one side of a trial.
-func programsOf(side schema.TrialSide) (instructions []string, err error) {
+func programsOf(side schema.TrialSide, standIns standIns) (instructions []string, err error) {
 	db, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), trialHeapBytes), ":memory:")
 	if err != nil {
 		return nil, err
@@ -105,11 +218,16 @@ func programsOf(side schema.TrialSide) (instructions []string, err error) {
 		}
 		_ = db.Close()
 	}()
-	if err := defineSide(db, side); err != nil {
+	budget := &budget{Context: context.Background()}
+	db.SetInterrupt(budget)
+	if err := db.SetAuthorizer(budget.authorize); err != nil {
+		return nil, err
+	}
+	if err := defineSide(db, side, standIns); err != nil {
 		return nil, err
 	}
 	statements := []string{"SELECT * FROM " + Quote(side.Subject)}
-	if side.Trigger != "" {
+	if side.Trigger != nil {
 		if statements, err = writesTo(db, side); err != nil {
 			return nil, err
 		}
@@ -128,7 +246,7 @@ func programsOf(side schema.TrialSide) (instructions []string, err error) {
 	return instructions, nil
 }
 
-func defineSide(db *sqlite3.Conn, side schema.TrialSide) error {
+func defineSide(db *sqlite3.Conn, side schema.TrialSide, standIns standIns) error {
 	if err := cmp.Or(fts5.Register(db), db.Exec("PRAGMA foreign_keys = OFF; PRAGMA trusted_schema = ON; BEGIN;"+engineTables)); err != nil {
 		return err
 	}
@@ -136,6 +254,9 @@ func defineSide(db *sqlite3.Conn, side schema.TrialSide) error {
 		if err := execOne(db, d.SQL); err != nil && !errors.Is(err, sqlite3.ERROR) {
 			return err
 		}
+	}
+	if err := standIns.replace(db, side.LaterViews); err != nil {
+		return err
 	}
 	for i, view := range side.WrittenViews { // A write to a view compiles only if that has a trigger for it.
 		for _, event := range []string{"INSERT", "UPDATE", "DELETE"} {
@@ -145,29 +266,49 @@ func defineSide(db *sqlite3.Conn, side schema.TrialSide) error {
 			}
 		}
 	}
-	if side.Trigger == "" {
+	if side.Trigger == nil {
 		return nil
 	}
-	return execOne(db, side.Trigger)
+	return execOne(db, triggerOf(side))
+}
+
+// triggerOf creates the subject of one side. Like createTrigger, it leaves out the statements that feed a full-text index.
+func triggerOf(side schema.TrialSide) string {
+	t, body := side.Trigger, ""
+	for _, sql := range t.Body {
+		if KindOf(sql) == Write && side.InFullText(parseWrite(sql).table) {
+			sql = "SELECT 1"
+		}
+		body += sql + ";\n"
+	}
+	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(side.Subject), t.When, body)
 }
 
 // writesTo lists statements that fire a trigger in every way. An update of each column alone tries its UPDATE OF.
 func writesTo(db *sqlite3.Conn, side schema.TrialSide) ([]string, error) {
 	target := Quote(side.Subject)
 	statements := []string{"INSERT INTO " + target + " DEFAULT VALUES", "DELETE FROM " + target}
-	columns, err := prepareWithAnyFunction(db, "PRAGMA table_info("+target+")")
+	columns, err := quotedColumnsOf(db, side.Subject)
+	for _, column := range columns {
+		statements = append(statements, "UPDATE "+target+" SET "+column+" = NULL")
+	}
+	return statements, err
+}
+
+func quotedColumnsOf(db *sqlite3.Conn, table string) (names []string, err error) {
+	columns, err := prepareWithAnyFunction(db, "PRAGMA table_info("+Quote(table)+")")
 	if err != nil {
 		return nil, err
 	}
 	const name = 1 // one of the pragma's columns
 	for columns.Step() {
-		statements = append(statements, "UPDATE "+target+" SET "+Quote(columns.ColumnText(name))+" = NULL")
+		names = append(names, Quote(columns.ColumnText(name)))
 	}
-	return statements, columns.Close()
+	return names, columns.Close()
 }
 
 // opcodesWithNames are those whose fourth operand is a name, a text with one, an address, or a hint.
-var opcodesWithNames = strings.Fields(`Init Trace Explain OpenRead Halt HaltIfNull Insert Delete TypeCheck VOpen VBegin VUpdate`)
+var opcodesWithNames = strings.Fields(`Init Trace Explain OpenRead Halt HaltIfNull Insert Delete Clear TableLock TypeCheck VOpen VBegin VUpdate`)
 
 // rootOperands says which operand of an opcode is the root page of a table or an index.
 var rootOperands = map[string]int{"OpenRead": explainP2, "OpenWrite": explainP2, "ReopenIdx": explainP2, "TableLock": explainP2, "Clear": explainP1}

@@ -36,6 +36,9 @@ func (r ReturnCheck) Transaction(s *Scratch) error {
 	return nil
 }
 
+// Statement fails if a statement that ran next in the open transaction would miss such rows.
+func (r ReturnCheck) Statement(s *Scratch) error { return r.refuse(s.catalog, nil) }
+
 // Change fails if one schema change depends on rows, and it or an earlier one brings some back.
 func (r ReturnCheck) Change(current, next *schema.Catalog) error {
 	dependsOnRows := false
@@ -92,4 +95,19 @@ func (s *Scratch) noteRun() {
 	if s.catalog != s.version.Catalog && !slices.Contains(s.ranUnder, s.catalog) {
 		s.ranUnder = append(s.ranUnder, s.catalog)
 	}
+}
+
+// MayMissRows reports whether a statement would read or write rows under a schema that has lost a
+// filter, and that ReturnCheck.Statement has not passed yet.
+func (s *Scratch) MayMissRows(sql string) bool {
+	if s.usable() != nil || s.catalog == s.version.Catalog || slices.Contains(s.ranUnder, s.catalog) {
+		return false
+	}
+	if kind := KindOf(sql); kind != Read && kind != Write || asksForOutline(s.catalog, sql) {
+		return false
+	}
+	return slices.ContainsFunc(s.version.Catalog.Tables, func(t *schema.Table) bool {
+		next := s.catalog.TableByID(t.ID)
+		return next != nil && t.LosesFilter(next)
+	})
 }

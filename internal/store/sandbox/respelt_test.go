@@ -1,0 +1,44 @@
+package sandbox
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// Allocations stand for the work, since they do not depend on how fast the machine is.
+func TestAnUnrelatedSchemaChangeRepeatsNoTrial(t *testing.T) {
+	const views, allocationsPerView = 50, 1000
+	compile := func(past *schema.Catalog, id byte, depth uint32, text string) *schema.Version {
+		v, err := schema.Compile(past, op.ID{id}, depth, text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+	change := "ALTER TABLE t ADD line TEXT;"
+	for i := range views {
+		change += fmt.Sprintf("CREATE VIEW of_@%d AS SELECT line FROM t;", i)
+	}
+	versions := []*schema.Version{compile(nil, 1, 0, "CREATE TABLE t (id INTEGER PRIMARY KEY)")}
+	first := schema.Merge(versions)
+	versions = append(versions, compile(first, 2, 1, strings.ReplaceAll(change, "@", "a")), compile(first, 3, 1, strings.ReplaceAll(change, "@", "b")))
+	merged := schema.Merge(versions)
+	later := schema.Merge(append(versions, compile(merged, 4, 2, "CREATE TABLE other (n)")))
+
+	var before, after runtime.MemStats
+	for _, catalog := range []*schema.Catalog{merged, later} {
+		runtime.ReadMemStats(&before)
+		if misspelt, err := findMisspelt(catalog); err != nil || len(misspelt) > 0 {
+			t.Fatalf("%d views are misspelt, and the error is %v", len(misspelt), err)
+		}
+		runtime.ReadMemStats(&after)
+	}
+	if each := (after.Mallocs - before.Mallocs) / views; each > allocationsPerView {
+		t.Errorf("the second check takes %d allocations for each respelt view", each)
+	}
+}

@@ -1,0 +1,17 @@
+# wrapped-join-misses-rename: a view with a join by name failed after its author renamed another column
+
+**Status:** fixed.
+
+**Found by.** A tester of recent fixes, on real processes.
+
+**How it showed.** Two founders each added `t.m`. One made a view with `JOIN log USING (m)`, and renamed a column that the view does not name. After the merge the view failed.
+
+**Cause.** The merge puts such a table in a subquery that lists its columns. The rename's author had not seen that list, so it kept the old name.
+
+**Fix.** A rename or a drop of a column has each text that lists it so respelt afresh (`relist` in internal/core/schema/original.go).
+
+**Test.** `TestAJoinByNameOutlivesChangesToOtherColumns` in migration_test.go.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
