@@ -427,3 +427,21 @@ func TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown(t *testing.T) {
 	held.Credentials = nil
 	wantCode(t, tidewatch.ErrForbidden, north.Export(t.Context(), new(bytes.Buffer), held))
 }
+
+// The default cut promises to keep a leaver's work. A device that has left out the group cannot.
+func TestTheDefaultCutIsRefusedWhereItWouldKeepNothingOfAGroup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := &county{t: t, id: must(tidewatch.Init(dir, examples.FloodGroups))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	leaver, _ := c.enrol("coordinator", "south")
+	founder := c.onlyNorth(c.hub, dir)
+
+	revocation := tidewatch.Revocation{Key: leaver.Key()}
+	_, err := founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})
+	wantCode(t, tidewatch.ErrConstraint, err)
+	revocation.KeepLive = true
+	if result := must(founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})); result.Warning == "" {
+		t.Error("the chosen cut does not warn")
+	}
+}

@@ -351,6 +351,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [invalid-date-keeps-thiefs-work](invalid-date-keeps-thiefs-work.md): an invalid `Date` was sent as null
 - [invite-dials-peers](invite-dials-peers.md): `invite` and `replace` dialled the added peers though `serve` was not running
+- [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md): the default cut cancelled all of a leaver's work in a group that the revoker had dropped, with only a warning †
 - [keep-all-prompt-cancels-work](keep-all-prompt-cancels-work.md): at a terminal, `revoke --keep-all` said that nothing would be cancelled, and then cancelled honest work
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing
 - [keepers-crowd-out-a-write](keepers-crowd-out-a-write.md): a stolen lead could make an honest write need more parents than it may have

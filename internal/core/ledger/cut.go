@@ -80,8 +80,7 @@ func (p *planner) cutOf(g authority.Grant) cut {
 		return nil
 	}
 	if g.Partition == schema.Root && !l.followsAllOf(g.Scope) {
-		p.warn("this device does not follow every group in which key %s could write, and keeps none of its work in those; "+
-			"to keep that, revoke it from a device that follows them", p.target.Short())
+		p.checkUnfollowed()
 	}
 	if len(p.keep.Through) > 0 && l.Partitioned() && p.named[g.Scope] == nil {
 		p.checkTraces(g) // The grant may have been used in a group of which nothing has arrived.
@@ -102,6 +101,19 @@ func (p *planner) cutOf(g authority.Grant) cut {
 		}
 	}
 	return c
+}
+
+// checkUnfollowed is for a grant that reaches into groups of which the device can keep nothing. The default
+// cut is for someone who is leaving, and so is refused. Any other is a person's choice, and only warns.
+func (p *planner) checkUnfollowed() {
+	reason := fmt.Sprintf("this device does not follow every group in which key %s could write, and keeps none of its work in those; "+
+		"to keep that, revoke it from a device that follows them", p.target.Short())
+	isChosen := p.keep.Live || p.keep.SinceMs != nil || len(p.keep.Through) > 0
+	if isChosen {
+		p.warn("%s", reason)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To revoke it here all the same, give keep_live (--keep-live)", schema.ErrConstraint, reason)
+	}
 }
 
 // checkLeftovers refuses a default cut that leaves out work under a grant. Cuts intersect, so this one would
