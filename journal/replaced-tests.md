@@ -600,3 +600,19 @@ A tester who made none of these changes read the diffs of f0857b20, ffd25df7, b7
 | overwritten_test.go | `TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother` gains the story "a winner in between" | Stricter. The other stories and the assertions are as they were |
 
 All else that those commits did to tests is an addition.
+## Changes that came with the fixes to stale inserts, overwrites and lingering
+
+A tester who made none of these changes read their diffs. The tests were not run again for this, except as said.
+
+| files | change | verdict |
+| --- | --- | --- |
+| drop_test.go | `TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo` demands that the hub has the write when the drop succeeds, in place of a refusal | Right: the device now hands the write over, so the refusal lasts only a moment. As strict about loss: it failed when the peer was made to confirm without looking. It no longer demands that refusal's code, and it catches that fault only because the handover waits a second |
+| internal/sync/wire/wire_test.go, check/liar/message.go, link.go | The three new messages | Only additions. The layouts fit the protocol's table, though the fix's author wrote them. No attack sends these messages yet |
+| The marked test of many-keys-row-inherits | Moves a task, with as many revoked keys | Right: the old case is fixed, and is word for word in `TestNoNumberOfRevokedKeysMakesRetypedStockInherit` |
+| internal/store/tables/random_test.go, internal/testing/model/fold.go | The models have the rule of stale inserts, and reset columns at an insert | Right, since the protocol's rules changed. The seeds and sizes are the same, and the search also compares hidden rows. The fixes' authors wrote both models, so they do not test those rules independently |
+| check/model/rows.go | A row shows only if one of its inserts is not stale | As strict for the check's app. It leaves out what the rule does to counters and children, which that app cannot meet |
+| internal/store/sandbox/scratch_test.go, intent_test.go | A recount in a new row is `m=4`, not `m+=4`; a race may have several statements | Right: the old line demanded the bug. The comparison is still exact |
+| internal/node/awareness_test.go, overwritten_test.go | A new argument; more stories | No assertion changed |
+| theft_test.go | `carry` passes the receiver's credentials | As strict, and as a real export does. These tests no longer export for a key alone |
+| e2e/openapi/openapi_test.go, drop_test.go | One more call; a restore, a newcomer and a second drop | Stricter. The old cases keep their assertions |
+| internal/node/speculation_test.go | The limit of 10 s is back, except under the race detector | Stricter than the last version. Under the race detector it is still **less strict in time** than the first |

@@ -21,4 +21,4 @@ the device would go on listing what has since been cancelled, and a reader that 
 **Cost.** Three new messages. A narrowed device that holds other groups sends each follower their heads once on a link. A follower that is behind, or that lies, makes it sync such a group again, unshown, for as long as that lasts; a drop ends that.
 The handover begins a second after the link does. A narrowed device does not look for followers of those groups, and hands over others' writes only where it still has a grant.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried restored hubs, kills, revoked devices, 4,500 groups, and a follower that lies in its answers or floods offers, and the write was handed over wherever it should be. But a write that came early in an import of over 1,024 operations was not, and a slow follower made a phone fetch the backlog of the group that it had left, behind which a write in its own group waited 44 s, against 0.1 s before the fix.
