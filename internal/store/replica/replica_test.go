@@ -576,3 +576,25 @@ func TestOfTwoSoundCopiesOfASlotTheNewerCounts(t *testing.T) {
 		t.Error("the newer answer is forgotten")
 	}
 }
+
+// The log is cut before all that the ring has, so its last operations have answers that left the ring long ago.
+func TestAnswersThatHaveLeftTheRingDoNotReturnAfterACut(t *testing.T) {
+	const capacity, requests, cutAt = 8, 20, 6
+	d := foundDevice(t)
+	d.requests = must(openRequests(d.fs, capacity, small.RequestLag))
+	var shortened *device
+	for i := range requests {
+		if i == cutAt {
+			shortened = openDevice(t, d.fs.Crash(nil), founder)
+		}
+		x := &txn{id: fmt.Sprint(i), sql: fmt.Sprintf(`INSERT INTO stock VALUES ('north', '%d', 1)`, i)}
+		must(0, errors.Join(d.group(x), x.err))
+	}
+	ring := must(openRequests(d.fs, capacity, small.RequestLag))
+	must(0, ring.recover(shortened.Ledger))
+	for i := requests - capacity; i < requests; i++ {
+		if _, isKnown := ring.byKey[keyOfRequest(fmt.Sprint(i))]; !isKnown {
+			t.Errorf("request %d is forgotten", i)
+		}
+	}
+}

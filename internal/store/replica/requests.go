@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -219,14 +220,28 @@ func (r *requests) recover(l *ledger.Ledger) error {
 		latest := r.byKey[r.bySlot[r.slot(answer{serial: r.serial})]]
 		after = min(after, cmp.Or(log.Find(latest.witness), after))
 	}
+	earliest := sync.OnceValue(func() Pos { return r.earliestWitness(l) })
 	for p := range l.LocalRows(after+1, log.Len()) {
 		record, err := log.Read(p)
 		if err != nil {
 			return err
 		}
-		r.recall(l.Memo(p, record), log.ID(p), p)
+		r.recall(l.Memo(p, record), log.ID(p), p, func() bool { return p <= earliest() })
 	}
 	return cmp.Or(log.Err(), r.refill(l))
+}
+
+// earliestWitness is the first operation in the log that an answer in the ring has as its witness,
+// or the last of all if there is none. A memo that comes no later is older than the ring's answers.
+func (r *requests) earliestWitness(l *ledger.Ledger) Pos {
+	log := l.Log()
+	earliest := log.Len()
+	for _, a := range r.byKey {
+		if p := log.Find(a.witness); p != 0 {
+			earliest = min(earliest, p)
+		}
+	}
+	return earliest
 }
 
 // mendCopies gives each answer that has lost a copy its second again. If that fails, the next start tries.
@@ -291,25 +306,42 @@ func answerOfMemo(memo []byte, id op.ID, p Pos) (a answer, ok bool) {
 	return a, true
 }
 
-// recall takes in the memo of the operation at p, if it has one.
-func (r *requests) recall(memo []byte, id op.ID, p Pos) {
+// recall takes in the memo of the operation at p, if it has one, and reports whether the ring now has that.
+//
+// The ring lacks an answer either because it is damaged, or because the answer has left it. The log's end
+// has the latter kind after a cut, or after many requests that wrote nothing. Those must push out no other.
+func (r *requests) recall(memo []byte, id op.ID, p Pos, predatesRing func() bool) bool {
 	a, ok := answerOfMemo(memo, id, p)
 	if !ok {
-		return
+		return false
 	}
-	if known := r.byKey[a.key]; known.witness == a.witness && known.wrote {
+	known := r.byKey[a.key]
+	switch {
+	case known.witness == a.witness && known.wrote:
 		a.serial = known.serial
-	} else {
+	case predatesRing() && r.isFull():
+		return false
+	default:
 		a = r.add(a)
 	}
 	r.unsynced = append(r.unsynced, a)
+	return true
+}
+
+// isFull reports whether a further answer would take the slot of another.
+func (r *requests) isFull() bool {
+	_, isTaken := r.bySlot[r.slot(answer{serial: r.serial + 1})]
+	return isTaken
 }
 
 // beforeCut fsyncs the answers at the end of a damaged log, whose operations will come back without their memos.
 func (r *requests) beforeCut(had Pos, own iter.Seq[oplog.CutRecord]) error {
+	// A sound ring has every answer from some point on, so those that it lacks before that have left it.
+	isOld := len(r.spoilt) == 0
 	for cut := range own {
 		if cut.Pos+r.lag > had {
-			r.recall(ledger.MemoOfCut(cut), cut.Op.ID, cut.Pos)
+			isHeld := r.recall(ledger.MemoOfCut(cut), cut.Op.ID, cut.Pos, func() bool { return isOld })
+			isOld = isOld && !isHeld
 		}
 	}
 	if err := r.syncRecalled(); err != nil {
