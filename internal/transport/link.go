@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/muxed"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
@@ -78,8 +79,9 @@ type Link struct {
 	exchangeState
 
 	// The tick owns these.
-	ticks        int
-	outAtRestart uint64
+	ticks          int
+	receivedAtTick uint64 // by the socket
+	outAtRestart   uint64
 
 	// Hold and Collect own these.
 	held     bool
@@ -232,9 +234,13 @@ func (l *Link) write() {
 	}
 }
 
-// writeBatch packs messages into writes that each fill one Noise record.
+// writeBatch packs messages into writes that each make one Noise record.
 func (l *Link) writeBatch(batch []message) error {
-	const record, header = noise.MaxPlaintextLength, 8
+	const header = 8
+	record := noise.MaxPlaintextLength
+	if l.pipe.socket == nil {
+		record = muxed.RecordBytes
+	}
 	whole := pool.Get(record)
 	defer pool.Put(whole)
 	buf, payload := whole[:0], 0
@@ -335,10 +341,22 @@ func (r linkReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// noteReceived reports whether the link's own socket has been read from since the last tick.
+// Noise hands over only whole records, and on a slow path one takes longer than a link may be silent.
+func (l *Link) noteReceived() bool {
+	if l.pipe.socket == nil {
+		return false
+	}
+	before := l.receivedAtTick
+	l.receivedAtTick = l.pipe.socket.Received()
+	return l.receivedAtTick != before
+}
+
 // tick keeps the heartbeat. A beat is data, so TCP retries it and gives up on
 // it like any other, and a peer that has forgotten the link answers with a reset.
 func (l *Link) tick() {
-	if l.handling.Load() {
+	hasReceived := l.noteReceived()
+	if hasReceived || l.handling.Load() {
 		l.unheard.Store(0)
 	}
 	if l.unheard.Add(1) >= silentTicks {

@@ -15,6 +15,15 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
+// RecordBytes is the most that should be written to a stream at once. Each write becomes a Noise
+// record, of which neither a relay nor the far end sees anything until all of it has come. This fits
+// in one TCP segment, so a stream is heard on any path on which TCP makes progress.
+const RecordBytes = 1280
+
+// writeTime is how long a write may wait for room in the socket. It is generous, since TCP
+// and the heartbeat end a connection that is dead, and this must not end one that is slow.
+const writeTime = 5 * time.Minute
+
 var errWindows = errors.New("no memory left for this peer's streams")
 
 // A Muxer is yamux with bounded receive windows, which is all that a peer can
@@ -32,6 +41,7 @@ func (m *Muxer) NewConn(c net.Conn, isServer bool, _ network.PeerScope) (network
 	config := yamux.DefaultConfig()
 	config.LogOutput = io.Discard
 	config.ReadBufSize = 0 // Noise has a buffer
+	config.ConnectionWriteTimeout = writeTime
 	config.MaxStreamWindowSize = limit.MuxedConnBytes / 2
 	// The pings that measure the round trip cannot be turned off. They serve
 	// as the keepalive, for NATs too.

@@ -93,7 +93,7 @@ func (h *Host) EnableRelay() error {
 	resources := relay.DefaultResources()
 	resources.Limit = nil
 	resources.MaxCircuits = circuits
-	resources.BufferSize = 16 << 10
+	resources.BufferSize = RecordBytes
 	// A whole group of members may be behind one address.
 	resources.MaxReservations = limit.MuxedConns
 	resources.MaxReservationsPerIP = limit.MuxedConns

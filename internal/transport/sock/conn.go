@@ -2,6 +2,7 @@ package sock
 
 import (
 	"net"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -11,6 +12,8 @@ type Conn struct {
 	*net.TCPConn
 	raw syscall.RawConn
 	direct
+
+	received atomic.Uint64
 
 	eager   bool
 	backlog []byte // accepted by Write, not yet by the kernel
@@ -26,6 +29,15 @@ func newConn(tcp *net.TCPConn) (*Conn, error) {
 	c.prepare()
 	return c, nil
 }
+
+func (c *Conn) Read(b []byte) (int, error) {
+	n, err := c.read(b)
+	c.received.Add(uint64(n))
+	return n, err
+}
+
+// Received is the number of bytes that have been read. It is safe on any goroutine.
+func (c *Conn) Received() uint64 { return c.received.Load() }
 
 // Unblock makes every later Write return at once, keeping what the kernel has
 // no room for until Flush. This sits below the encryption, which cannot take

@@ -137,7 +137,7 @@ func (c *Conn) Collect() {
 // Collecting tells the reader whether Collect is running it, in which case it must not block.
 func (c *Conn) Collecting() bool { return c.collecting }
 
-func (c *Conn) Read(b []byte) (int, error) {
+func (c *Conn) read(b []byte) (int, error) {
 	if c.suspend == nil {
 		return c.TCPConn.Read(b)
 	}

@@ -1,0 +1,17 @@
+# slow-link-taken-for-silent: a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it
+
+**Status:** fixed.
+
+**Found by.** A tester who tried to break the fix for swallowed-link-outlasts-promise, on real processes.
+
+**How it showed.** At 2,200 or 2,600 bytes a second, a row of 100 KB had not crossed after 150 s and six links. That fix caused it for rates of about 1.7 to 3.3 KB/s; slower links had failed before.
+
+**Cause.** The heartbeat counted bytes above Noise, which hands over nothing until a whole record of up to 64 KB has come.
+
+**Fix.** A link that has a socket to itself counts the bytes read from that. A multiplexed link writes records that fit in one TCP segment, and a relay passes them on in pieces of that size, since the far end cannot see a record that is still on its way to the relay. The multiplexer's own limit on a blocked write is five minutes instead of ten seconds.
+
+**Test.** `TestALinkThatDeliversPartOfARecordIsNotSilent` and `TestAMultiplexedLinkIsHeardAfterAFewSegments` in internal/transport. Without the fix they fail with "the peer has gone silent" and "the frame's beginning did not come". No test has a slow path through a relay.
+
+**Cost.** Relayed and hole-punched links make a write for each 1,280 bytes, so they take more processor time, and about 2% more bytes for each layer of encryption. Their throughput was not measured.
+
+**Attempts to break it.** None yet.
