@@ -136,3 +136,22 @@ func TestAHandoverEndsThoughWhatWasHeldIsCancelled(t *testing.T) {
 		return second(laptop.Op(t.Context(), south)) != nil
 	})
 }
+
+// The hub has a backlog in the south, behind which the north's writes would wait.
+func TestAHandoverFetchesNothingOfTheGroupThatWasLeft(t *testing.T) {
+	c := newCounty(t)
+	startFollower := c.absentFollower()
+	laptop, dir := c.enrol("lead", "*")
+	held := *must(addTask(t, c.hub, "south", "held")).Op
+	awaitOp(t, laptop, held)
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	backlog := *must(addTask(t, c.hub, "south", "backlog")).Op
+
+	follower := startFollower()
+	link(laptop, follower)
+	awaitOpWithin(t, 30*time.Second, follower, held)
+	awaitOp(t, laptop, *must(addTask(t, c.hub, "north", "urgent")).Op)
+	if second(laptop.Op(t.Context(), backlog)) == nil {
+		t.Fatal("the laptop has fetched the south's backlog")
+	}
+}

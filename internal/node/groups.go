@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -170,10 +171,14 @@ func (n *Node) reviewLingering() {
 	if len(only) == 0 {
 		return
 	}
-	unsent := slices.AppendSeq(slices.Concat(n.groups.stranded, n.engine.Lacked()), maps.Keys(n.peers.acks.unacknowledgedByPartition()))
-	slices.Sort(unsent)
-	unsent = slices.Compact(unsent)
-	n.history.Linger(slices.DeleteFunc(unsent, func(group string) bool { return group == schema.Root || slices.Contains(only, group) }))
+	isKept := func(group string) bool { return group == schema.Root || slices.Contains(only, group) }
+	needed := slices.AppendSeq(slices.Clone(n.groups.stranded), maps.Keys(n.peers.acks.unacknowledgedByPartition()))
+	lingering := slices.DeleteFunc(slices.Concat(needed, n.engine.Lacked()), isKept)
+	slices.Sort(lingering)
+	lingering = slices.Compact(lingering)
+	n.history.Linger(lingering)
+	isNeeded := func(group string) bool { return slices.Contains(needed, group) }
+	n.engine.SetHandedOver(time.Now(), slices.DeleteFunc(slices.Clone(lingering), isNeeded))
 }
 
 func (n *Node) interest() peering.Interest { return n.following.Load().Interest }

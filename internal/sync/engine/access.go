@@ -53,9 +53,10 @@ func covers(outer, inner wire.Scope) bool { return inner.Intersect(outer).Equal(
 // reviewAccess looks at every link again, since grants or verdicts have changed.
 func (e *Engine) reviewAccess() {
 	follows := followed(e.history)
-	moved := !follows.Equal(e.follows)
 	only := e.history.Narrowed()
 	e.follows, e.kept = follows, scopeOf(only, len(only) == 0)
+	isHandedOver := func(group string) bool { return slices.Contains(e.handedOver, group) }
+	e.sought = scopeOf(slices.DeleteFunc(slices.Clone(follows.Groups), isHandedOver), follows.All)
 	before := e.own
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
 	// A device that knew of no grant has been taking every group.
@@ -66,12 +67,10 @@ func (e *Engine) reviewAccess() {
 		if gained {
 			l.readAgain()
 		}
-		if moved { // An inquiry that is under way gives way to the new scope, and must be made again.
-			l.inquired = nil
-		}
+		l.reviewSeeking()
 		// What it has declined, it declined by its grants as they were.
-		if moved || !e.own.sameAs(before) && l.inquiry == notInquiring {
-			l.follow(follows)
+		if !e.own.sameAs(before) && l.inquiry == notInquiring {
+			l.follow(l.seeks)
 		}
 		l.judge()
 	}

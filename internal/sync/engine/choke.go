@@ -23,7 +23,8 @@ func (e *Engine) SetStrained(strained bool) { e.strained = strained }
 func (e *Engine) chokeLists(now time.Time) {
 	for _, l := range e.links {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
-		l.list.Partial = l.partial || l.isProbing()
+		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
+		l.list.Partial = l.partial || l.isProbing() || seeksMore
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now), Strained: e.strained})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() || l.source.Backfilling() })

@@ -98,6 +98,7 @@ func (e *Engine) retract(r Retraction) {
 func (l *link) notePulled(i dag.Index) {
 	e := l.engine
 	partition := e.history.PartitionOf(e.history.Entry(i).Author)
+	l.noteProgress(i)
 	if first, found := l.firstPulled[partition]; found && first <= i {
 		return
 	}

@@ -108,6 +108,7 @@ type Engine struct {
 	doubt     uint64 // see SetDoubt
 	probes    uint64 // the number of the latest Probe
 
+	handedOver  []string                 // see SetHandedOver
 	dropped     []string                 // see SetDropped
 	retractions map[Retraction]dag.Index // the From of each, for TakeRetractions
 	regained    bool                     // see TakeRegained
@@ -121,6 +122,7 @@ type Engine struct {
 	generation, revivals uint64
 	follows              wire.Scope
 	kept                 wire.Scope // follows, but for the groups in which it only lingers
+	sought               wire.Scope // follows, but for the groups that it only hands over
 	own                  permit     // what this device may read, as far as it knows
 	// credentials has what credentialFor has given in this generation.
 	credentials map[string]credential
@@ -286,8 +288,8 @@ func (e *Engine) observeOwn(now time.Time, upTo dag.Index) {
 	const mostPushed = 1024 // of a large import
 	for i := max(e.observed, upTo-min(upTo, mostPushed)) + 1; i <= upTo; i++ {
 		e.young.Add(now, i, 0, missing.Links{}, missing.MaxLinks)
-		e.noteImported(i)
 	}
+	e.noteImported(e.observed+1, upTo)
 	if upTo > e.observed {
 		e.written = upTo
 	}

@@ -133,7 +133,7 @@ func (l *link) noteScope(start *wire.Start) {
 		l.inquiry = notInquiring
 	case rootOpen:
 		l.inquiry = notInquiring
-		l.follow(l.engine.follows)
+		l.follow(l.seeks)
 	}
 	e := l.engine
 	l.listedScope, l.levelWith = start.Scope, l.levelWith.Intersect(start.Scope)
@@ -143,7 +143,7 @@ func (l *link) noteScope(start *wire.Start) {
 	isForeign := func(group string) bool { return e.follows.All && !e.own.scope.Has(group) }
 	switch {
 	case start.Notice == "":
-		l.follow(e.follows)
+		l.follow(l.seeks)
 	case e.own.member && slices.ContainsFunc(start.Scope.Groups, isForeign):
 		l.follow(e.own.scope)
 	}
@@ -164,7 +164,7 @@ func (l *link) reviewScope() {
 	if l.inquiry != notInquiring {
 		return
 	}
-	isNarrowedToOne := len(l.engine.follows.Groups) == 1 && l.asked.Equal(l.engine.follows)
+	isNarrowedToOne := len(l.seeks.Groups) == 1 && l.asked.Equal(l.seeks)
 	if l.refusal != "" && isNarrowedToOne && l.list.View().Scope().Equal(l.asked) {
 		if !l.opener.Busy() {
 			l.follow(wire.Scope{})
@@ -187,7 +187,7 @@ func (l *link) endInquiry() {
 	if wasLost && l.beginInquiry() {
 		return
 	}
-	if l.follow(l.engine.follows) {
+	if l.follow(l.seeks) {
 		l.inquiry = inquiryOver
 	}
 }
@@ -195,7 +195,7 @@ func (l *link) endInquiry() {
 // beginInquiry asks for the next group that the peer withholds, and reports whether it has.
 func (l *link) beginInquiry() bool {
 	for _, group := range l.engine.own.scope.Groups {
-		isWithheld := l.permit.scope.Has(group) && !l.listedScope.Has(group)
+		isWithheld := l.seeks.Has(group) && l.permit.scope.Has(group) && !l.listedScope.Has(group)
 		if !isWithheld || slices.Contains(l.inquired, group) || l.opener.Busy() {
 			continue
 		}

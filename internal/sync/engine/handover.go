@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,13 +18,18 @@ import (
 // and the device may itself be the only one to have acknowledged another's write. So it asks each
 // linked follower about its heads in the groups that it has left, until that follower has them all.
 //
-// The Engine's owner lingers in the groups that are lacked, which is to sync them as usual. Only
-// to offer them would not do. The device would never hear that something there has been cancelled,
-// and a reader that passes an operation over acknowledges nothing after it.
+// The Engine's owner lingers in the groups that are lacked, so that they are listed. The device does
+// not ask for them, since its own groups would wait behind their backlog. But what it lists may have
+// been cancelled since, and a reader that passes an operation over acknowledges nothing after it.
+// So it asks for such a group on a link whose peer goes on lacking it and takes nothing more of it.
 
 // handoverGap is the time between two passes over the heads. A group must be lacked in two
 // running, so that an operation which is already on its way to the peer is no reason to linger.
 const handoverGap = time.Second
+
+// stalledPasses is in how many passes running a peer may lack a group and come no nearer to it, before
+// the group is asked for. It leaves time for the owner to linger, and for the peer to open the new list.
+const stalledPasses = 6
 
 // handing is a link's part in that.
 type handing struct {
@@ -44,6 +50,57 @@ type handing struct {
 
 	lackedOnce map[string]bool // the groups that the peer lacked in the last pass
 	lacked     []string        // those of them that it also lacked in the one before
+
+	progress map[string]*progress // for each group in lackedOnce
+	// seeks is what we want of this peer. It is the Engine's sought, and the groups that have stalled here.
+	seeks wire.Scope
+}
+
+// A progress is how a peer gets on with a group that it lacks.
+type progress struct {
+	head       dag.Index // the latest of ours that it lacks there
+	lastPulled dag.Index // the latest operation up to that, of any partition, that it has been sent on request
+	idlePasses int       // how many passes have ended since that rose
+}
+
+func (p *progress) hasStalled() bool { return p.idlePasses >= stalledPasses }
+
+// noteProgress takes in that the peer has been sent an operation on request. A stall lasts while the group is lacked.
+func (l *link) noteProgress(i dag.Index) {
+	for _, p := range l.progress {
+		isNearer := p.lastPulled < i && i <= p.head
+		if isNearer && !p.hasStalled() {
+			p.lastPulled, p.idlePasses = i, 0
+		}
+	}
+}
+
+// SetHandedOver names the groups in which the replica lingers only because they are lacked.
+func (e *Engine) SetHandedOver(now time.Time, groups []string) {
+	if slices.Equal(groups, e.handedOver) {
+		return
+	}
+	e.handedOver = groups
+	e.reviewAccess()
+	e.wakeBy(now)
+}
+
+// reviewSeeking asks for another scope if what we want of the peer has changed.
+func (l *link) reviewSeeking() {
+	e := l.engine
+	groups := slices.Clip(e.sought.Groups)
+	for group, p := range l.progress {
+		if p.hasStalled() && e.follows.Has(group) {
+			groups = append(groups, group)
+		}
+	}
+	seeks := scopeOf(groups, e.sought.All)
+	if seeks.Equal(l.seeks) {
+		return
+	}
+	// An inquiry that is under way gives way to the new scope, and must be made again.
+	l.seeks, l.inquired = seeks, nil
+	l.follow(seeks)
 }
 
 // Lacked lists the groups that this replica has left, and in which it holds what a linked follower lacks.
@@ -80,13 +137,19 @@ func (l *link) recheckHeads() {
 	l.headsStale = !l.engine.kept.All || len(l.heads) > 0
 }
 
-// noteImported has the heads checked again if the operation at i is in a group that was left.
-func (e *Engine) noteImported(i dag.Index) {
-	if e.kept.All || e.kept.Has(e.groupOf(i)) {
+// noteImported has the heads checked again if any operation from first to last is in a group that was left.
+func (e *Engine) noteImported(first, last dag.Index) {
+	if e.kept.All {
 		return
 	}
-	for _, l := range e.links {
-		l.recheckHeads()
+	for i := first; i <= last; i++ {
+		if e.kept.Has(e.groupOf(i)) {
+			continue
+		}
+		for _, l := range e.links {
+			l.recheckHeads()
+		}
+		return
 	}
 }
 
@@ -169,8 +232,29 @@ func (l *link) endPass(now time.Time) {
 	lacked := slices.DeleteFunc(slices.Sorted(maps.Keys(missed)), isNew)
 	l.engine.news = l.engine.news || !slices.Equal(lacked, l.lacked)
 	l.lackedOnce, l.lacked = missed, lacked
+	l.reviewProgress()
+	l.reviewSeeking()
 	if len(missed) > 0 {
 		l.passAt = now.Add(handoverGap)
+	}
+}
+
+// reviewProgress counts a pass against each group that the peer still lacks, and forgets the others.
+func (l *link) reviewProgress() {
+	before := l.progress
+	l.progress = map[string]*progress{}
+	for head, isSaved := range l.heads {
+		if isSaved {
+			continue
+		}
+		group := l.engine.groupOf(head)
+		p := l.progress[group]
+		if p == nil {
+			p = cmp.Or(before[group], new(progress))
+			p.idlePasses++
+			l.progress[group] = p
+		}
+		p.head = max(p.head, head)
 	}
 }
 
@@ -192,7 +276,7 @@ func (l *link) onLacking(now time.Time, m *wire.Lacking) error {
 	return nil
 }
 
-// answerOffer tells a peer that may not read here nothing of what is held.
+// answerOffer tells a peer nothing of the operations that it may not read.
 func (l *link) answerOffer(now time.Time) {
 	h, ids := l.engine.history, l.offered
 	l.offered = nil
@@ -200,7 +284,9 @@ func (l *link) answerOffer(now time.Time) {
 		l.spendReads(now, readsPerFind*len(ids))
 		ids = slices.DeleteFunc(ids, func(id op.ID) bool {
 			i := h.Find(id)
-			return i != 0 && i <= h.Saved()
+			isSaved := i != 0 && i <= h.Saved()
+			isInTime := l.permit.until == 0 || i <= l.permit.until
+			return isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
 		})
 	}
 	l.out.add(&wire.Lacking{IDs: ids})

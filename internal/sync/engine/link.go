@@ -56,7 +56,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	if !e.kept.All {
 		l.out.add(&wire.Narrowed{Scope: e.kept})
 	}
-	l.asked = e.follows
+	l.seeks, l.asked = e.sought, e.sought
 	l.out.add(&wire.Follow{Scope: l.asked})
 	l.opener.Open()
 	return l
