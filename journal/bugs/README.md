@@ -480,8 +480,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link
-- [slow-live-queries-spin](slow-live-queries-spin.md): of many live queries that were too slow, some ran again without end †
 - [slow-link-taken-for-silent](slow-link-taken-for-silent.md): a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it †
+- [slow-live-queries-spin](slow-live-queries-spin.md): of many live queries that were too slow, some ran again without end †
 - [slow-reader-breaks-link](slow-reader-breaks-link.md): a link to a peer that read slowly broke every 15 s, so that a large write never crossed
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
@@ -498,7 +498,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting †
-- [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes †
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage` †
