@@ -616,3 +616,12 @@ A tester who made none of these changes read their diffs. The tests were not run
 | theft_test.go | `carry` passes the receiver's credentials | As strict, and as a real export does. These tests no longer export for a key alone |
 | e2e/openapi/openapi_test.go, drop_test.go | One more call; a restore, a newcomer and a second drop | Stricter. The old cases keep their assertions |
 | internal/node/speculation_test.go | The limit of 10 s is back, except under the race detector | Stricter than the last version. Under the race detector it is still **less strict in time** than the first |
+## Loans, and the fixes to catching up
+
+A tester who made none of these changes read their diffs. The fixes to catching up only added tests.
+
+| change | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The simulated network in internal/testing/syncnet appends the changes to the loans, and replaces them at a start | Yes, now. It kept only the last save, which is no longer all the accounts | Yes. It does what the node does, and `TestARestartDoesNotRenewALiarsQuota` fails if it keeps nothing. As before it saves at every step, so only `TestAnIdleReplicaSavesItsWaitForARaise` shows that an idle node saves |
+| The marked test of loans-slow-saves became `TestOneMoreLoanIsSavedWithoutAllTheOthers` | No. Its bug is fixed, and `TakeChanges` has lost its argument | Stricter. It has the same 16 puppets and 64 KiB, and a loan that is refused now fails the test, where it skipped it |
+| The marked test of reset-clock-never-raises-quota became `TestAClockThatIsResetDoesNotKeepAFullQuotaFromBeingRaised` | No. Its bug is fixed | Yes. It is word for word the same, without the mark |

@@ -15,4 +15,4 @@ A replica that has got everything back from its salvage file and its peers stops
 
 **Cost.** Availability: while something is still missing, the replica waits for an absent peer for ten seconds or, with fewer than two other members, until its owner gives `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed the replica while it waited, and started it with fewer peers, and it went on waiting. But if a lost write is with no peer, the fix makes it wait without end when its only peer has restarted and misses a peer of its own (restored-key-waits-for-ever), and a narrowed `sync` still ends its wait (narrowed-run-ends-other-waits).

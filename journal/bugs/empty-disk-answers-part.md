@@ -17,4 +17,4 @@ The peer may carry only the root. A group whose carrier has stalled is then stil
 
 **Cost.** Availability: a device whose first download is cut off answers only `stale` reads until it meets a member again, or is started with `--accept-old-disk`. A field in `peers.json`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester paused the only peer while a group came, and the replica waited. But it still answers from a part if it is linked to another empty disk (empty-disks-vouch-for-each-other), in a command without `serve` or a start without `--peer` (command-forks-half-filled-folder), and after a join with its old ticket (rejoin-ends-before-history).

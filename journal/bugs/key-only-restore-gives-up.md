@@ -16,4 +16,4 @@ At first any folder became a copy in that way. A random run with groups, which r
 
 **Cost.** Availability: such a device waits for every address that it is given, as a copy does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed the device while it waited, and started it with fewer peers, and it went on waiting. But the fix makes it wait without end if its only peer has restarted and misses a peer of its own (restored-key-waits-for-ever), and a command without `serve` still forks its key (command-forks-half-filled-folder).

@@ -15,4 +15,4 @@ It has not been run with a liar on a link. Each loan takes a cancelled operation
 
 **Cost.** The file's format has changed. It grows until the next start, by at most about 200 bytes for each loan, each of which is an operation in the log. A start that finds open loans makes two more fsyncs.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed a replica seven times while it fetched 1,600 cancelled operations on four branches, and tore, flipped, extended and emptied `loans` between the runs. It started each time, and came to agree with its peers; no quota was filled, and no save was timed.

@@ -15,4 +15,4 @@ That ends when they are all the groups of its grants, when it catches up without
 
 **Cost.** A field in `peers.json`, and the method `DB.IsPartlyRestored`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had a copy catch up one group at a time, with kills between, and it waited for just the groups that were left. But a narrowed run still ends the wait of a cut log or an empty disk for its other groups (narrowed-run-ends-other-waits).

@@ -14,4 +14,4 @@
 
 **Cost.** Such a device's `sync` fails until the writes are back, or `salvage` is moved out of the folder.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester spoilt an early write and the last one, in a group that was followed and in one that was left out, and ran `sync` twice. It ended well only when the peer had every write.

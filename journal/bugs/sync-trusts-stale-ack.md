@@ -17,4 +17,4 @@ A peer that has lost its disk and does not link again still counts, as does one 
 
 **Cost.** A `sync` with nothing to send waits for one acknowledgement, which a peer may put off for 0.4 s. If its only peer is still joining, it waits until that has caught up. Serving an operation takes one more lookup in the index.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran `sync` after leaving a group, after a revocation and a new grant, and with metered peers, and it never waited in vain. But `sync --follow south` still goes by a lost acknowledgement in north, as it did before (narrowed-sync-trusts-stale-ack).
