@@ -91,6 +91,6 @@ func (db *DB) changeConditions(change func(*conditions)) error {
 	return nil
 }
 
-// IsPartlyRestored reports whether the folder is a copy that has caught up only with [Options.Follow],
-// and so may still lack what this device wrote in its other groups.
+// IsPartlyRestored reports whether the folder was restored or began empty, and has yet to catch up with its
+// peers, or has done so only with [Options.Follow]. A write with [Options.Offline] may then fork the device's key.
 func (db *DB) IsPartlyRestored() bool { return db.node.Load().IsPartlyRestored() }

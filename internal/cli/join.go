@@ -72,6 +72,12 @@ func (g *globals) join(ctx context.Context, t tidewatch.Ticket, name string, add
 	if err := stillLive(ctx, c, e.Op); err != nil {
 		return err
 	}
+	if c.Local != nil && c.Local.IsPartlyRestored() {
+		// A key that has written before waits as a copy. If this run does not see the end of that, the next one waits on.
+		brief, cancel := context.WithTimeout(ctx, g.wait)
+		defer cancel()
+		_ = c.Local.Ready(brief)
+	}
 	return g.show(e, func() {
 		g.printf("Joined the database %s as %s in %s, with the key %s. It holds %s.\n",
 			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), terminal.Line(who(e.Key, e.Name)), terminal.Count(s.Position, "operation"))
@@ -103,8 +109,7 @@ func stillLive(ctx context.Context, c *client.Client, grant tidewatch.ID) error 
 	return err
 }
 
-// awaitGrant waits until the grant is visible. That descends from all that the
-// inviter had, so then everything is.
+// awaitGrant waits until the grant is visible. The replica says so only once it has all that the inviter had.
 func awaitGrant(ctx context.Context, c *client.Client, grant tidewatch.ID, patience time.Duration) (tidewatch.Status, error) {
 	return awaitSync(ctx, c, patience, func(tidewatch.Status) bool {
 		o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+grant.String())

@@ -21,6 +21,7 @@ import (
 //     states wire.MaxDoubt, and any other one less than the greatest of its peers, as the gate does with its rounds.
 //   - It has caught up with two members who have finished waiting, or has had one for company for as long as an
 //     absent peer is remembered. Peers do leave for good, and must not keep a whole network in doubt.
+//     A copy that misses no peer of its own is such company, since it cannot finish waiting before this replica is sure.
 //
 // A copy answers only once it is sure. It knows who is likeliest to have its later writes, so it must have
 // caught up with all the peers of its last run in any case, or have had two members who are sure for copyPatience.
@@ -33,6 +34,9 @@ type doubt struct {
 
 	accompanied streak // of having enough company
 	seconded    streak // of being level with two members who miss no peer of their own
+
+	// due is when time alone will end the doubt, or zero. A replica whose links are idle has no other reason to review it.
+	due time.Time
 }
 
 // A streak is since when a condition has held at every review, or zero.
@@ -48,6 +52,14 @@ func (s *streak) extend(now time.Time, holds bool) time.Duration {
 		s.since = now
 	}
 	return now.Sub(s.since)
+}
+
+// outlasts is when the streak will have lasted for longer than some time, or zero if there is none.
+func (s streak) outlasts(d time.Duration) time.Time {
+	if s.since.IsZero() {
+		return time.Time{}
+	}
+	return s.since.Add(d + time.Millisecond)
 }
 
 // copyPatience is how long a copy waits for an absent peer, once two others have vouched.
@@ -82,7 +94,7 @@ func (d *doubt) review(now time.Time, peers []engine.PeerStatus, unreached int, 
 	isVouchedFor := len(sure) > 0 && !slices.ContainsFunc(groups, isUncovered)
 	missesPeer := members == 0 || unreached > 0 || len(d.missing(peers)) > 0
 
-	hasCompany, patience := company > 0, limit.PeerMemory
+	hasCompany, patience := company+seconders > 0, limit.PeerMemory
 	if d.isCopy {
 		hasCompany, patience = len(sure) > 1, copyPatience
 	}
@@ -98,6 +110,10 @@ func (d *doubt) review(now time.Time, peers []engine.PeerStatus, unreached int, 
 		d.level = wire.MaxDoubt
 	default:
 		d.level = max(greatest-1, 0)
+	}
+	d.due = time.Time{}
+	if d.level > 0 {
+		d.due = earlier(d.accompanied.outlasts(patience), d.seconded.outlasts(limit.PeerMemory))
 	}
 }
 

@@ -79,3 +79,37 @@ func TestNoReplicaInALineIsSureWhileOneMissesAPeer(t *testing.T) {
 		t.Errorf("some are still in doubt: %v", line)
 	}
 }
+
+// A hub has restarted, and misses a phone. Its only company is another phone, which has been restored and waits for the hub to be sure.
+func TestARestoredDeviceAndItsOnlyPeerDoNotWaitForEachOtherForEver(t *testing.T) {
+	hub := doubt{level: wire.MaxDoubt, remembered: []op.Key{{1}, {3}}}
+	phone := doubt{level: wire.MaxDoubt, isCopy: true}
+	var elapsed time.Duration
+	for ; phone.level > 0 && elapsed < time.Hour; elapsed += time.Second {
+		now := time.Unix(1e9, 0).Add(elapsed)
+		hub.review(now, []engine.PeerStatus{{Key: op.Key{1}, Member: true, CaughtUp: true, Rounds: wire.MaxRounds, Doubt: phone.level}}, 0, nil)
+		phone.review(now, []engine.PeerStatus{{Key: op.Key{2}, Member: true, CaughtUp: true, Doubt: hub.level}}, 0, nil)
+	}
+	if elapsed < limit.PeerMemory || elapsed > limit.PeerMemory+time.Minute {
+		t.Errorf("the phone waits for %s, want as long as an absent peer is remembered", elapsed)
+	}
+}
+
+func TestAnIdleReplicaReviewsItsDoubtWhenThatIsDue(t *testing.T) {
+	h := newDatabase(t)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	start, d := time.Now(), doubt{level: wire.MaxDoubt, remembered: []op.Key{{3}}}
+	peers := []engine.PeerStatus{{Key: op.Key{1}, Member: true, CaughtUp: true, Doubt: wire.MaxDoubt}}
+	d.review(start, peers, 0, nil)
+	due := d.due
+	d.review(due, peers, 0, nil)
+	if d.level > 0 || !d.due.IsZero() {
+		t.Errorf("at %v it is still in doubt: %+v", due, d)
+	}
+
+	h.peers.doubt, h.peers.changed = doubt{due: start}, true
+	if again := h.reviewPeers(start.Add(time.Second)); again.IsZero() || again.After(start.Add(time.Second)) {
+		t.Errorf("the next review is at %v, though one was due at %v", again, start)
+	}
+}

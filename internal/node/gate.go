@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -36,8 +37,10 @@ type gate struct {
 	// isInDoubt is set while such a disk may lack what an absent peer has. The gate then stays shut.
 	isInDoubt bool
 	// isFilling is set while the disk began empty, and has only what peers have brought so far. The
-	// gate then stays shut until it has had all that some member had.
+	// gate then stays shut until it has had the whole of the root, and of each group that a peer has begun to bring.
 	isFilling bool
+	// begun is the unsynced groups of which such a disk holds something.
+	begun []string
 
 	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
 	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
@@ -107,6 +110,10 @@ type peerWait struct {
 	lists   wire.Scope
 	// hasDelivered is set once an operation has been admitted from it.
 	hasDelivered bool
+	// hasFilled is set once the replica has had all that it had, while it did not itself hold only a part.
+	// That goes for the root, and for the groups in filled.
+	hasFilled bool
+	filled    wire.Scope
 	// expected is set if it was a peer in an earlier run.
 	expected bool
 	// provedOwn is set if it has proved that it holds an operation of this device that the replica lacks.
@@ -208,13 +215,42 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
 
 // holdsOnlyPart reports whether a disk that began empty must wait for the rest of the database.
-func (g *gate) holdsOnlyPart() bool { return g.isFilling && !g.hasHadAll() }
+func (g *gate) holdsOnlyPart() bool {
+	isPart := func(group string) bool { return g.hasBegun(group) && !g.hasHadAllOf(group) }
+	return g.isFilling && (!g.hasHadAllOf(schema.Root) || slices.ContainsFunc(g.unsynced, isPart))
+}
 
-// hasHadAll reports whether the replica has had all that some member had, or some peer that has
-// brought it anything. A member of another group may not be known as one.
-func (g *gate) hasHadAll() bool {
+// hasBegun reports whether something of a group has come, or a carrier has offered it. A hub goes only by another hub's offer.
+func (g *gate) hasBegun(group string) bool {
 	for _, w := range g.waits {
-		if w.done && (w.known || w.hasDelivered) {
+		if w.known && w.lists.Has(group) && (w.lists.All || !g.followsAll) {
+			return true
+		}
+	}
+	return slices.Contains(g.begun, group)
+}
+
+// hasHadAllOf reports whether some peer has filled a partition.
+func (g *gate) hasHadAllOf(partition string) bool {
+	return g.isFilledBy(func(filled wire.Scope) bool { return partition == schema.Root || filled.Has(partition) })
+}
+
+// hasHadAll reports whether peers have filled all that the replica follows. One that follows nothing has yet to learn of its grant.
+func (g *gate) hasHadAll(f *following) bool {
+	switch {
+	case !f.Partitioned:
+		return g.hasHadAllOf(schema.Root)
+	case f.All:
+		return g.isFilledBy(func(filled wire.Scope) bool { return filled.All })
+	}
+	return len(f.groups) > 0 && !slices.ContainsFunc(f.groups, func(group string) bool { return !g.hasHadAllOf(group) })
+}
+
+// isFilledBy reports whether a member, or a peer that has brought anything, has filled a scope
+// that is enough. A member of another group may not be known as one.
+func (g *gate) isFilledBy(isEnough func(filled wire.Scope) bool) bool {
+	for _, w := range g.waits {
+		if w.hasFilled && (w.known || w.hasDelivered) && isEnough(w.filled) {
 			return true
 		}
 	}
@@ -406,6 +442,10 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
 		w.done, w.vouched = true, isCaughtUp(p)
 		g.synced = g.synced || w.vouched
+		// A peer that holds only a part states MaxRounds. Zero would be too much to ask, since the peer may be waiting for this replica.
+		if p.Rounds < wire.MaxRounds {
+			w.hasFilled, w.filled = true, p.CaughtUpIn
+		}
 	}
 	// The peer may have been caught up with before its list covered the group, or on an earlier link.
 	if w.done && g.awaitsGroupFrom(p) {

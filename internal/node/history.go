@@ -78,6 +78,7 @@ func (n *Node) Op(ctx context.Context, id op.ID) (replica.Info, error) {
 func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, error) {
 	return call(ctx, n, func(ctx context.Context) (e replica.Explanation, err error) {
 		var saved replica.Pos
+		var isJoining bool
 		e, err = locked(n, func() (e replica.Explanation, err error) {
 			p := n.replica.Log.Find(id)
 			if err := n.replica.Log.Err(); err != nil {
@@ -86,14 +87,14 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 			if p == 0 {
 				return e, n.absent(fmt.Errorf("%w: the operation %s has not reached this replica", replica.ErrNotFound, id))
 			}
-			saved = n.replica.Log.Len()
+			saved, isJoining = n.replica.Log.Len(), n.peers.isJoiningBy(id)
 			e, err = n.replica.Explain(p)
 			e.AckedBy = n.ackedBy(p)
 			return e, err
 		})
 		switch {
 		case err != nil:
-		case e.Position > int64(n.shown.position()):
+		case e.Position > int64(n.shown.position()) || isJoining:
 			e.Status, e.Reason = replica.Waiting, ""
 		default: // no verdict is told before the tables show it
 			err = n.shown.reach(ctx, saved)

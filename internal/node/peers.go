@@ -69,10 +69,11 @@ type peerWatch struct {
 	knewPeers bool // when it started
 	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
 	restored bool
-	// vouched is the groups in which it has caught up meanwhile, in runs that followed only those.
+	// vouched is the groups in which it has caught up while it was restored or filling, in runs that followed only those.
 	vouched []string
-	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until it isFilled or the gate has opened.
-	filling, wasEmpty, isFilled bool
+	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until they have filled all its groups.
+	// A run that isFilling has to see to that before its gate opens, for the groups that it follows.
+	filling, wasEmpty, isFilling bool
 	// joinedBy is the operation that made the grant which a ticket has given in this run, or zero.
 	joinedBy op.ID
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
@@ -134,14 +135,16 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
 	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0 && !damaged
 	isCopy := n.recallRestore(saved)
+	// An empty folder has yet to meet whoever has the database.
+	// One whose first download was cut off has nothing to answer from, however it is started.
+	isPart := saved.Filling && len(saved.Vouched) == 0
+	alone := !knowsPeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
+	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience
-	if n.config.Offline {
+	if n.config.Offline && !isWary {
 		patience = 0
 	}
 	n.peers.gate = newGate(now, patience, n.holding(), saved.Keys)
-	// An empty folder has yet to meet whoever has the database.
-	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
-	isWary := !alone && !n.config.Offline && !n.config.AcceptOldDisk
 	maps.Copy(n.peers.gate.proofs, saved.Proofs)
 	n.peers.gate.isMoot, n.peers.gate.isUnsaved = n.isMoot, n.isUnsaved
 	n.peers.gate.isHurried = n.config.AcceptOldDisk && n.replica.Log.Len() > 0
@@ -250,6 +253,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if w.gate != nil {
 		again = n.reviewGate(now, peers, &next)
 	}
+	again = earlier(again, w.doubt.due)
 	if hasNewDoubt {
 		again = now
 	}
@@ -352,13 +356,24 @@ func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
 	case g.isInDoubt && n.unreached() > 0:
 		return "it has yet to reach an address that it was given"
 	case g.isInDoubt && len(peers) > 0:
-		return "its peers have yet to catch up with peers of their own"
+		return fmt.Sprintf("its peers (%s) have yet to catch up with peers of their own, which may have its later writes; "+
+			"a peer that is no copy gives up on those after %s", list(inDoubt(peers)), limit.PeerMemory)
 	case g.holdsOnlyPart() && len(g.delivering(now)) == 0:
 		return "it has only a part of the database, and no peer is bringing the rest; to go on with that, start with --accept-old-disk"
 	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
 		return list(g.delivering(now)) + " is still delivering; if that is not to be trusted, start with --accept-old-disk"
 	}
 	return ""
+}
+
+// inDoubt lists the peers that are not sure.
+func inDoubt(peers []engine.PeerStatus) (keys []op.Key) {
+	for _, p := range peers {
+		if p.Doubt > 0 || !isLevel(p) {
+			keys = append(keys, p.Key)
+		}
+	}
+	return keys
 }
 
 // isCaughtUp reports whether the replica has had all that a member had, who had itself caught up.
@@ -378,8 +393,12 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	g.isOld = s.waitsAsOld()
 	g.isInDoubt = g.isOld && n.peers.doubt.level > 0
 	g.isFilling = g.isWary && n.noteFilling(peers)
+	if g.isFilling {
+		g.begun = slices.DeleteFunc(slices.Clone(g.unsynced), func(group string) bool { return !n.replica.Ledger.Log().Holds(group) })
+	}
 	n.reviewProofs(peers)
 	again = g.review(now, peers, unreached, held)
+	n.reviewFilling()
 	s.awaited = n.whyWaiting(now, peers)
 	s.waited = s.waited || again.IsZero() && held.ops > 0
 	isLagging := !g.lagsUntil.IsZero()

@@ -17,7 +17,7 @@ var (
 	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
 	errOwnChain   = fmt.Errorf("%w: the peers may hold writes of this device that it has lost; try again in a moment", ErrCatchingUp)
-	errCopied     = fmt.Errorf(`%w: the folder is a copy, and may lack what this device wrote later, so it waits for its peers; `+
+	errCopied     = fmt.Errorf(`%w: the folder is a copy or has been restored, and may lack what this device wrote later, so it waits for its peers; `+
 		`read with "stale", or start it with --accept-old-disk if the copy is the latest`, ErrCatchingUp)
 	errRepairing = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again; "+
 		"if no peer can be reached, start it with --accept-old-disk", ErrCatchingUp)

@@ -190,9 +190,13 @@ func (r *repair) round(o outlook) (done bool, err error) {
 	lacksOwn := r.stranded.Own+len(r.ownLost) > 0 || r.isSpoilt
 	isAllBack := r.stranded.Count == 0 && !lacksOwn
 	r.readiness.update(func(s *readyState) { s.lacksOwn, s.strandedOwn = lacksOwn, r.stranded.Own })
-	isWhole := o.level || !r.readiness.get().damaged || isAllBack && r.hasRegained()
-	if !isWhole {
-		return false, nil
+	if isWhole := !r.readiness.get().damaged || isAllBack && r.hasRegained(); !isWhole {
+		if !o.level {
+			return false, nil
+		}
+		if err := r.noteNarrowedRepair(); err != nil {
+			return false, err
+		}
 	}
 	if !isAllBack {
 		if err := r.keepStranded(lacksOwn); err != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -12,6 +11,7 @@ import (
 // This file has how a replica remembers that its folder is old, and so may lack what the device wrote later.
 // It learns that from its owner, from an import (noteRestore), or from a peer that brings its own operations.
 // It waits as a copy in each run until it has caught up. A run that is narrowed to some groups settles only those.
+// A folder that began empty is remembered in the same way, until peers have filled it.
 
 // isWhollyRestored reports whether the folder is known to be old, and has been brought up to date in no group.
 func (w *peerWatch) isWhollyRestored() bool { return w.restored && len(w.vouched) == 0 }
@@ -21,15 +21,21 @@ func (w *peerWatch) hasVouched(groups []string) bool {
 	return !slices.ContainsFunc(groups, func(group string) bool { return !slices.Contains(w.vouched, group) })
 }
 
+// isJoiningBy reports whether an operation is the grant of a join that has yet to bring all that the inviter had.
+// Callers take its being visible for the end of the join. But a repeated join gets its old grant, and a grant
+// in the root descends from nothing in the groups.
+func (w *peerWatch) isJoiningBy(id op.ID) bool { return id == w.joinedBy && w.isFilling && w.filling }
+
 // recallRestore takes in what the last run knew, and reports whether this one must wait as a copy.
 func (n *Node) recallRestore(saved savedPeers) (isCopy bool) {
 	w, only := &n.peers, n.replica.Ledger.Narrowed()
 	if n.config.Copied {
-		w.restored = saved.Restored || len(only) > 0
+		w.restored, w.isFilling = saved.Restored || len(only) > 0, w.filling
 		return true
 	}
 	w.restored, w.vouched = saved.Restored, saved.Vouched
 	isSettled := len(only) > 0 && w.hasVouched(only)
+	w.isFilling = w.filling && !isSettled
 	return w.restored && !isSettled
 }
 
@@ -54,37 +60,39 @@ func (n *Node) noteRegained() {
 func (n *Node) noteFilling(peers []engine.PeerStatus) bool {
 	w := &n.peers
 	hasBrought := func(p engine.PeerStatus) bool { return p.Fetched > 0 }
-	if w.wasEmpty && !w.filling && !w.isFilled && slices.ContainsFunc(peers, hasBrought) {
-		w.filling, w.unsaid = true, true
+	if w.wasEmpty && !w.isFilling && slices.ContainsFunc(peers, hasBrought) {
+		w.filling, w.isFilling, w.unsaid = true, true, true
 	}
-	n.reviewFilling()
-	return w.filling && !n.isRevoked(n.key)
+	return w.isFilling && !n.isRevoked(n.key)
 }
 
-// reviewFilling ends the filling once the log has all that a peer had, even if the gate has yet to open. So it
-// has if it holds the grant that a ticket has given in this run, which descends from all that the inviter had.
+// reviewFilling ends the filling once the log has all that it follows, even if the gate has yet to open.
+// It begins again if the replica then learns of another group of its own.
 func (n *Node) reviewFilling() {
-	w, saved := &n.peers, n.history.Saved()
-	if !w.filling {
+	w := &n.peers
+	if !w.isFilling || w.gate == nil || !w.gate.isFilling || len(n.replica.Ledger.Narrowed()) > 0 {
 		return
 	}
-	var grant history.Index
-	if w.joinedBy != (op.ID{}) {
-		grant = n.history.Find(w.joinedBy)
+	isUnsaved := n.history.Saved() < n.history.Len()
+	filling := !w.gate.hasHadAll(n.following.Load()) || w.filling && isUnsaved
+	if filling == w.filling {
+		return
 	}
-	hasJoined := grant != 0 && grant <= saved
-	if hasJoined || w.gate != nil && w.gate.hasHadAll() && saved == n.history.Len() {
-		w.filling, w.isFilled, w.unsaid = false, true, true
+	w.filling, w.unsaid = filling, true
+	if !w.restored {
+		w.vouched = nil
 	}
 }
 
-// reviewRestore forgets that the folder was old, as far as this run has made up for that.
+// reviewRestore forgets that the folder was old or empty, as far as this run has made up for that.
 func (n *Node) reviewRestore(s readyState) {
 	w := &n.peers
-	if w.filling && s.waited && (s.wary || n.config.AcceptOldDisk) {
-		w.filling, w.unsaid = false, true
+	if !s.waited {
+		return
 	}
-	if !w.restored || !s.waited || !s.caughtUp && !n.config.AcceptOldDisk {
+	w.isFilling = false
+	hasMadeUp := w.restored && s.caughtUp || !w.restored && s.wary || n.config.AcceptOldDisk
+	if !w.restored && !w.filling || !hasMadeUp {
 		return
 	}
 	if only := n.replica.Ledger.Narrowed(); len(only) > 0 && !n.config.AcceptOldDisk {
@@ -96,7 +104,22 @@ func (n *Node) reviewRestore(s readyState) {
 			return
 		}
 	}
-	w.restored, w.vouched, w.unsaid = false, nil, true
+	w.restored, w.filling, w.vouched, w.unsaid = false, false, nil, true
+}
+
+// noteNarrowedRepair has a log that was cut count as a copy in the groups that this run leaves out,
+// since catching up has brought back nothing of those. That must be saved before the repair ends.
+func (n *Node) noteNarrowedRepair() error {
+	n.mu.Lock()
+	only := n.replica.Ledger.Narrowed()
+	if len(only) > 0 {
+		n.peers.restored, n.peers.vouched = true, slices.Sorted(slices.Values(only))
+	}
+	n.mu.Unlock()
+	if len(only) == 0 {
+		return nil
+	}
+	return n.savePeers(true)
 }
 
 // A restoreState sums up what decides whether the next run must wait.
@@ -124,9 +147,13 @@ func (n *Node) saveIfChanged(before restoreState) {
 	})
 }
 
-// IsPartlyRestored reports whether the folder is a copy that has caught up only in some of its groups.
+// IsPartlyRestored reports whether the folder may lack writes of this device that its peers have, since it has
+// yet to catch up with them in all its groups after it was restored, or after it began empty.
 func (n *Node) IsPartlyRestored() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return len(n.peers.vouched) > 0
+	w := &n.peers
+	hasProof := w.gate != nil && len(w.gate.proofs) > 0
+	mayLackOwn := w.filling || w.restored && (w.knewPeers || w.wasEmpty) || len(w.vouched) > 0 || hasProof
+	return mayLackOwn && !n.isRevoked(n.key)
 }

@@ -275,6 +275,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported
+- [command-forks-half-filled-folder](command-forks-half-filled-folder.md): a half-restored folder answered and wrote at once, in a command without `serve` or a start without `--peer` †
 - [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount
 - [command-writes-on-cut-log](command-writes-on-cut-log.md): without serve, commands answered from a log that was known to be cut, and forked the key
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
@@ -287,7 +288,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [csv-upgrade-changes-values](csv-upgrade-changes-values.md): the documented way across a change of format silently changed values
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
-- [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced` †
+- [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
 - [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md): after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again
@@ -312,7 +313,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that had been dropped had no `results`
 - [dropped-table-false-overwrite](dropped-table-false-overwrite.md): after a table was dropped, a replay named a delete that had overwritten nothing †
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
-- [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused †
+- [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
+- [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled †
+- [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced` †
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
@@ -359,6 +362,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [kept-notice-outlasts-withdrawal](kept-notice-outlasts-withdrawal.md): a reinstated member was refused as revoked once the superior who had reinstated it was retired †
 - [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key †
 - [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations †
+- [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key
 - [last-sync-stale-after-kill](last-sync-stale-after-kill.md): after a kill, `last_sync_ms` went back to when the link had come up
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
@@ -368,7 +372,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
 - [live-query-dies-on-pause](live-query-dies-on-pause.md): a live query ended for good if its replica was suspended while it ran
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
-- [loans-slow-saves](loans-slow-saves.md): a thief with many puppets can slow a replica's saves by enlarging the file `loans` †
+- [loans-slow-saves](loans-slow-saves.md): a thief with many puppets can slow a replica's saves by enlarging the file `loans`
 - [long-causes-stop-fold](long-causes-stop-fold.md): a few megabytes of crafted causes stop the fold, or fill the disk
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
 - [loosened-check-still-unseen](loosened-check-still-unseen.md): what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children
@@ -387,7 +391,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
-- [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too †
+- [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too †
+- [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too
+- [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north †
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
 - [netting-misses-two-cases](netting-misses-two-cases.md): a row that moves onto a deleted key gets that row's additions, and an update is lost if a cascade then removes its row †
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
@@ -425,6 +431,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
+- [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those †
 - [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
 - [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column †
 - [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text †
@@ -445,6 +452,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
+- [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up †
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write †
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner †
 - [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing †
@@ -500,9 +508,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting †
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
-- [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage` †
+- [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage`
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
-- [sync-trusts-stale-ack](sync-trusts-stale-ack.md): `tidewatch sync` ended well though its peer had lost the device's writes †
+- [sync-trusts-stale-ack](sync-trusts-stale-ack.md): `tidewatch sync` ended well though its peer had lost the device's writes
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
 - [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md): a thief with a copy of a key could move the owner's device onto the thief's branch
 - [thief-redirects-trace](thief-redirects-trace.md): a thief with a copy of a key could have `keep_through` keep its work, and cancel the owner's

@@ -11,7 +11,7 @@
 **Fix.** Once peers have begun to fill a folder that was empty at the start, it waits until it has had all that one of those or some member had. It remembers that in `peers.json`, which is written beside the log and not before it.
 A `join` ends as soon as it has its grant, which descends from all that the inviter had, so that ends the wait too. At first it did not, and the outside check found a joined device that would not answer offline.
 That check also killed a device just after it had caught up, which then waited again. So the file is now written at once.
-The peer may carry only the root. A group whose carrier has stalled is then still answered from, and is named as unsynced.
+The peer could carry only the root, which left [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md). The rule for `join` has since been replaced: see [rejoin-ends-before-history](rejoin-ends-before-history.md).
 
 **Test.** `TestAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory` in catchup_test.go fails without the fix with "in run 0 it answers".
 

@@ -1,0 +1,182 @@
+package tidewatch_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+const bulkNotes, bulkNoteBytes = 200, 4000
+
+// newHub founds a database, and starts its founder.
+func newHub(t *testing.T, schema string) *county {
+	dir := t.TempDir()
+	t.Parallel()
+	c := &county{t: t, id: must(tidewatch.Init(dir, schema))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	return c
+}
+
+func (c *county) addBulk() {
+	for i := range bulkNotes {
+		addNote(c.t, c.hub, i, strings.Repeat("x", bulkNoteBytes))
+	}
+}
+
+// halfFill starts an empty folder on a link that stalls in the middle of the bulk.
+func (c *county) halfFill(dir string) *tidewatch.DB {
+	link := stallingProxy(c.t, must(c.hub.Status()).Addrs[0], bulkNotes*bulkNoteBytes/2)
+	db := c.open(dir, tidewatch.Options{Peers: []string{link}})
+	eventually(c.t, "some of the bulk has come", func() bool { return must(db.Status()).Position > 20 })
+	return db
+}
+
+// wantNoAnswer fails if a replica becomes ready within some time.
+func wantNoAnswer(t *testing.T, db *tidewatch.DB, wait time.Duration) {
+	t.Helper()
+	brief, cancel := context.WithTimeout(t.Context(), wait)
+	defer cancel()
+	if db.Ready(brief) == nil {
+		t.Fatalf("it answers with %d operations", must(db.Status()).Position)
+	}
+}
+
+func wantAnswer(t *testing.T, db *tidewatch.DB) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if db.Ready(ctx) != nil {
+		t.Fatalf("it does not answer: %s", must(db.Status()).Reason)
+	}
+}
+
+func TestTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
+	c, aDir, bDir := newHub(t, clerksNotes), t.TempDir(), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(aDir)), "clerk", "*")
+	c.grant(must(tidewatch.DeviceKey(bDir)), "clerk", "*")
+	c.addBulk()
+	a := c.halfFill(aDir)
+	b := c.open(bDir, tidewatch.Options{Peers: must(a.Status()).Addrs})
+	wantNoAnswer(t, b, 4*limit.CatchUpPatience)
+	wantNoAnswer(t, a, time.Second)
+
+	must(0, b.AddPeer(must(c.hub.Status()).Addrs[0]))
+	for _, db := range []*tidewatch.DB{a, b} {
+		wantAnswer(t, db)
+		wantRows(t, `[[200]]`, must(db.Query(t.Context(), `SELECT count(*) FROM notes`)))
+	}
+}
+
+func TestAHalfFilledFolderWaitsHoweverItIsOpened(t *testing.T) {
+	c, dir := newHub(t, clerksNotes), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "*")
+	c.addBulk()
+	must(0, c.halfFill(dir).Close())
+	for _, options := range []tidewatch.Options{{Offline: true}, {}} {
+		phone := c.open(dir, options)
+		wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+		must(0, phone.Close())
+	}
+	wantAnswer(t, c.open(backUp(t, dir), tidewatch.Options{Offline: true, AcceptOldDisk: true}))
+
+	phone := c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	must(0, phone.Close())
+	wantAnswer(t, c.open(dir, tidewatch.Options{Offline: true}))
+}
+
+// A member of the south brings the whole root, and the only carrier of the north stalls.
+func TestAnEmptyDiskDoesNotAnswerFromAPartOfAGroup(t *testing.T) {
+	c, dir := newHub(t, `CREATE ROLE clerk GRANTED BY founder;
+		CREATE TABLE tasks (org TEXT, id INTEGER, body TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
+		CREATE POLICY own ON tasks USING (has_role('clerk', org));`), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "north")
+	outsider, _ := c.enrol("clerk", "south")
+	for i := range bulkNotes {
+		must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, strings.Repeat("x", bulkNoteBytes)))
+	}
+	phone := c.halfFill(dir)
+	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
+	wantNoAnswer(t, phone, 3*limit.CatchUpPatience)
+	must(0, phone.Close())
+	phone = c.open(dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	wantNoAnswer(t, phone, 3*limit.CatchUpPatience)
+
+	must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
+}
+
+func TestARepeatedJoinEndsOnlyWithAllThatTheInviterHas(t *testing.T) {
+	c, dir := newHub(t, clerksNotes), t.TempDir()
+	ticket := must(c.hub.Invite(t.Context(), tidewatch.Invitation{Role: "clerk", Scope: "*"}))
+	phone := c.open(dir, tidewatch.Options{})
+	must(phone.Join(t.Context(), ticket))
+	must(0, phone.Close())
+	c.addBulk()
+
+	dir, hub := keyOnly(t, dir), must(c.hub.Status()).Addrs[0]
+	must(0, c.halfFill(dir).Close())
+	phone = c.open(dir, tidewatch.Options{})
+	ticket.Addrs = []string{stallingProxy(t, hub, 1<<20)} // It passes the enrolment, and no link after that.
+	grant := must(phone.Join(t.Context(), ticket)).Op
+	isVisible := func() bool { return must(phone.Op(t.Context(), grant)).Status != tidewatch.Waiting }
+	wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+	if isVisible() {
+		t.Fatalf("the join is over with %d operations", must(phone.Status()).Position)
+	}
+	must(0, phone.AddPeer(hub))
+	eventually(t, "the grant is visible", isVisible)
+	if got, want := must(phone.Status()).Position, must(c.hub.Status()).Position; got < want {
+		t.Errorf("the join is over with %d operations of %d", got, want)
+	}
+}
+
+// wantWaitBeyondTheNorth catches a folder up in the north alone. It must then wait for the south, and only for that.
+func (c *county) wantWaitBeyondTheNorth(dir string) {
+	t, hub := c.t, must(c.hub.Status()).Addrs
+	north := tidewatch.Options{Peers: hub, Follow: []string{"north"}}
+	phone := c.open(dir, north)
+	eventually(t, "the north is synced", func() bool {
+		s, err := phone.Status()
+		return err == nil && s.Synced && s.Reason == ""
+	})
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+	phone = c.open(dir, north)
+	wantAnswer(t, phone)
+	must(0, phone.Close())
+	phone = c.open(dir, tidewatch.Options{Peers: hub})
+	wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+
+	must(0, errors.Join(c.hub.Resume(), phone.AddPeer(must(c.hub.Status()).Addrs[0])))
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 1] ["south" 2]]`, tasksOf(t, phone))
+	if phone.IsPartlyRestored() {
+		t.Error("it still counts as restored")
+	}
+}
+
+func TestAnEmptyDiskThatWasFilledInOneGroupStillWaitsForTheOthers(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	await(t, c.hub, must(addTask(t, phone, "south", "own")))
+	must(0, phone.Close())
+	c.wantWaitBeyondTheNorth(keyOnly(t, dir))
+}
+
+func TestACutLogThatWasRepairedInOneGroupStillWaitsForTheOthers(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	await(t, phone, must(addTask(t, c.hub, "south", decaying)))
+	must(0, phone.Close())
+	decay(dir, decaying)
+	must(0, os.Remove(filepath.Join(dir, "tables.db"))) // so that the start reads the whole log
+	c.wantWaitBeyondTheNorth(dir)
+}

@@ -1,0 +1,18 @@
+# empty-disk-answers-part-of-group: an empty disk answered from a part of a group whose carrier had stalled
+
+**Status:** fixed.
+
+**Found by.** The author of the fix of [empty-disk-answers-part](empty-disk-answers-part.md), who recorded it as a gap.
+
+**How it showed.** A device of the north started with an empty disk. Its hub stalled half way through the north, and a member of the south brought the root. It then answered with half the north's rows, and named the group as unsynced.
+
+**Cause.** The wait of an empty disk ended for all partitions at once, when any peer had been caught up with in any.
+
+**Fix.** The gate notes which groups each peer has filled. It stays shut while a followed group is unfilled of which the log holds something, or which a carrier has offered. A hub goes only by another hub's offer.
+A group that no peer has offered, and of which nothing has come, is given up on as before, and is named as unsynced. It may have nobody else in it.
+
+**Test.** `TestAnEmptyDiskDoesNotAnswerFromAPartOfAGroup` in filling_test.go fails without the fix with "it answers with".
+
+**Cost.** Availability: such a device answers only `stale` reads until it meets a carrier of that group, or is started with `--accept-old-disk`. That holds for a hub too, if a group's only carrier leaves half way, or lies.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# empty-disks-vouch-for-each-other: two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fixes to catching up, on real processes.
+
+**How it showed.** Two replicas that had 3,000 rows started from their keys, linked to a hub and to each other. The hub paused during the download. After 6 s both counted about 550, with `"synced": true`.
+
+**Cause.** The fix of [empty-disk-answers-part](empty-disk-answers-part.md) ended the wait once the replica had all that any peer had, even one that was itself being filled.
+
+**Fix.** A peer that holds only a part states the greatest number of rounds, and such a peer fills nothing. Any lower number will do, since a peer with a whole disk may be waiting for this replica to finish.
+
+**Test.** `TestTwoEmptyDisksDoNotVouchForEachOther` in filling_test.go fails without the fix with "it answers with".
+
+**Cost.** Availability: an empty disk whose only peer is a copy that is still waiting now waits with it, where it gave up after 15 s.
+
+**Attempts to break it.** None yet.
