@@ -477,3 +477,35 @@ func TestAResumedStreamNamesNoRevivedWriteThatCameTooLate(t *testing.T) {
 		}
 	}
 }
+
+// The member has not heard of the new columns.
+func TestAWriterHearsThatAnOlderSchemasInsertHasResetANewColumn(t *testing.T) {
+	const replace = `REPLACE INTO t VALUES (1, 'Ann')`
+	for name, c := range map[string]struct {
+		mine, theirs  string
+		isOverwritten bool
+	}{
+		"a REPLACE":   {`UPDATE t SET medicine = 'insulin'`, replace, true},
+		"an insert":   {`INSERT INTO t (id, guest, medicine) VALUES (2, 'Cy', 'insulin')`, `INSERT INTO t VALUES (2, 'Cy')`, true},
+		"the default": {`INSERT INTO t (id, guest) VALUES (2, 'Cy')`, `INSERT INTO t VALUES (2, 'Cy')`, false},
+		"a counter":   {`UPDATE t SET doses = doses + 1`, replace, false},
+		"an update":   {`UPDATE t SET medicine = 'insulin'`, `UPDATE t SET guest = 'Bob'`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			founder, member := twoFounded(t, `CREATE TABLE t (id INT PRIMARY KEY, guest TEXT)`, `INSERT INTO t VALUES (1, 'Ann')`)
+			play(t, founder, `ALTER TABLE t ADD COLUMN medicine TEXT DEFAULT 'none'
+				ALTER TABLE t ADD COLUMN doses COUNTER`)
+			stream := newOpenStream(t, founder)
+			mine := *must(founder.Exec(t.Context(), c.mine)).Op
+			time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+			theirs := *must(member.Exec(t.Context(), c.theirs)).Op
+			carry(t, member, founder)
+			stream.catchUp()
+			for _, heard := range [][][2]tidewatch.ID{stream.heard, overwrites(t, founder, 0)} {
+				if slices.Contains(heard, [2]tidewatch.ID{mine, theirs}) != c.isOverwritten {
+					t.Errorf("the writer was told of %v", heard)
+				}
+			}
+		})
+	}
+}

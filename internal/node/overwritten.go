@@ -483,14 +483,39 @@ func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) row
 		if set.Add && set.Value.Int() == 0 {
 			continue
 		}
-		write := columnWrite{id: table.Columns[set.Column].ID, add: set.Add, value: set.Value}
-		if text := set.Value.Text(); len(text) > sha256.Size { // values are only compared, and may be large
-			sum := sha256.Sum256([]byte(text))
-			write.value = op.Blob(sum[:])
-		}
+		write := columnWrite{id: table.Columns[set.Column].ID, add: set.Add, value: shortened(set.Value)}
 		change.columns = append(change.columns, write)
 	}
 	return change
+}
+
+// shortened stands for a value that is only compared, and may be large.
+func shortened(v op.Value) op.Value {
+	text := v.Text()
+	if len(text) <= sha256.Size {
+		return v
+	}
+	sum := sha256.Sum256([]byte(text))
+	return op.Blob(sum[:])
+}
+
+// valueGiven is the digest of the value to which a change sets a column, if it does. An insert gives its
+// default to a column that its writer had not heard of, unless that is a counter or has been dropped.
+func (w *overwriteWatch) valueGiven(c *rowChange, id schema.ColumnID) (_ op.Value, isSet bool) {
+	for _, write := range c.columns {
+		if write.id == id && !write.add {
+			return write.value, true
+		}
+	}
+	table := w.view.Catalog.TableByID(c.table)
+	if c.verb != op.Insert || table == nil {
+		return op.Value{}, false
+	}
+	column := table.ColumnByID(id)
+	if column < 0 || table.Columns[column].Counter {
+		return op.Value{}, false
+	}
+	return shortened(table.Columns[column].Default), true
 }
 
 // supersedes takes from own whatever a later arrival replaces, by the rules of core/merge,
@@ -520,11 +545,11 @@ func (w *overwriteWatch) supersedes(c *rowChange, own *ownChange) (differs bool)
 	}
 	kept := own.columns[:0]
 	for _, mine := range own.columns {
-		i := slices.IndexFunc(c.columns, func(theirs columnWrite) bool { return theirs.id == mine.id && !theirs.add })
+		value, isSet := w.valueGiven(c, mine.id)
 		switch {
-		case i < 0 || !follows(mine.echo):
+		case !isSet || !follows(mine.echo):
 			kept = append(kept, mine)
-		case mine.add || c.columns[i].value != mine.value:
+		case mine.add || value != mine.value:
 			differs = true
 		case echoes:
 			mine.echo = c.stamp

@@ -16,4 +16,4 @@
 **Cost.** What shows has changed. An older device's `REPLACE` now clears a new column, as it would in SQLite.
 A new counter keeps the rules of all counters: it starts afresh after a delete, and a `REPLACE` that does not recount it keeps concurrent additions.
 
-**Attempts to break it.** A tester tried 15 races over new plain, unique, counter and foreign-key columns, each with a restart, a fresh replica, a revocation and its withdrawal, and the rows held. But the fix has caused a bug: a writer whose value is reset by a `REPLACE` or a concurrent insert gets no `overwritten` line (new-column-reset-untold).
+**Attempts to break it.** A tester tried 15 races over new plain, unique, counter and foreign-key columns, each with a restart, a fresh replica, a revocation and its withdrawal, and the rows held. But the fix caused [new-column-reset-untold](new-column-reset-untold.md), which has since been fixed.
