@@ -13,8 +13,12 @@ import (
 // Two volunteers of the same groups were enrolled by different coordinators, and are linked only to each other.
 // One large operation has made each coordinator's grants.
 func TestTwoMembersOfSixHundredGroupsConverge(t *testing.T) {
+	convergeInSixHundredGroups(t, simnet.FieldLine)
+}
+
+func convergeInSixHundredGroups(t *testing.T, line simnet.Line) {
 	const groups = 600
-	w := newGroupWorld(1, simnet.FieldPath, simnet.FieldLine)
+	w := newGroupWorld(1, simnet.FieldPath, line)
 	defer w.close()
 	w.costs = LaptopCosts
 	var volunteers [2]*node
