@@ -35,6 +35,7 @@ type Revocation struct {
 
 	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
 	// in a partition with no named operation, that may have been written before those that are named.
+	// So it is if it would cancel a branch that a restored device passed over by a guess.
 	CancelUnordered bool
 }
 

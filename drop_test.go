@@ -435,3 +435,36 @@ func TestARevocationByTimeKeepsWorkThatWasReceivedBeforeItsGroupWasDropped(t *te
 		t.Errorf("one operation came after that time, and the revocation would cancel %d, with the warning %q", effect.Cancelled, effect.Warning)
 	}
 }
+
+// A copy of the laptop's key has signed a longer branch in the south, which reaches the hub first.
+func TestADeviceKeepsToItsOwnBranchInAGroupThatItHasDropped(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	must(0, laptop.Pause())
+	must(addTask(t, laptop, "south", "common"))
+	thiefDir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(thiefDir, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	thief := c.open(thiefDir, tidewatch.Options{DB: must(laptop.Status()).DB, Offline: true})
+	carry(t, laptop, thief)
+	must(0, thief.Ready(t.Context()))
+	must(addTask(t, laptop, "south", "honest"))
+	for _, id := range []string{"stolen 1", "stolen 2", "stolen 3"} {
+		must(addTask(t, thief, "south", id))
+	}
+	carry(t, thief, c.hub)
+	carry(t, laptop, c.hub)
+
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, laptop.Close())
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, c.hub, laptop)
+	link(laptop, c.hub)
+	eventually(t, "south is back", func() bool { return must(laptop.Status()).Synced })
+	must(0, laptop.Ready(t.Context()))
+	last := *must(addTask(t, laptop, "south", "last")).Op
+	awaitOp(t, c.hub, last)
+
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: laptop.Key(), KeepThrough: []tidewatch.ID{last}}))
+	wantRows(t, `[["common"] ["first"] ["honest"] ["last"]]`, must(c.hub.Query(t.Context(), `SELECT id FROM tasks WHERE org = 'south' ORDER BY id`)))
+}

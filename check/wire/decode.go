@@ -33,6 +33,10 @@ func Decode(data []byte) (*Op, error) {
 		o.Kind -= HasTrace
 		copy(o.Follows[:], r.Take(16))
 	}
+	if o.Kind >= AdoptsPrev {
+		o.Kind -= AdoptsPrev
+		o.Adopts = true
+	}
 	switch o.Kind {
 	case Rows:
 		var spelt []ID

@@ -46,6 +46,9 @@ const (
 // HasTrace is added to the kind of an operation that has a trace.
 const HasTrace = 128
 
+// AdoptsPrev is added to the kind of an operation that adopts its prev.
+const AdoptsPrev = 64
+
 // KeyBranches is how many branches a key may have. One more suspends it.
 const KeyBranches = 4
 
@@ -185,6 +188,7 @@ type Op struct {
 	Uses    []Ref
 	Kind    byte
 	Follows [16]byte // the trace of an operation in another partition, or zeros
+	Adopts  bool     // its writer had no record of having written its prev
 
 	Changes   []Change
 	Grants    []Grant
@@ -263,10 +267,14 @@ func (o *Op) Parts() Parts {
 		b = b.Count(o.place(o.Prev))
 	}
 	b = o.refs(b.Uint(o.Time), o.Uses)
+	kind := o.Kind
+	if o.Adopts {
+		kind += AdoptsPrev
+	}
 	if o.Follows == [16]byte{} {
-		b = append(b, o.Kind)
+		b = append(b, kind)
 	} else {
-		b = append(append(b, o.Kind+HasTrace), o.Follows[:]...)
+		b = append(append(b, kind+HasTrace), o.Follows[:]...)
 	}
 	return Parts{Header: o.Header.Bytes(), Parents: o.Parents, Unsealed: o.body(b)}
 }

@@ -65,7 +65,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// leaving. The gain was not measured. See journal/authority.md.
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
 	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what an earlier revocation has cancelled")
-	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups that may be earlier")
+	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
 }

@@ -18,3 +18,4 @@ In a file that is imported, they are those that come first at each fork, since a
 So does one whose backup was made after a repair that brought its write back behind the thief's. A device that has only its key has no record of its branch, and still takes the longest.
 
 **Attempts to break it.** A tester found that it holds through repeated, killed and file-fed repairs and a restore from the device's own export, but not after a drop of the group, or if the device links before it imports its backup (drop-lets-thief-lure). The fix has also caused two bugs: its flag makes an earlier build's log read as damaged (recall-flag-spoils-old-logs), and a restore from a hub's export cancelled five writes that the old rule kept (restore-takes-thiefs-first-branch).
+Since [drop-lets-thief-lure](drop-lets-thief-lure.md) and [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md) were fixed, a cut that rests on any of the guesses above is refused. That includes the restore in this bug's own reproduction, which now needs `cancel_unordered`.

@@ -49,6 +49,7 @@ type Valid struct {
 	awaited  bool            // a barrier was waiting for it, by a mark, when it was checked
 	local    bool            // see flagLocal
 	recalled bool            // see flagRecalled
+	presumed bool            // see flagPresumed
 }
 
 // Op is the operation.

@@ -13,6 +13,7 @@ type original struct {
 	received int64
 	local    bool
 	recalled bool
+	presumed bool
 	memo     []byte
 }
 
@@ -54,6 +55,7 @@ func (l *Ledger) originalOf(p Pos, record oplog.Record) original {
 		received: record.Received,
 		local:    flags(record.Mark.Flags)&flagLocal != 0,
 		recalled: flags(record.Mark.Flags)&flagRecalled != 0,
+		presumed: flags(record.Mark.Flags)&flagPresumed != 0,
 		memo:     append([]byte(nil), l.Memo(p, record)...),
 	}
 }
@@ -88,7 +90,8 @@ func (l *Ledger) stageCopy(v op.Verified, from original) error {
 	if err != nil {
 		return fmt.Errorf("copying operation %s: %w", o.ID.Short(), err)
 	}
-	valid.local, valid.recalled, valid.memo = from.local, from.recalled, from.memo
+	valid.local, valid.memo = from.local, from.memo
+	valid.recalled, valid.presumed = from.recalled, from.presumed
 	l.Append(valid)
 	return nil
 }

@@ -27,8 +27,8 @@ type Keep struct {
 	None    bool   // nothing
 	SinceMs *int64 // what this replica had received by then, on its own clock
 	Live    bool   // as the default, but without the leftovers
-	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work, in a partition
-	// with no named operation, that may have been written before those that are named.
+	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work that may have
+	// been written before those that are named: in a partition with none of them, or on a branch that a guess passed over.
 	CancelUnordered bool
 }
 
@@ -247,6 +247,7 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	case len(p.keep.Through) == 0:
 		return p.inHistory(chain)
 	case p.named[partition] != nil:
+		p.checkAdoptions(chain, p.named[partition])
 		return p.named[partition]
 	}
 	return p.earlierOn(chain)
@@ -299,6 +300,47 @@ func (p *planner) doubt(reason, remedy string) {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. %s. To revoke it now and cancel that work, add cancel_unordered (--cancel-unordered), and look at the dry run",
 			schema.ErrConstraint, reason, remedy)
 	}
+}
+
+// checkAdoptions raises a doubt if the cut keeps one branch and cancels another, and the choice between
+// them was the guess of a device that continued an operation which it did not know for its own.
+func (p *planner) checkAdoptions(chain oplog.Author, named []Pos) {
+	l := p.l
+	if !l.log.Forked(chain) {
+		return
+	}
+	kept := newDenseSet(l.log.Len())
+	for o := range l.walkBack(slices.Clone(named)) {
+		kept.set(o.Pos)
+	}
+	rivals := map[Pos]Pos{} // the first operation of a cancelled branch, by its prev
+	for o := range l.walkBack(l.log.Tips(chain)) {
+		if !kept.has(o.Pos) && (o.Prev == 0 || kept.has(o.Prev)) {
+			rivals[o.Prev] = o.Pos
+		}
+	}
+	for _, at := range named {
+		for at != 0 && !l.adopts(at) {
+			at = l.log.Entry(at).Prev
+		}
+		if at == 0 {
+			continue
+		}
+		for adopted := l.log.Entry(at).Prev; adopted != 0; adopted = l.log.Entry(adopted).Prev {
+			if rival := rivals[l.log.Entry(adopted).Prev]; rival != 0 {
+				p.doubt(fmt.Sprintf("key %s has forked in %s, and the device that wrote %s could not tell which branch was its own, yet the cut keeps %s and cancels %s",
+					p.target.Short(), describePartition(l.log.PartitionOf(chain)), l.log.ID(at).Short(), l.log.ID(adopted).Short(), l.log.ID(rival).Short()),
+					"If the cancelled branch is the honest one, name its last operation instead, or name both to keep both")
+				return
+			}
+		}
+	}
+}
+
+// adopts reports whether the writer of the operation at p had no record of having written its prev.
+func (l *Ledger) adopts(p Pos) bool {
+	_, lineage := l.openingAt(p)
+	return lineage.Adopts
 }
 
 // earlierOn is the last operations of a chain that the key had written before one of those that are named.

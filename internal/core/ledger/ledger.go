@@ -314,8 +314,11 @@ func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
 	if v.local {
 		f |= flagLocal
 	}
-	if v.recalled || l.cutOwn[v.Op().ID] && l.continuesOwnBranch(v.Op()) {
+	if v.recalled || l.recalls(v.Op()) {
 		f |= flagRecalled
+	}
+	if v.presumed {
+		f |= flagPresumed
 	}
 	mark := oplog.Mark{Flags: uint32(f), Cost: uint32(min(v.cost, math.MaxUint32))}
 	if e.mark.Partition != schema.Root {

@@ -30,6 +30,8 @@ const (
 	flagLocal
 	// flagRecalled: it was on the device's own branch in an earlier log. See recall.go.
 	flagRecalled
+	// flagPresumed: it came first in a file that may be the device's backup. See recall.go.
+	flagPresumed
 
 	flagBits = iota
 )

@@ -318,7 +318,7 @@ func TestAThiefCannotLureADeviceOffItsOwnBranch(t *testing.T) {
 		body      op.Body
 		isRefused bool
 	}{
-		"it writes in the same group": {grant("next", "volunteer", "north"), false},
+		"it writes in the same group": {grant("next", "volunteer", "north"), true}, // It adopts what is on top.
 		"it writes in the root":       {op.Merge{}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

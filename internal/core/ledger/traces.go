@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -61,6 +62,8 @@ type LastWrite struct {
 	Op  op.ID  `json:"op"`
 	// Seqs has the length of each of the key's chains at that moment, by partition.
 	Seqs map[string]uint32 `json:"seqs"`
+	// Own has the last operation of each chain that the device knew for its own, by partition.
+	Own map[string]op.ID `json:"own,omitempty"`
 }
 
 // LastWriteOf returns a key's LastWrite, or nil if it has written nothing. Nothing may be staged.
@@ -72,10 +75,16 @@ func (l *Ledger) LastWriteOf(k op.Key) *LastWrite {
 	if last == 0 {
 		return nil
 	}
-	w := &LastWrite{Key: k, Op: l.log.ID(last), Seqs: map[string]uint32{}}
+	w := &LastWrite{Key: k, Op: l.log.ID(last), Seqs: map[string]uint32{}, Own: map[string]op.ID{}}
+	if l.dropped != nil && l.dropped.Key == k {
+		maps.Copy(w.Own, l.dropped.Own)
+	}
 	for _, chain := range l.chainsOfKey(k) {
 		partition := l.log.PartitionOf(chain)
 		w.Seqs[partition] = l.source.Seq(l.ownTip(k, partition))
+		if own := l.lastMarked(l.log.Tips(chain), flagsKnown); own != 0 {
+			w.Own[partition] = l.log.ID(own)
+		}
 	}
 	return w
 }
@@ -147,11 +156,11 @@ func (l *Ledger) timeAt(p Pos) int64 {
 	return time
 }
 
-func (l *Ledger) openingAt(p Pos) (time int64, follows op.Trace) {
+func (l *Ledger) openingAt(p Pos) (time int64, lineage op.Lineage) {
 	record := l.source.read(p)
-	time, follows, err := op.ReadOpening(record.Seq, record.Rest)
+	time, lineage, err := op.ReadOpening(record.Seq, record.Rest)
 	l.source.fail(p, err)
-	return time, follows
+	return time, lineage
 }
 
 // A writingOrder is what a key's prev links and traces say of the order of its operations.
@@ -173,9 +182,9 @@ func (l *Ledger) writingOrderOf(k op.Key) writingOrder {
 // links is an operation's prev and the one that it traces, either of which may be zero.
 // It reports whether the log has both.
 func (w writingOrder) links(p Pos) (earlier [2]Pos, isWhole bool) {
-	_, follows := w.l.openingAt(p)
-	traced := w.byTrace[follows]
-	return [2]Pos{w.l.log.Entry(p).Prev, traced}, follows == op.Trace{} || traced != 0
+	_, lineage := w.l.openingAt(p)
+	traced := w.byTrace[lineage.Follows]
+	return [2]Pos{w.l.log.Entry(p).Prev, traced}, lineage.Follows == op.Trace{} || traced != 0
 }
 
 // before finds all that the key had written before any of some operations. It reports

@@ -223,7 +223,7 @@ func (l *Ledger) openersKeepers(k op.Key, d *op.Draft) int {
 }
 
 // ownTip is where k's chain in a partition goes on, or zero. A forked key keeps to the
-// branch that it has written on or recalled, even if a copy of the key has extended that: any other may
+// branch that it has written on, recalled or presumed, even if a copy of the key has extended that: any other may
 // have more on its way, and a write there would fork it again. Failing that, it takes the longest.
 func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 	chain, ok := l.log.AuthorIn(k, partition)
@@ -232,7 +232,7 @@ func (l *Ledger) ownTip(k op.Key, partition string) Pos {
 	}
 	if l.log.Forked(chain) {
 		tips := l.log.Tips(chain)
-		if own := l.lastOnOwnBranch(tips); own != 0 {
+		if own := l.lastMarked(tips, flagsPreferred); own != 0 {
 			return l.longestThrough(own, tips)
 		}
 	}
@@ -252,12 +252,13 @@ func (l *Ledger) longestThrough(p Pos, tips []Pos) Pos {
 
 // place makes d the next on k's chain, after heads, and finds all its parents.
 func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
-	d.Seq, d.Prev, d.Parents = 1, op.ID{}, nil
+	d.Seq, d.Prev, d.Parents, d.Adopts = 1, op.ID{}, nil, false
 	d.Follows = l.traceFor(k, d.Partition)
 	parents := slices.Concat(l.withKeepers(heads), l.mentionedBy(&d))
 	if prev := l.ownTip(k, d.Partition); prev != 0 {
 		e := l.log.Entry(prev)
 		d.Seq, d.Prev = e.Seq+1, e.ID
+		d.Adopts = !IsOnOwnBranch(e.Mark)
 		parents = append(parents, prev)
 	} else if opener := l.openerFor(&d, parents); opener != 0 {
 		parents = append(parents, l.withKeepers([]Pos{opener})...)

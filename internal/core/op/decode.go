@@ -147,8 +147,11 @@ func (d *decoder) tail(o *Draft) {
 	}
 	o.Time = int64(d.AtMost(limit.Time, "time"))
 	o.Uses = d.grantRefs(limit.Uses)
-	kind, follows := d.kind()
-	o.Follows = follows
+	kind, lineage := d.kind()
+	o.Follows, o.Adopts = lineage.Follows, lineage.Adopts
+	if o.Adopts && o.Seq == 1 {
+		d.Failf("an operation with no prev adopts none")
+	}
 	before := d.Len()
 	switch kind {
 	case KindMerge:

@@ -17,40 +17,53 @@ func (id ID) Trace() Trace {
 	return Trace(sum[:len(Trace{})])
 }
 
-// hasTrace is added to an operation's kind if a trace comes next.
-const hasTrace = 0x80
+// A Lineage is what an operation says of its author's earlier work, besides its prev. See Draft.
+type Lineage struct {
+	Follows Trace
+	Adopts  bool
+}
+
+// These are added to an operation's kind.
+const (
+	hasTrace   = 0x80 // a trace comes next
+	adoptsPrev = 0x40 // see Draft.Adopts
+)
 
 func (d *Draft) appendKind(b []byte) []byte {
 	kind := byte(d.Body.Kind())
+	if d.Adopts {
+		kind |= adoptsPrev
+	}
 	if d.Follows == (Trace{}) {
 		return append(b, kind)
 	}
 	return append(append(b, kind|hasTrace), d.Follows[:]...)
 }
 
-// kind reads an operation's kind, and the trace that may come with it.
-func (d *decoder) kind() (kind Kind, follows Trace) {
+// kind reads an operation's kind, and the lineage that comes with it.
+func (d *decoder) kind() (kind Kind, lineage Lineage) {
 	b := d.Byte()
-	kind = Kind(b &^ hasTrace)
+	kind = Kind(b &^ (hasTrace | adoptsPrev))
+	lineage.Adopts = b&adoptsPrev != 0
 	if b&hasTrace == 0 {
-		return kind, follows
+		return kind, lineage
 	}
-	d.Fill(follows[:])
-	if follows == (Trace{}) || kind == KindGenesis || kind == KindProof {
+	d.Fill(lineage.Follows[:])
+	if lineage.Follows == (Trace{}) || kind == KindGenesis || kind == KindProof {
 		d.Failf("a trace is not zero, and neither the genesis nor a proof has one")
 	}
-	return kind, follows
+	return kind, lineage
 }
 
-// ReadOpening is the Time and the Follows in the Rest of an operation that is known to be well formed.
-func ReadOpening(seq uint32, rest []byte) (time int64, follows Trace, err error) {
+// ReadOpening is the Time and the Lineage in the Rest of an operation that is known to be well formed.
+func ReadOpening(seq uint32, rest []byte) (time int64, lineage Lineage, err error) {
 	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
-	time, _, follows = d.opening(seq)
-	return time, follows, d.Err()
+	time, _, lineage = d.opening(seq)
+	return time, lineage, d.Err()
 }
 
 // opening reads a Rest up to its body, and passes over what names parents.
-func (d *decoder) opening(seq uint32) (time int64, kind Kind, follows Trace) {
+func (d *decoder) opening(seq uint32) (time int64, kind Kind, lineage Lineage) {
 	if seq > 1 {
 		d.parent()
 	}
@@ -58,6 +71,6 @@ func (d *decoder) opening(seq uint32) (time int64, kind Kind, follows Trace) {
 	for range 2 * d.Count(limit.Uses, 2, "the number of grants named") {
 		d.Uvarint()
 	}
-	kind, follows = d.kind()
-	return time, kind, follows
+	kind, lineage = d.kind()
+	return time, kind, lineage
 }

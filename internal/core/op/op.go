@@ -110,7 +110,9 @@ type Draft struct {
 	Time    int64 // Unix milliseconds by the author's clock
 	Uses    []GrantRef
 	Follows Trace // its author's last operation, if that is in another partition
-	Body    Body
+	// Adopts says that its author's device had no record of having written Prev.
+	Adopts bool
+	Body   Body
 }
 
 // An Op is a well-formed operation whose signatures have not been checked.

@@ -136,6 +136,8 @@ func goodSamples() []sample {
 	listing.Body = Revocation{Grants: []GrantRef{{early, 0}}, Notices: []Alias{{1}}}
 	traced := draft(everyValue)
 	traced.Follows = early.Trace()
+	adopting := draft(Merge{})
+	adopting.Adopts = true
 	return []sample{
 		{"a genesis", genesis.Op().Encode()},
 		{"the same genesis with two co-signatures", must(bob.Cosign(must(carol.Cosign(genesis)))).Op().Encode()},
@@ -157,6 +159,7 @@ func goodSamples() []sample {
 		{"a proof with five first operations", proof(forks(1, 5)...).Encode()},
 		{"a proof with four forks of two", proof(slices.Concat(forks(1, 2), forks(2, 2), forks(3, 2), forks(4, 2))...).Encode()},
 		{"a delete with two anchors", signed(anchored).Encode()},
+		{"a merge that adopts its prev", must(alice.Sign(adopting)).Op().Encode()},
 	}
 }
 
