@@ -362,9 +362,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing
 - [keepers-crowd-out-a-write](keepers-crowd-out-a-write.md): a stolen lead could make an honest write need more parents than it may have
 - [kept-notice-outlasts-withdrawal](kept-notice-outlasts-withdrawal.md): a reinstated member was refused as revoked once the superior who had reinstated it was retired †
-- [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key †
-- [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations †
 - [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key
+- [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations †
 - [last-sync-stale-after-kill](last-sync-stale-after-kill.md): after a kill, `last_sync_ms` went back to when the link had come up
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
