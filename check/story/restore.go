@@ -15,6 +15,7 @@ var restoreStories = []Story{
 	{"sync sends again what a peer has lost", []int{20, 21}, syncWithARestoredPeer},
 	{"a device with only its key waits for the peer that has its write", []int{7, 15, 16}, func(s *stage) { absentKeeper(s, (*device).wipe) }},
 	{"so does one whose log is cut", []int{7, 15, 16, 28}, func(s *stage) { absentKeeper(s, func(d *device) { d.damage("by the hub") }) }},
+	{"two restored members of a group give up on a third that is away", []int{8, 30}, twoRestoredInAGroup},
 }
 
 // writeNotes writes some notes, each in a transaction of its own.
@@ -112,4 +113,36 @@ func absentKeeper(s *stage, lose func(*device)) {
 	var first object
 	s.eventually(func() { first = phone.call(query, object{"sql": "SELECT id FROM notes ORDER BY id"}) })
 	require(first.text("rows") == "[[1] [2] [3]]", "the phone's first answer is %v", first)
+}
+
+// twoRestoredInAGroup restores two members of the south at once. The third is switched off, and holds none of their writes.
+// Two members of the north stay up, which is what a copy needs in order to give up on an absent peer.
+func twoRestoredInAGroup(s *stage) {
+	founder := s.foundGroups()
+	north, otherNorth := founder.enrol("north lead", "lead", "north"), founder.enrol("other north lead", "lead", "north")
+	first, second := founder.enrol("first", "lead", "south"), founder.enrol("second", "lead", "south")
+	third := founder.enrol("third", "lead", "south")
+	founder.stop()
+	otherNorth.link(north)
+	third.link(second)
+	third.awaitStatus("synced", "true")
+	second.awaitStatus("synced", "true")
+	third.stop()
+	second.link(first)
+	for _, d := range []*device{first, second} {
+		d.link(north)
+		d.link(otherNorth)
+		d.write("INSERT INTO sites VALUES ('" + d.name + "')")
+		d.write(task("south", d.name))
+		d.awaitStatus("unacknowledged", "0")
+	}
+	second.stop()
+	restore := second.backUp()
+	restore()
+	first.wipe()
+	first.launch("--peer", north.Listen, "--peer", otherNorth.Listen)
+	second.launch("--peer", north.Listen, "--peer", otherNorth.Listen, "--peer", first.Listen)
+	for _, d := range []*device{first, second} {
+		d.await(allTasks, "[[south first] [south second]]")
+	}
 }

@@ -41,6 +41,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 
 ## Fixed: saved writes, repair and backups
