@@ -625,3 +625,14 @@ A tester who made none of these changes read their diffs. The fixes to catching 
 | The simulated network in internal/testing/syncnet appends the changes to the loans, and replaces them at a start | Yes, now. It kept only the last save, which is no longer all the accounts | Yes. It does what the node does, and `TestARestartDoesNotRenewALiarsQuota` fails if it keeps nothing. As before it saves at every step, so only `TestAnIdleReplicaSavesItsWaitForARaise` shows that an idle node saves |
 | The marked test of loans-slow-saves became `TestOneMoreLoanIsSavedWithoutAllTheOthers` | No. Its bug is fixed, and `TakeChanges` has lost its argument | Stricter. It has the same 16 puppets and 64 KiB, and a loan that is refused now fails the test, where it skipped it |
 | The marked test of reset-clock-never-raises-quota became `TestAClockThatIsResetDoesNotKeepAFullQuotaFromBeingRaised` | No. Its bug is fixed | Yes. It is word for word the same, without the mark |
+## The undoing of stale inserts
+
+A tester who made none of these changes read their diffs, and ran the marked tests and the search again. The change to the netting that came with it only added tests.
+
+| files | change | verdict |
+| --- | --- | --- |
+| stale_test.go, now bug_stale_insert_adds_up_test.go | Five tests are renamed and marked as expected to fail | **Weaker, as the bug is open again.** The old tests were right, and the bodies are word for word. Each fails by the bug. But a marked test may fail anywhere, so the two with a thief no longer demand that revoking it restores the counts and children, and the last panics before it gets there |
+| bug_many_keys_row_inherits_test.go | The test of retyped stock is marked again, beside that of the task | **Weaker in the same way.** Both bodies are word for word, and both fail by what the row inherits |
+| internal/store/tables/stale_test.go, now random_keys_test.go | The search is renamed | As strict, with the same schemas and seeds. It passes |
+| internal/store/tables/stale_test.go | `TestStalenessSpreadsThroughAHiddenCycle` is removed | Right. Its last step demands the rule that the protocol no longer has. The search still has both kinds of cycle |
+| internal/store/tables/random_test.go, internal/testing/model/fold.go, check/model/rows.go | The oracles lose the rule of stale inserts | As exact. They are as they were before the rule, but for the comparison of hidden rows and the reset of new columns, which stay. They follow the protocol, so they accept the sum that P69 forbids |

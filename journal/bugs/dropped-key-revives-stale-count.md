@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again, and random histories that drop foreign keys among nested primary keys. Replicas agreed, with each other and with SQLite.

@@ -17,4 +17,4 @@ They leave out a cell that points at a key which the transaction has freed and u
 
 **Cost.** Those updates are now changes, so the policies must allow them, as they must in a transaction of their own.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 5,100 random races whole and statement by statement, and tried savepoints, schema changes and interactive transactions; the 11 races that differ did so before. But the fix also saves what a trigger does during the cascade, which spoils a surviving row's total and has a plain `DELETE` refused across groups or by a policy, and a saved update can point at a parent that was never saved, whose key then inherits the row.

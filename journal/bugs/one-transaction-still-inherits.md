@@ -19,4 +19,4 @@ That differed between one transaction and several only under the fix of stale-in
 **Cost.** The policies must allow that delete. Such a row takes two of a transaction's 10,000 changes, so one transaction can shift only 5,000 keys of a table that has a foreign key pointing at it.
 The change stream treats it as any delete: a device that updated the old row meanwhile is told that it was overwritten, even if its update is the later and so applies to the new row.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried twin transactions, schema changes, interactive transactions, the history, and a revocation that was withdrawn after a kill, which all held. A `DELETE` and an `INSERT` still inherit such a child if every foreign key that points at the table is `CASCADE` or `SET NULL`, and one transaction can no longer delete and reload 6,000 parents.

@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again, and the new row inherited nothing. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.

@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again, whole and statement by statement, and the line kept its 400. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.

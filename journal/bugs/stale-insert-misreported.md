@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first cases again, and compared the history with the rows at the end of 68 random histories on real processes. They always agreed.
