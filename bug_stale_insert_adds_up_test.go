@@ -1,7 +1,6 @@
 package tidewatch_test
 
 import (
-	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -53,23 +52,11 @@ func TestBugAnInsertUnderAnOldParentIsAddedWhicheverIsLater(t *testing.T) {
 
 func TestBugAnInsertUnderAParentThatAThiefEndedCountsBeforeTheRevocation(t *testing.T) {
 	knownbug.Expect(t, "stale-insert-adds-up")
-	for name, reopen := range map[string][]string{
-		"a delete":  {closeShelters, enterGym},
-		"a REPLACE": {strings.Replace(enterGym, "INSERT", "REPLACE", 1)},
-	} {
+	for name, reopen := range waysToReopenTheGym {
 		t.Run(name, func(t *testing.T) {
-			w := newFloodTown(t, examples.Flood)
-			w.exec(w.hq, enterGym)
-			vera, thief := w.enrol("volunteer"), w.enrol("coordinator")
-			w.exec(vera, addWater, 400)
-			for _, sql := range reopen {
-				w.exec(thief, sql)
-			}
-			w.carry(thief, w.hq)
-			w.exec(w.hq, addWater, 5)
-			w.carry(vera, w.hq)
+			w, thief := stockAGymThatAThiefReopened(t, reopen)
 			w.want(`[["water" 5]]`, selectSupplies)
-			revocation := w.revoke(thief.Key())
+			revocation := w.revoke(thief)
 			w.want(`[["water" 405]]`, selectSupplies)
 			must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
 			w.want(`[["water" 5]]`, selectSupplies)
@@ -96,27 +83,13 @@ func TestBugADeletedRowHoldsUpAnInsertUnderAnOldParent(t *testing.T) {
 // A pallet points at its stock by a column, so only the cause of its next insert can end its count.
 func TestBugTheChildrenOfAnInsertUnderAnOldParentShow(t *testing.T) {
 	knownbug.Expect(t, "stale-insert-adds-up")
-	const addPallet = `INSERT INTO pallets VALUES (1, 'north', 'north', 'gym', 'water', ?)`
-	w := newFloodTown(t, examples.Flood+`
-		CREATE TABLE pallets (id INTEGER PRIMARY KEY, org TEXT, shelter_org TEXT, shelter TEXT, item TEXT, crates COUNTER NOT NULL DEFAULT 0,
-			FOREIGN KEY (org, shelter_org, shelter, item) REFERENCES supplies ON DELETE CASCADE);
-		CREATE TABLE labels (pallet INTEGER NOT NULL PRIMARY KEY REFERENCES pallets ON DELETE CASCADE);
-		CREATE POLICY stack ON pallets USING (has_role('volunteer'));
-		CREATE POLICY stick ON labels USING (has_role('volunteer'));`)
-	const selectPallets = `SELECT crates, (SELECT count(*) FROM labels) FROM pallets`
-	w.exec(w.hq, enterGym)
-	vera, thief := w.enrol("volunteer"), w.enrol("coordinator")
-	w.exec(thief, closeShelters)
-	w.exec(thief, enterGym)
-	w.carry(thief, w.hq)
-	w.exec(w.hq, addWater, 5)
-	w.exec(vera, addWater, 400)
-	w.exec(vera, addPallet, 40)
-	w.exec(vera, `INSERT INTO labels VALUES (1)`)
-	w.carry(vera, w.hq)
+	w, thief := stackAPalletInAGymThatAThiefReopened(t)
 	w.want(`[]`, selectPallets)
+	if t.Failed() {
+		return // The old pallet shows, so its key is not free.
+	}
 	w.exec(w.hq, addPallet, 2)
 	w.want(`[[2 0]]`, selectPallets)
-	w.revoke(thief.Key())
+	w.revoke(thief)
 	w.want(`[[42 1]]`, selectPallets)
 }

@@ -35,4 +35,5 @@ But whether an insert counts would then depend on every later one, and the write
 The old bug loses nothing and the new ones did, so the fix was undone.
 
 **Test.** Those in bug_stale_insert_adds_up_test.go, which are expected to fail. The first is the reproduction. Another attempt must also pass those in nested_keys_test.go, which hold what this one broke.
+Those in reopened_parent_test.go hold that revoking a thief restores the counts and children, with or without this bug.
 `TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.
