@@ -1,7 +1,11 @@
 package tidewatch_test
 
 import (
+	"fmt"
 	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // These tests hold that statements mean in one transaction what they would in several.
@@ -116,23 +120,60 @@ func TestARowThatMovesOntoAKeyGetsNoAdditionsOfTheOldRow(t *testing.T) {
 	})
 }
 
-// The other device has given the task to Cy, so it outlasts Ann.
-func TestAnUpdateIsKeptThoughACascadeThenRemovesItsRow(t *testing.T) {
-	const (
-		schema = `CREATE TABLE people (id TEXT PRIMARY KEY);
-			CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT REFERENCES people ON DELETE CASCADE, helper TEXT REFERENCES people, tag TEXT UNIQUE, n COUNTER);`
-		rows  = "INSERT INTO people VALUES ('ann'), ('bob'), ('cy')\nINSERT INTO t VALUES (1, 'ann', 'cy', 'a', 10), (2, 'cy', 'cy', 'b', 0)"
-		leave = `; DELETE FROM people WHERE id = 'ann'`
-	)
-	runRaces(t, schema, rows, `UPDATE t SET owner = 'cy' WHERE id = 1`, `SELECT helper, tag, n FROM t WHERE id = 1`, []race{
-		{`UPDATE t SET n = n + 1000` + leave, `[["cy" "a" 1010]]`},
-		{`UPDATE t SET helper = 'bob', tag = 'x' WHERE id = 1` + leave, `[["bob" "x" 10]]`},
-		{`UPDATE t SET owner = 'ann' WHERE id = 1` + leave, `[]`},
-	})
-	// Such an update neither brings its row back, nor takes a value from a row that shows.
-	runRaces(t, schema, rows, `UPDATE t SET n = n + 1 WHERE id = 2`, `SELECT id, tag FROM t`, []race{
+// Task 1 goes with Ann, unless another device has given it to Cy.
+const (
+	ownedTasks = `CREATE TABLE people (id TEXT PRIMARY KEY);
+		CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT REFERENCES people ON DELETE CASCADE, helper TEXT REFERENCES people, tag TEXT UNIQUE, n COUNTER);`
+	ownedTaskRows = "INSERT INTO people VALUES ('ann'), ('bob'), ('cy')\nINSERT INTO t VALUES (1, 'ann', 'cy', 'a', 10), (2, 'cy', 'cy', 'b', 0)"
+	giveTaskToCy  = `UPDATE t SET owner = 'cy' WHERE id = 1`
+	deleteAnn     = `DELETE FROM people WHERE id = 'ann'`
+)
+
+func TestAnUpdateBeforeACascadeNeitherRevivesItsRowNorTakesAUniqueValue(t *testing.T) {
+	runRaces(t, ownedTasks, ownedTaskRows, `UPDATE t SET n = n + 1 WHERE id = 2`, `SELECT id, tag FROM t`, []race{
 		{`UPDATE t SET owner = 'ann' WHERE id = 1; REPLACE INTO people VALUES ('ann')`, `[[2 "b"]]`},
-		{`UPDATE t SET n = n + 1 WHERE id = 2; UPDATE t SET tag = 'x' WHERE id = 1` + leave + `; UPDATE t SET tag = 'x'`, `[[2 "x"]]`},
-		{`UPDATE t SET helper = 'bob' WHERE id = 1` + leave + `; DELETE FROM people WHERE id = 'bob'`, `[[2 "b"]]`},
+		{`UPDATE t SET n = n + 1 WHERE id = 2; UPDATE t SET tag = 'x' WHERE id = 1; ` + deleteAnn + `; UPDATE t SET tag = 'x'`, `[[2 "x"]]`},
+		{`UPDATE t SET helper = 'bob' WHERE id = 1; ` + deleteAnn + `; DELETE FROM people WHERE id = 'bob'`, `[[2 "b"]]`},
+	})
+}
+
+func TestARowThatOutlastsACascadeIsNotAdoptedByANewParent(t *testing.T) {
+	mine, theirs := twoFounded(t, ownedTasks, ownedTaskRows)
+	play(t, theirs, giveTaskToCy)
+	must(mine.Write(t.Context(), transactionOf(`INSERT INTO people VALUES ('di'); UPDATE t SET helper = 'di' WHERE id = 1; `+
+		deleteAnn+`; DELETE FROM people WHERE id = 'di'`)))
+	play(t, mine, `INSERT INTO people VALUES ('di')`)
+	carry(t, theirs, mine)
+	wantRows(t, `[]`, must(mine.Query(t.Context(), `SELECT id FROM t WHERE helper = 'di'`)))
+}
+
+// The delete of a board removes its cards, whose trigger lowers their list's total, and then the list.
+func TestWhatATriggerDoesToARowThatItsCascadeRemovesIsNotSaved(t *testing.T) {
+	const (
+		schema = `CREATE TABLE boards (id TEXT PRIMARY KEY);
+			CREATE TABLE lists (team TEXT, id TEXT, board TEXT REFERENCES boards ON DELETE CASCADE, n COUNTER NOT NULL DEFAULT 0, PRIMARY KEY (team, id)) %[1]s;
+			CREATE TABLE t (team TEXT, id INTEGER, board TEXT REFERENCES boards ON DELETE CASCADE, list TEXT, PRIMARY KEY (team, id),
+				FOREIGN KEY (team, list) REFERENCES lists ON DELETE CASCADE) %[1]s;
+			CREATE TRIGGER up AFTER INSERT ON t BEGIN UPDATE lists SET n = n + 1 WHERE id = new.list; END;
+			CREATE TRIGGER down AFTER DELETE ON t BEGIN UPDATE lists SET n = n - 1 WHERE id = old.list; END;`
+		rows = `INSERT INTO boards VALUES ('x'), ('y')
+			INSERT INTO lists VALUES ('north', 'l', 'x', 0)
+			INSERT INTO t VALUES ('north', 1, 'x', 'l'), ('north', 2, 'x', 'l'), ('north', 3, 'x', 'l')`
+		deleteBoard = `DELETE FROM boards WHERE id = 'x'`
+		noLists     = "\nSELECT count(*) FROM lists => [[0]]"
+	)
+	t.Run("a list that was moved keeps its total", func(t *testing.T) {
+		const move = "UPDATE lists SET board = 'y'\nUPDATE t SET board = 'y'"
+		runRaces(t, fmt.Sprintf(schema, "")+`CREATE POLICY members ON lists USING (has_role('member'));`, rows, move,
+			`SELECT n, (SELECT count(*) FROM t) FROM lists`, []race{{deleteBoard, `[[3 3]]`}})
+	})
+	t.Run("the list may be in a group", func(t *testing.T) {
+		db := found(t, `CREATE ROLE member GRANTED BY founder;`+fmt.Sprintf(schema, "PARTITION BY (team)"))
+		must(db.Grant(t.Context(), tidewatch.Grant{Key: op.GenerateSigner().Key(), Role: "member", Scope: "north"}))
+		play(t, db, rows+"\n"+deleteBoard+noLists)
+	})
+	t.Run("the deleter need not be allowed to update the list", func(t *testing.T) {
+		_, member := twoFounded(t, fmt.Sprintf(schema, "")+`CREATE POLICY members ON boards FOR DELETE USING (has_role('member'));`, rows)
+		play(t, member, deleteBoard+noLists)
 	})
 }

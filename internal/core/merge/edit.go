@@ -3,8 +3,9 @@ package merge
 import "tidewatch.example/tidewatch/internal/core/op"
 
 // An Edit is the net effect of a local transaction on one row, before it has been
-// given a time, an entry and references. What a cascade or ON DELETE SET NULL did has no Edit,
-// since the fold does that by itself. A key that is vacated and used again may have two: a delete and an insert.
+// given a time, an entry and references. Rows that a cascade removed, and columns that ON
+// DELETE SET NULL cleared, have no Edit: the fold does those by itself.
+// A key that is vacated and used again may have two: a delete and an insert.
 type Edit struct {
 	op.Change
 	// Prior says, for an insert, what became of the row that had its key.

@@ -327,38 +327,6 @@ func (cs *changeSet) edits() (edits []merge.Edit) {
 	return edits
 }
 
-// editsBeforeCascades lists the updates to rows that a cascade has removed since. A concurrent
-// write, or a revocation, may bring such a row back.
-func (cs *changeSet) editsBeforeCascades() (edits []merge.Edit) {
-	for _, r := range cs.history {
-		wasUpdated := r.previous != nil && r.previous.verb == op.Update
-		if !r.cascaded || !wasUpdated || cs.latest[r.id] != r {
-			continue
-		}
-		edit := merge.Edit{Change: op.Change{Table: r.table.Number, Verb: op.Update, Key: r.id.key(), Sets: cs.updated(r.previous)}}
-		cs.unsetReusedParents(r.table, &edit)
-		if len(edit.Sets) > 0 {
-			edits = append(edits, edit)
-		}
-	}
-	return edits
-}
-
-// unsetReusedParents takes out of an update the cells that point at a key which the transaction has freed
-// and used again. The change would name the new parent, where its statement meant the old one.
-func (cs *changeSet) unsetReusedParents(t *schema.Table, edit *merge.Edit) {
-	values := valuesOf(t, edit)
-	for _, fk := range t.ForeignKeys {
-		parent := cs.latest[idOf(cs.catalog.TableByID(fk.Parent), values, fk.Columns)]
-		if parent == nil || parent.verb != op.Insert || !parent.deleted && !parent.moved {
-			continue
-		}
-		edit.Sets = slices.DeleteFunc(edit.Sets, func(set op.Set) bool {
-			return slices.ContainsFunc(fk.Columns, func(n int) bool { return t.Columns[n].Cell == t.Columns[set.Column].Cell })
-		})
-	}
-}
-
 // withDeletes puts a delete before each insert that ends the references to a vacated key. Only a delete
 // ends the earlier inserts that this device has not seen.
 func (cs *changeSet) withDeletes(edits []merge.Edit) []merge.Edit {

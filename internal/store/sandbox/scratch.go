@@ -336,8 +336,7 @@ func (s *Scratch) SavesCounterBack() bool {
 //
 // An update sets whole cells: those that a SET named, in a trigger too, whether or not
 // their values changed, and those that a foreign key changed. A counter that is only
-// saved back with its row is left out. A change of key is a delete and an insert. Updates
-// to rows that a cascade then removed come before all the rest.
+// saved back with its row is left out. A change of key is a delete and an insert.
 func (s *Scratch) Steps() ([]Step, error) {
 	if err := s.CheckDeferred(); err != nil {
 		return nil, err
@@ -365,14 +364,7 @@ func (s *Scratch) Steps() ([]Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The rows that have gone come first, so that those which show have the last claims to UNIQUE values.
-	gone := s.changes.editsBeforeCascades()
-	for i := range gone {
-		if err := s.catalog.Validate(&gone[i].Change); err != nil {
-			return nil, err
-		}
-	}
-	edits = append(gone, s.changes.withDeletes(edits)...)
+	edits = s.changes.withDeletes(edits)
 	if len(edits) > limit.Changes {
 		return nil, errTooManyChanges
 	}
