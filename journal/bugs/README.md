@@ -402,7 +402,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too
 - [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north †
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
-- [netting-misses-two-cases](netting-misses-two-cases.md): a row that moves onto a deleted key gets that row's additions, and an update is lost if a cascade then removes its row †
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column †
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
@@ -414,7 +413,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
-- [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen †
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back †
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group †
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
@@ -448,9 +446,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
 - [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child
 - [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count
-- [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE †
-- [replaced-view-fails-trial](replaced-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced †
 - [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE
+- [replaced-view-fails-trial](replaced-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced †
 - [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md): a replacement made a name that a thief wrote count as the replacer's own choice
 - [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md): each REPLACE of a row takes longer than the last, if the parent in its primary key has been replaced or used again †
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
