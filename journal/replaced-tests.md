@@ -636,3 +636,12 @@ A tester who made none of these changes read their diffs, and ran the marked tes
 | internal/store/tables/stale_test.go, now random_keys_test.go | The search is renamed | As strict, with the same schemas and seeds. It passes |
 | internal/store/tables/stale_test.go | `TestStalenessSpreadsThroughAHiddenCycle` is removed | Right. Its last step demands the rule that the protocol no longer has. The search still has both kinds of cycle |
 | internal/store/tables/random_test.go, internal/testing/model/fold.go, check/model/rows.go | The oracles lose the rule of stale inserts | As exact. They are as they were before the rule, but for the comparison of hidden rows and the reset of new columns, which stay. They follow the protocol, so they accept the sum that P69 forbids |
+
+## The fix to queries in an open transaction
+
+A tester who did not make this change read the diff of 10d8a605.
+
+| files | change | verdict |
+| --- | --- | --- |
+| checks_test.go | `TestNothingThatDependsOnRowsFollowsTheirReturn` expects the refusal at the statement, twice, and also sends each case as a whole transaction | Right: the old test demanded that a query be answered without the rows. Stricter. Its schema changes still expect the refusal at `COMMIT` |
+| checks_test.go | `TestATransactionDoesNotWriteOverRowsThatItBringsBack` expects the refusal at the write, and rolls back | Right, and as strict: the same words, sooner. Neither test commits after such a refusal |

@@ -14,4 +14,4 @@
 
 **Cost.** Such a transaction flushes the tables and scans the hidden rows once more for each schema that it runs statements under.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester followed the drop with queries of eight forms, a `DELETE ... RETURNING`, a rename, and a rollback to a savepoint and a second drop, on a real process. Each that would miss the row was refused.

@@ -14,4 +14,4 @@
 
 **Cost.** More texts are checked. Such a trigger refuses every update of its table until it is created again. A name that changes hands by a drop and an addition is not covered.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester swapped columns and tables, also behind views and in a `NATURAL` join, in both orders, and tried texts that only seem to name the column. Those held. The admitted gap is [dropped-name-changes-hands](dropped-name-changes-hands.md), and checking more texts has widened [remade-table-fails-trial](remade-table-fails-trial.md). There is one more cost: a sole founder's migration that renames `a` and adds a new `a` is accepted, and a trigger for `UPDATE OF a`, which used to follow the new column, then refuses every update.

@@ -14,4 +14,4 @@
 
 **Cost.** It changes the grammar: such a trigger was invalid, and is now valid.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester renamed a column that a trigger's `UPDATE OF`, `WHEN` and body name to each of 21 keywords and special names, and then renamed its neighbour. The trigger held. One name, `raise`, was refused with a syntax error.

@@ -14,4 +14,4 @@
 
 **Cost.** If a later view selects `*`, and also uses a name that meant another column to the author, the check still fails a sound text, which must then be created again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester replaced a view, a full-text index and a column, and a table with a view. Those held. The admitted cost is [later-star-view-fails-trial](later-star-view-fails-trial.md). A table that is renamed before it is made anew still fails: see [remade-table-fails-trial](remade-table-fails-trial.md).

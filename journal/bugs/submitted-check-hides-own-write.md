@@ -14,4 +14,4 @@
 
 **Cost.** Local writes wait for a scan of the table, and the submission waits for an open transaction that has written. A device that follows only some groups checks the rows that it has. A row that arrives from a peer during the check merges as a concurrent write.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried unique indexes, a new unique column, an overflow, a generated column and a rename with the `CHECK`. Each warned, was refused, and could be forced. A device that follows only some groups says nothing: see [narrow-submit-hides-rows](narrow-submit-hides-rows.md).

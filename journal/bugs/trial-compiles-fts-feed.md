@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester fed the index by insert, update, delete and replace, under quoted names, and renamed two columns and the table concurrently. It held in both orders, after a kill.

@@ -14,4 +14,4 @@
 
 **Cost.** A sound text of that size must be created again after a clash. The budget is for each text, and work in which SQLite takes neither kind of step is bounded only by its 64 MiB.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester checked only that the budget spares ordinary texts: a trigger that compares each of 240 columns passes. Nobody has looked for work that takes no step.

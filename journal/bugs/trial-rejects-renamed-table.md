@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester renamed a trigger's table concurrently, and then gave the table that it writes an index, a generated column, a foreign key and a new name for a column. It held, in both orders.

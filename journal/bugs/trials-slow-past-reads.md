@@ -14,4 +14,4 @@
 
 **Cost.** Up to 16,384 verdicts are kept in memory. Each version that has a respelt text still costs two merges every time, so texts that were made one by one gain less.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 150 views one by one during a rename, so that each is now checked. A transaction that made and filled 25 tables took 5.2 s, against 0.8 s when such views were not checked. That is the cost above. Reads of the past were not timed again.

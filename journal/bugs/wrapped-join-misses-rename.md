@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester renamed, added and dropped columns after the merge. The fix has caused [relist-forgets-renames](relist-forgets-renames.md), and does not cover [wrapped-star-misses-column](wrapped-star-misses-column.md). Renaming a column that the text reads through the subquery is refused with an error, as it was before.
