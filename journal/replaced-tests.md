@@ -645,3 +645,12 @@ A tester who did not make this change read the diff of 10d8a605.
 | --- | --- | --- |
 | checks_test.go | `TestNothingThatDependsOnRowsFollowsTheirReturn` expects the refusal at the statement, twice, and also sends each case as a whole transaction | Right: the old test demanded that a query be answered without the rows. Stricter. Its schema changes still expect the refusal at `COMMIT` |
 | checks_test.go | `TestATransactionDoesNotWriteOverRowsThatItBringsBack` expects the refusal at the write, and rolls back | Right, and as strict: the same words, sooner. Neither test commits after such a refusal |
+
+## The second fixes to the console and to subscriptions
+
+A tester who made neither change read the diffs of 7e79618b and b6d0260d. The tests were not run again for this.
+
+| files | change | verdict |
+| --- | --- | --- |
+| e2e/console/editor_test.go | `TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite` takes a second run to write | Right: writing at the first run [saved a retry twice](bugs/console-retry-adds-twice.md). **Weaker** in that it allows one run that writes nothing. It still forbids a plain "Saved" for that run, and demands the same row in the end |
+| internal/api/api_test.go | `TestARefusedWriteSavesNothing` gains two refusals | Only additions |

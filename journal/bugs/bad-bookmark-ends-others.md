@@ -14,4 +14,4 @@
 
 **Cost.** A raw client hears of a malformed `query` or `fates` on the stream, and no longer as a 400.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester opened twelve odd subscriptions, each beside a good one. Those that the replica could read ended alone. Three that could not be sent ended both: [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A statement that lost its answer must be run twice more to be written anew, as the page says.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester lost the answers of two statements, one of them twice, ran a query and failing statements, and left the SQL page and came back. Each was saved once.

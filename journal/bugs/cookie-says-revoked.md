@@ -14,4 +14,4 @@
 
 **Cost.** Such a server can still choose among the groups for which the device has or had a grant. The header shows which is chosen.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester forged an empty, a garbled and a `*` cookie, which were ignored. One that names a group whose grant has ended still makes the app say that the phone was revoked, until another group is chosen, as the cost above allows.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester read three notices across a dropped table, a killed replica and a reload. All three showed.

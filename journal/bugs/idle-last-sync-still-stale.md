@@ -14,4 +14,4 @@
 
 **Cost.** An idle replica wakes once a minute.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed replicas after 130 s of being idle, paused, or without their peer. The idle one was 10 s out, and the others said what they had said before the kill.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a revocation needs an explicit cut.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried `revoke` and `replace` after leaving a group out, a drop, a kill, and restores from a peer and an export. Each was refused, and a leaver of a followed or refetched group kept all its work. The volunteers' app misreads the refusal: [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md).

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester failed the disk under eight writers with their own ids, and three with one id. The write that was saved never got a 503. A second try of the same id did, while the replica was restarting.

@@ -14,4 +14,4 @@
 
 **Cost.** One pass over the log since the oldest watched write, at most once for each resumed stream, and only if it meets a conflict. That stream waits meanwhile.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester resumed from nearly every line of twenty random histories of writes, pauses, revocations and withdrawals, with and without groups. No resumed stream named a write as overwritten that a whole replay did not, but for operations that had arrived in between.

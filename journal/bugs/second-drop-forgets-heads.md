@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester dropped the group four times, with kills in between. The stricter policy was refused, and no row was lost.

@@ -14,4 +14,4 @@
 
 **Cost.** Each such query has its whole 10 s, so the 20 take 31 s to fail, where they took 14 s before either fix. A live query may hold its snapshot for 20 s. `useQuery` still subscribes again after a failure, at most 10 s later, so a page that keeps such queries mounted keeps the replica busy.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester opened 36 endless live queries, some of a past view, and gave up a third of them early. The rest timed out within 34 s, and a cheap one survived, though its update took 30 s. The hook's retries are [use-query-spins-after-timeout](use-query-spins-after-timeout.md).

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester compared fifteen trigger bodies with SQLite, with inserts, updates and deletes through views. All agreed. `total_changes()` in a trigger's `WHEN` still refuses the write, with the documented error.

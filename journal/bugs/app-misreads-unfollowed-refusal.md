@@ -1,0 +1,13 @@
+# app-misreads-unfollowed-refusal: the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md), on real processes. That fix caused the false question. The old code cancelled the same work, with the same note.
+
+**How it showed.** A lead's phone followed only the north, and Vera also worked in the south. After "They are leaving: Keep their work" the app said "An earlier revocation has undone some of their work", though there had been none. "Keep it" showed a note that the south's work would not be kept, and "Nothing here will be undone". Her write in the south was then cancelled everywhere. A withdrawal brings it back.
+
+**Cause.** `needsChoice` in revoke.tsx takes every `constraint` of the default cut for cancelled work, and hides its message. Both of the answers that it offers are chosen cuts, which go ahead.
+
+**What was tried.** Nothing yet. The two refusals have one code, and the app needs a way to tell them apart.
+
+**Test.** `TestBugTheAppOffersToKeepWorkOfAGroupThatItDoesNotFollow`, in e2e/field.

@@ -1,0 +1,13 @@
+# slow-reader-misses-revival: a stream that fell behind was never told of an overwrite by a revived write
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md), on real processes. That fix missed this case, and did not cause it.
+
+**How it showed.** A reader of `/v1/changes` stalled. Meanwhile a delete arrived and was cancelled, the device updated the row, and the revocation was withdrawn. The row was gone. A prompt reader and a replay were told of the overwrite, and the slow reader never was. The rows are right.
+
+**Cause.** `Cursor.aim` looks for revivals only if an operation that was cancelled at its last goal is live at the next. One that is cancelled and revived between two goals shows no difference.
+
+**What was tried.** Nothing yet. `aim` could look whenever there is a turning point between the goals, at the cost of working out the verdicts there for each open stream.
+
+**Test.** `TestBugASlowReaderMissesAnOverwriteByAWriteThatItNeverSawCancelled`.

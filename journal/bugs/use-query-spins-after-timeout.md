@@ -1,0 +1,13 @@
+# use-query-spins-after-timeout: `useQuery` runs a query that is too slow again and again, with too little rest
+
+**Status:** open.
+
+**Found by.** The author of the fix of [slow-live-queries-spin](slow-live-queries-spin.md), and confirmed by a tester on real processes. The retry came with the fix of [field-app-dead-query](field-app-dead-query.md), and so caused it.
+
+**How it showed.** A page kept one query mounted that needed over 10 s. The replica spent a whole core on it for a minute, and 0.6 of one from then on. P51 promises a fifth, which a slow query that answered kept to.
+
+**Cause.** The replica's rest belongs to a subscription, and a `timeout` ends that. The hook opens a new one after 50 ms at first, and after 10 s at most, however long the query ran.
+
+**What was tried.** Nothing yet. The hook could wait four times as long as the failed try took.
+
+**Test.** `TestBugUseQueryRunsATimedOutQueryAgainWithoutItsRest`, in e2e/field.
