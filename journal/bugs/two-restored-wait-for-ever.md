@@ -6,6 +6,7 @@
 
 **How it showed.** The two replicas of the south were restored two seconds apart, one from an old copy and one from its key. Both answered `catching_up` until the run ended, 140 s later, and named no missing peer.
 All four replicas were up and linked, the two of the north were synced, and the two of the south had the same heads and hash. No answer was wrong, and nothing was lost.
+It showed again at 03f7701, in `run -seed 10127 -groups` and `run -seed 10130 -groups -discovery`. Since that commit the one with the empty disk says that it has only a part of the database, though it has its peer's hashes, and refuses an export.
 
 **Cause.** This was worked out from outside, by starting the run's folders again with one thing changed at a time. Each of the two waits for a member to vouch for the group, and a peer that is catching up vouches for nothing.
 They end each other's wait only if neither remembers a peer that is away. In the run those peers were liars who had linked earlier and had acknowledged nothing, and an honest member that is switched off does the same.
