@@ -11,6 +11,7 @@ It showed again at 03f7701, in `run -seed 10127 -groups` and `run -seed 10130 -g
 **Cause.** This was worked out from outside, by starting the run's folders again with one thing changed at a time. Each of the two waits for a member to vouch for the group, and a peer that is catching up vouches for nothing.
 They end each other's wait only if neither remembers a peer that is away. In the run those peers were liars who had linked earlier and had acknowledged nothing, and an honest member that is switched off does the same.
 Two copies already waited so at e51d6b9c. The fix of [key-only-restore-gives-up](key-only-restore-gives-up.md) made a device that is restored from its key a copy too, and so widened this.
+At 03f7701, two that were both restored from their keys also waited with no peer away, in one trial. At 3af4f76 they had answered.
 
 **What was tried.** No fix has been tried, for lack of time. [The API](../../docs/api.md#catching-up) says that a copy gives up on an absent peer after ten seconds with two other members, and that `--accept-old-disk` ends the wait.
 
