@@ -654,3 +654,17 @@ A tester who made neither change read the diffs of 7e79618b and b6d0260d. The te
 | --- | --- | --- |
 | e2e/console/editor_test.go | `TestTheSQLBoxWritesAgainWhatLostItsAnswerBeforeAnotherWrite` takes a second run to write | Right: writing at the first run [saved a retry twice](bugs/console-retry-adds-twice.md). **Weaker** in that it allows one run that writes nothing. It still forbids a plain "Saved" for that run, and demands the same row in the end |
 | internal/api/api_test.go | `TestARefusedWriteSavesNothing` gains two refusals | Only additions |
+## The second fixes to revocations
+
+A tester who made none of these changes read their diffs, and did not run the tests again.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/core/ledger/revoke_test.go | Three tests set `CancelUnordered` only after demanding the refusal, and one case runs without it | Stricter. The same operations must be cancelled, and a needless refusal would now show |
+| internal/core/ledger/revoke_test.go | The test of the default cut demands a refusal, and then takes each way on | Right: the old one demanded a cut that names cancelled work, which P118 forbids. Its outcome is still demanded, by `since`, with more. The first revocation now keeps one operation, so one that keeps nothing is no longer tried |
+| internal/core/ledger/bug_unlisted_notice_lapses_test.go | The old reproduction of notice-lapses-with-issuer is back, marked | Word for word, but for the bug's name |
+| internal/core/ledger/random_test.go | A refused default cut is tried again with `Live` or `since` | As strict, with the same draws. The key must still end up revoked. It would not notice a needless refusal |
+| internal/testing/scenario/honest_test.go | A refused default cut is tried again with `KeepLive` | The same draws and assertions. **Narrower:** no dry run of a cut that names cancelled work is checked any more, as `since` would have done |
+| internal/testing/sim/chaos.go | `Live` in place of the default | A change was needed, since the refusal would have skipped the revocation unseen. The draws are the same. **Narrower:** no planned cut there names cancelled work any more, so peers need not fetch it for one. Taking `since` in turn would restore that |
+| internal/core/op/op_test.go, the vectors | A list in a group's revocation was malformed, and is now good | Right, since the format changed. No version was raised, so the build before it takes such a revocation for malformed |
+| e2e/openapi/openapi_test.go, e2e/field/liars_test.go | Two more calls; a helper takes a schema | Only additions |

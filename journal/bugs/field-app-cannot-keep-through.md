@@ -14,4 +14,4 @@
 
 **Cost.** The app can name only the six latest changes. Older work in a third group is kept by choosing a time.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked a volunteer of three groups with an unsent, cancelled write, in a browser. Ticking the honest changes kept just those, and undoing the rest cancelled as many as the app had said.

@@ -14,4 +14,4 @@
 
 **Cost.** A revocation has 16 more bytes for each such notice.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester retired the lead or the coordinator who had withdrawn a revocation, and the volunteer was let in each time. But a notice that a retired coordinator had given of another's revocation lapsed where the revoker did not hold it, and the revoked volunteer read the root again.

@@ -14,4 +14,4 @@
 
 **Cost.** None. If more than four branches were received by that time, the four that are kept are still chosen by their place in the log, with a warning.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had four forks come back before the owner's writes, after one drop, two drops, a repair of the log and kills, and revoked through the API, the command, `replace` and a proposal. Each cut kept just the honest writes.
