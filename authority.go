@@ -20,7 +20,7 @@ type Grant struct {
 }
 
 // A Revocation ends every grant of a key that this device outranks. At most one of KeepThrough,
-// KeepNone, Since and KeepLive is set. With none, all of the key's operations that are here now stay,
+// KeepNone, Since, KeepLive and KeepCancelled is set. With none, all of the key's operations that are here now stay,
 // which is right for someone who is leaving and wrong for a thief.
 type Revocation struct {
 	Key         Key
@@ -32,6 +32,8 @@ type Revocation struct {
 	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
 	// If there is such work, a revocation that sets none of these is refused.
 	KeepLive bool
+	// KeepCancelled keeps all that is here now, with that cancelled work. Unlike Since, it needs no clock.
+	KeepCancelled bool
 
 	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
 	// in a partition with no named operation, that may have been written before those that are named.

@@ -749,6 +749,7 @@ components:
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
         keep_none: {type: boolean}
         keep_live: {type: boolean, description: "Keep all that is here now, but for work that is cancelled already. If there is such work, a revocation with no cut is refused."}
+        keep_cancelled: {type: boolean, description: "Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn."}
         since: {type: string, format: date-time, description: "Keep what this replica had received by then."}
     RevokeRequest:
       allOf:

@@ -1,13 +1,16 @@
 package field_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/mobile"
 )
 
 func deliver(t *testing.T, by *tidewatch.DB, group, item string) {
@@ -72,4 +75,41 @@ func TestTheAppAsksAboutWorkThatIsCancelledAlready(t *testing.T) {
 	phone.See("Nothing here will be undone")
 	phone.Press("Revoke this phone")
 	phone.See("The old phone is shut out")
+}
+
+// Vera's last delivery reaches the lead after it has chosen to keep her cancelled one, and before it confirms.
+func TestKeepingCancelledWorkKeepsWhatArrivesBeforeTheConfirmation(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	carla, _ := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
+	deliver(t, vera, "north", "Water")
+	w.carry(vera, w.hq)
+	must(carla.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key()}))
+	w.carry(carla, w.hq)
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "north", Name: "Vera Lind"}))
+	w.carry(w.hq, vera)
+
+	lead, dir := w.enrol(w.hq, "lead", "*", "Lena")
+	must(0, lead.Close())
+	replica := must(mobile.Open(dir, &mobile.Options{NoDiscovery: true, Stale: true}))
+	t.Cleanup(func() { replica.Close() })
+	phone := b.NewTab().Phone("light").Open(must(replica.ServeApp("../../examples/field/dist")))
+	phone.See("Riverside Gym")
+	for _, name := range []string{"People", "Vera Lind", "Stolen, lost or leaving", "They are leaving", "Keep it"} {
+		phone.Press(name)
+	}
+	phone.See("Nothing here will be undone")
+
+	deliver(t, vera, "north", "Soap")
+	var file bytes.Buffer
+	must(0, vera.Export(t.Context(), &file, tidewatch.Holdings{}))
+	must(replica.Call("POST", "/v1/import", file.String()))
+	hasSoap := func() bool { return strings.Contains(must(replica.Query(`SELECT item FROM supplies`, "")), "Soap") }
+	phone.Until("the last delivery shows", hasSoap)
+	phone.Press("Revoke this phone")
+	phone.See("The old phone is shut out")
+	if !hasSoap() {
+		t.Error("the last delivery is cancelled")
+	}
 }

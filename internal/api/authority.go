@@ -144,6 +144,7 @@ type revocation struct {
 	KeepNone        bool    `json:"keep_none"`
 	Since           cutTime `json:"since"`
 	KeepLive        bool    `json:"keep_live"`
+	KeepCancelled   bool    `json:"keep_cancelled"`
 	CancelUnordered bool    `json:"cancel_unordered"`
 }
 
@@ -173,7 +174,10 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 		return nil, err
 	}
 	through, err := s.findOps(in.KeepThrough)
-	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, KeepLive: in.KeepLive, CancelUnordered: in.CancelUnordered}
+	out := &tidewatch.Revocation{
+		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered,
+		KeepNone: in.KeepNone, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,
+	}
 	if in.Since.given != nil {
 		out.Since = *in.Since.given
 		if out.Since.IsZero() { // which in Go means that no time was given

@@ -128,10 +128,11 @@ export interface Grant {
 
 /** Which of a revoked key's operations stay. With none of these, all that are at this replica now. */
 export type Cut =
-  | { keep_through?: Id | Id[]; cancel_unordered?: boolean; since?: never; keep_none?: never; keep_live?: never }
-  | { since: Date | string; keep_through?: never; keep_none?: never; keep_live?: never }
-  | { keep_none: true; keep_through?: never; since?: never; keep_live?: never }
-  | { keep_live: true; keep_through?: never; since?: never; keep_none?: never };
+  | { keep_through?: Id | Id[]; cancel_unordered?: boolean; since?: never; keep_none?: never; keep_live?: never; keep_cancelled?: never }
+  | { since: Date | string; keep_through?: never; keep_none?: never; keep_live?: never; keep_cancelled?: never }
+  | { keep_none: true; keep_through?: never; since?: never; keep_live?: never; keep_cancelled?: never }
+  | { keep_live: true; keep_through?: never; since?: never; keep_none?: never; keep_cancelled?: never }
+  | { keep_cancelled: true; keep_through?: never; since?: never; keep_none?: never; keep_live?: never };
 
 export type Revocation = { key: Key } & Cut;
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -23,8 +24,8 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call its holder
 }
 
-// A Revocation ends a key's grants. At most one of KeepThrough, KeepNone, Since and KeepLive is set; with
-// none, what the key has written so far stays.
+// A Revocation ends a key's grants. At most one of KeepThrough, KeepNone, Since, KeepLive and KeepCancelled
+// is set; with none, what the key has written so far stays.
 type Revocation struct {
 	Key         op.Key
 	KeepThrough []op.ID   // keep these, and what precedes them on the key's chain
@@ -33,6 +34,8 @@ type Revocation struct {
 	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
 	// If there is such work, a revocation that sets none of these is refused.
 	KeepLive bool
+	// KeepCancelled keeps all that is here now, with that cancelled work. Unlike Since, it needs no clock.
+	KeepCancelled bool
 
 	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
 	// in a partition with no named operation, that may have been written before those that are named.
@@ -203,8 +206,8 @@ func count(conditions ...bool) (n int) {
 }
 
 func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ plan, err error) {
-	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepLive) > 1 {
-		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none, keep_live and since", ErrBadRequest)
+	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepLive, rev.KeepCancelled) > 1 {
+		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none, keep_live, keep_cancelled and since", ErrBadRequest)
 	}
 	if rev.CancelUnordered && len(rev.KeepThrough) == 0 {
 		return plan{}, fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
@@ -219,6 +222,9 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ pla
 	}
 	if !rev.Since.IsZero() {
 		keep.SinceMs = new(rev.Since.UnixMilli())
+	}
+	if rev.KeepCancelled {
+		keep.SinceMs = new(int64(math.MaxInt64))
 	}
 	var planned ledger.Plan
 	if by == byFounders {

@@ -184,10 +184,10 @@ function ChooseUnordered({ person, lastHonest, onChoose }: { person: Person; las
 
 /** Asks about work that an earlier revocation has undone. */
 function ChooseCancelled({ onChoose }: { onChoose(cut: Cut): void }) {
-  const choice = (label: string, note: string, cut: () => Cut) => (
+  const choice = (label: string, note: string, cut: Cut) => (
     <li>
       <label className="row">
-        <input type="radio" name="cancelled" aria-label={label} onChange={() => onChoose(cut())} />
+        <input type="radio" name="cancelled" aria-label={label} onChange={() => onChoose(cut)} />
         <span className="grow">{label}<small>{note}</small></span>
       </label>
     </li>
@@ -196,8 +196,8 @@ function ChooseCancelled({ onChoose }: { onChoose(cut: Cut): void }) {
     <>
       <h3>An earlier revocation has undone some of their work</h3>
       <ul className="list">
-        {choice("Leave it undone", "It may be a thief's", () => ({ keep_live: true }))}
-        {choice("Keep it", "It counts again if that revocation is taken back", () => ({ since: new Date() }))}
+        {choice("Leave it undone", "It may be a thief's", { keep_live: true })}
+        {choice("Keep it", "It counts again if that revocation is taken back", { keep_cancelled: true })}
       </ul>
     </>
   );
