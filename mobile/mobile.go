@@ -189,7 +189,8 @@ func (r *Replica) Grant(key, role, scope string) (string, error) {
 
 // Revoke ends a device's grants, and returns the operation's id. It cancels the
 // device's writes that had not reached this one by sinceMillis, a Unix time, or
-// with 0, by now.
+// with 0, by now. With 0 it is refused if an earlier revocation has cancelled some of the
+// device's work. Give the present time to keep that work, or call RevokeKeepingLive.
 func (r *Replica) Revoke(key string, sinceMillis int64) (string, error) {
 	k, err := tidewatch.ParseKey(key)
 	if err != nil {
@@ -200,6 +201,17 @@ func (r *Replica) Revoke(key string, sinceMillis int64) (string, error) {
 		revocation.Since = time.UnixMilli(sinceMillis)
 	}
 	result, err := r.db.Revoke(context.Background(), revocation)
+	return opOf(result), coded(err)
+}
+
+// RevokeKeepingLive is Revoke with keep_live. It keeps all the device's writes that are
+// here now, but for those that are cancelled already and that no live work builds on.
+func (r *Replica) RevokeKeepingLive(key string) (string, error) {
+	k, err := tidewatch.ParseKey(key)
+	if err != nil {
+		return "", coded(err)
+	}
+	result, err := r.db.Revoke(context.Background(), tidewatch.Revocation{Key: k, KeepLive: true})
 	return opOf(result), coded(err)
 }
 

@@ -1,12 +1,14 @@
 package mobile_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/mobile"
 )
 
@@ -131,6 +133,43 @@ func TestTransactionAndRevocation(t *testing.T) {
 	onLaptop.shows(t, both)
 	must(laptop.Revoke(phone.Key(), stolen.UnixMilli()))
 	onLaptop.shows(t, `[]`)
+}
+
+// A chef has revoked a cook, unaware of a write that only the founder holds.
+func TestARefusedRevocationCanLeaveOutCancelledWork(t *testing.T) {
+	ctx, dir := t.Context(), t.TempDir()
+	id := must(tidewatch.Init(dir, strings.Replace(pantry, "cook GRANTED BY founder", "chef GRANTED BY founder; CREATE ROLE cook GRANTED BY chef", 1)))
+	open := func(dir string) *tidewatch.DB {
+		db := must(tidewatch.Open(dir, tidewatch.Options{DB: id, Offline: true, NoDiscovery: true}))
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	carry := func(from, to *tidewatch.DB) {
+		var file bytes.Buffer
+		must(0, from.Export(ctx, &file, tidewatch.Holdings{}))
+		must(to.Import(ctx, &file, 0, nil))
+	}
+	founder, chef, cook := open(dir), open(t.TempDir()), open(t.TempDir())
+	must(founder.Grant(ctx, tidewatch.Grant{Key: chef.Key(), Role: "chef", Scope: "home"}))
+	must(founder.Grant(ctx, tidewatch.Grant{Key: cook.Key(), Role: "cook", Scope: "home"}))
+	carry(founder, chef)
+	carry(founder, cook)
+	must(cook.Exec(ctx, `INSERT INTO items VALUES ('home', 'jam', 1)`))
+	carry(cook, founder)
+	first := must(chef.Revoke(ctx, tidewatch.Revocation{Key: cook.Key()})).Op.String()
+	carry(chef, founder)
+	must(0, founder.Close())
+
+	laptop := must(mobile.Open(dir, &mobile.Options{NoDiscovery: true, Stale: true}))
+	defer laptop.Close()
+	if _, err := laptop.Revoke(cook.Key().String(), 0); err == nil || !strings.Contains(err.Error(), "keep_live") {
+		t.Fatalf("the default cut gives %v", err)
+	}
+	must(laptop.RevokeKeepingLive(cook.Key().String()))
+	must(laptop.Call("DELETE", "/v1/revocations/"+first, ""))
+	if rows := rowsOf(must(laptop.Query(stock, ""))); rows != `[]` {
+		t.Errorf("the cancelled work has come back: %s", rows)
+	}
 }
 
 func TestJoinByTicket(t *testing.T) {
