@@ -85,14 +85,15 @@ func (p *planner) keepNotices() error {
 		planned = append(planned, barrier)
 	}
 	keeper := l.notices.newKeeper(planned)
-	bare := slices.Clone(p.revocations)
-	for i, barrier := range planned {
-		kept := keeper.keptBy(barrier)
-		p.revocations[i].Notices = kept[:min(len(kept), limit.KeptNotices)]
+	var known, withWitnessed [][]op.Alias
+	for _, barrier := range planned {
+		kept, witnessed := keeper.keptBy(barrier)
+		known = append(known, kept)
+		withWitnessed = append(withWitnessed, slices.Concat(kept, witnessed))
 	}
-	canPay := p.canPayForNotices()
+	canPay := p.listIfAffordable(withWitnessed)
 	if !canPay {
-		p.revocations = bare
+		p.listIfAffordable(known)
 		p.warn("this device's allowance is too small to list the notices that key %s has given of revocations in groups, "+
 			"so those whom they concern can read the root from other groups' devices until new notices reach those", p.target.Short())
 	}
@@ -100,12 +101,24 @@ func (p *planner) keepNotices() error {
 	return nil
 }
 
+// listIfAffordable gives each revocation of a plan its list of notices, if the revoker can pay for them all.
+func (p *planner) listIfAffordable(lists [][]op.Alias) bool {
+	without := slices.Clone(p.revocations)
+	for i, list := range lists {
+		p.revocations[i].Notices = list[:min(len(list), limit.KeptNotices)]
+	}
+	canPay := p.canPayForNotices()
+	if !canPay {
+		p.revocations = without
+	}
+	return canPay
+}
+
 // listKeptActs adds to the list of each revocation of a plan the grants and withdrawals that it keeps in groups.
 // It adds none unless the notices are listed, since those may say that one of the grants has ended.
 func (p *planner) listKeptActs(planned lifts, hasNotices bool) {
 	without, isWhole, hasActs := slices.Clone(p.revocations), true, false
-	for i, barrier := range planned {
-		acts := p.l.actsKeptBy(barrier)
+	for i, acts := range p.l.actsKeptBy(planned) {
 		listed := slices.Concat(p.revocations[i].Notices, acts)
 		isWhole = isWhole && len(listed) <= limit.KeptNotices
 		hasActs = hasActs || len(acts) > 0
@@ -120,20 +133,53 @@ func (p *planner) listKeptActs(planned lifts, hasNotices bool) {
 	}
 }
 
-// actsKeptBy lists the grants and withdrawals in groups that a revocation keeps, and whose grants it ends.
+// actsKeptBy lists, for each revocation of a plan, the grants and withdrawals in groups that it keeps, and whose grants it ends.
 // It includes those that are cancelled for now, since they may come back.
-func (l *Ledger) actsKeptBy(barrier undoneBarrier) (kept []op.Alias) {
+func (l *Ledger) actsKeptBy(planned lifts) [][]op.Alias {
+	isTarget := map[op.Key]bool{}
+	for _, barrier := range planned {
+		for _, target := range barrier.revokes {
+			isTarget[target.Key] = true
+		}
+	}
+	kept, enders := make([][]op.Alias, len(planned)), indexByGrant(planned)
 	for p, e := range l.source.entries(slices.Values(l.log.ControlOps())) {
-		isTargets := func(target authority.Target) bool { return target.Key == l.log.KeyOf(e.Author) }
 		mayBeShown := e.Kind == op.KindGrants || e.Kind == op.KindWithdrawal
-		if !mayBeShown || l.log.PartitionOf(e.Author) == schema.Root || !slices.ContainsFunc(barrier.revokes, isTargets) {
+		if !mayBeShown || l.log.PartitionOf(e.Author) == schema.Root || !isTarget[l.log.KeyOf(e.Author)] {
 			continue
 		}
-		if o := l.source.Op(p); slices.ContainsFunc(o.Uses, barrier.ends) && !l.wouldCancel(barrier, o) {
-			kept = append(kept, op.AliasOf(l.log.ID(p)))
+		o := l.source.Op(p)
+		for _, i := range enders.of(o) {
+			if !l.wouldCancel(planned[i], o) {
+				kept[i] = append(kept[i], op.AliasOf(l.log.ID(p)))
+			}
 		}
 	}
 	return kept
+}
+
+// A planIndex has the places in a plan of the revocations that end each grant. A thief can make a plan long.
+type planIndex map[authority.GrantID][]int
+
+func indexByGrant(planned lifts) planIndex {
+	index := planIndex{}
+	for i, barrier := range planned {
+		for _, target := range barrier.revokes {
+			for _, g := range target.Grants {
+				index[g] = append(index[g], i)
+			}
+		}
+	}
+	return index
+}
+
+// of is the places of the revocations that end a grant which an operation uses, ascending.
+func (index planIndex) of(o authority.Op) (places []int) {
+	for _, g := range o.Uses {
+		places = append(places, index[g]...)
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
 }
 
 // canPayForNotices reports whether each revocation that lists notices has one grant that could pay for all of the plan in its partition.
@@ -181,7 +227,8 @@ func (l *Ledger) unconfirmedNotices(o *op.Op) []string {
 		return nil
 	}
 	if barrier, err := l.asBarrier(r); err == nil && l.notices != nil {
-		for _, alias := range append(l.notices.newKeeper(lifts{barrier}).keptBy(barrier), l.actsKeptBy(barrier)...) {
+		kept, witnessed := l.notices.newKeeper(lifts{barrier}).keptBy(barrier)
+		for _, alias := range slices.Concat(kept, witnessed, l.actsKeptBy(lifts{barrier})[0]) {
 			if _, isListed := slices.BinarySearchFunc(r.Notices, alias, op.Alias.Compare); isListed {
 				unconfirmed--
 			}
@@ -197,20 +244,34 @@ func (l *Ledger) unconfirmedNotices(o *op.Op) []string {
 type noticeKeeper struct {
 	*Notices
 	planned lifts
+	enders  planIndex
 	ended   map[Pos]map[op.Alias]bool // the answers of endedBy so far
 }
 
 func (ns *Notices) newKeeper(planned lifts) *noticeKeeper {
-	return &noticeKeeper{Notices: ns, planned: planned, ended: map[Pos]map[op.Alias]bool{}}
+	return &noticeKeeper{Notices: ns, planned: planned, enders: indexByGrant(planned), ended: map[Pos]map[op.Alias]bool{}}
+}
+
+// isUndone reports whether the planned revocations would cancel an operation.
+func (k *noticeKeeper) isUndone(p Pos) bool {
+	l := k.ledger
+	return slices.ContainsFunc(l.reliedOn(p), func(o authority.Op) bool {
+		return slices.ContainsFunc(k.enders.of(o), func(i int) bool { return l.wouldCancel(k.planned[i], o) })
+	})
 }
 
 // keptBy lists the true notices whose issuers' grants a revocation would end. Those that are held here come first.
-func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept []op.Alias) {
+// Witnessed has the further ones that its key may have given of others' revocations, and that may not exist.
+func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept, witnessed []op.Alias) {
+	isInRoot := func(target authority.Target) bool { return len(k.issuingAmong(target)) > 0 }
+	if !slices.ContainsFunc(barrier.revokes, isInRoot) {
+		return nil, nil // Notices rest only on grants in the root.
+	}
 	isKept := map[op.Alias]bool{}
-	keep := func(id op.ID) {
+	keep := func(list *[]op.Alias, id op.ID) {
 		if alias := op.AliasOf(id); !isKept[alias] {
 			isKept[alias] = true
-			kept = append(kept, alias)
+			*list = append(*list, alias)
 		}
 	}
 	falls := map[authority.GrantID]bool{authority.Founders: false}
@@ -220,15 +281,18 @@ func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept []op.Alias) {
 			falls[g] = barrier.ends(g) || k.ledger.wouldUndo(lifts{barrier}, g.Pos())
 		}
 		if falls[g] && k.isTrue(n) {
-			keep(n.id)
+			keep(&kept, n.id)
 		}
 	}
 	for _, target := range barrier.revokes {
 		for _, id := range k.likelyNoticesOf(target) {
-			keep(id)
+			keep(&kept, id)
+		}
+		for _, id := range k.witnessNoticesOf(target) {
+			keep(&witnessed, id)
 		}
 	}
-	return kept
+	return kept, witnessed
 }
 
 // isTrue reports whether a notice says rightly whether a revocation will stand, and has it end no grant that it does not.
@@ -252,8 +316,8 @@ func (k *noticeKeeper) endedBy(p Pos) map[op.Alias]bool {
 	if isKnown {
 		return ended
 	}
-	lasts := func(undoer Pos) bool { return !l.wouldUndo(k.planned, undoer) }
-	if !l.wouldUndo(k.planned, p) && !slices.ContainsFunc(l.undoersOf(p), lasts) {
+	lasts := func(undoer Pos) bool { return !k.isUndone(undoer) }
+	if !k.isUndone(p) && !slices.ContainsFunc(l.undoersOf(p), lasts) {
 		ended = map[op.Alias]bool{}
 		for _, g := range revokedBy(l.source.act(p)) {
 			ended[op.AliasOf(l.ref(g).ID())] = true
@@ -267,17 +331,12 @@ func (k *noticeKeeper) endedBy(p Pos) map[op.Alias]bool {
 // will last. Other devices may hold such a notice although this one does not, as when the operation came in a file.
 func (k *noticeKeeper) likelyNoticesOf(target authority.Target) (ids []op.ID) {
 	l := k.ledger
-	var issuing []authority.Grant
-	for _, id := range target.Grants[:min(len(target.Grants), limit.Uses)] {
-		if g, _ := l.grant(id); g.Partition == schema.Root {
-			issuing = append(issuing, g)
-		}
-	}
+	issuing := k.issuingAmong(target)
 	if len(issuing) == 0 {
 		return nil
 	}
 	isOwn := func(p Pos) bool { return l.log.KeyOf(l.log.Entry(p).Author) == target.Key }
-	isOwnAndLasts := func(undoer Pos) bool { return isOwn(undoer) && !l.wouldUndo(k.planned, undoer) }
+	isOwnAndLasts := func(undoer Pos) bool { return isOwn(undoer) && !k.isUndone(undoer) }
 	for _, p := range slices.Sorted(maps.Values(k.logged)) {
 		if len(ids) >= limit.KeptNotices {
 			break
@@ -297,6 +356,36 @@ func (k *noticeKeeper) likelyNoticesOf(target authority.Target) (ids []op.ID) {
 		}
 	}
 	return ids
+}
+
+// witnessNoticesOf works out the ids of the notices that a key would give as the first to hear of each revocation that
+// will stand. The revoker cannot know which of them it has given, and an outsider may hold no other.
+func (k *noticeKeeper) witnessNoticesOf(target authority.Target) (ids []op.ID) {
+	l, issuing := k.ledger, k.issuingAmong(target)
+	for _, p := range slices.Sorted(maps.Values(k.logged)) {
+		if len(ids) >= limit.KeptNotices {
+			break
+		}
+		for _, own := range issuing {
+			if !own.WorksIn(l.source.partitionAt(p)) {
+				continue
+			}
+			if n := k.firstNotice(p, own); len(n.Grants) > 0 && k.endedBy(p) != nil {
+				ids = append(ids, n.ID(l.DB()))
+			}
+		}
+	}
+	return ids
+}
+
+// issuingAmong is the first few of a revocation's grants, if they are in the root, where those of issuers are.
+func (k *noticeKeeper) issuingAmong(target authority.Target) (issuing []authority.Grant) {
+	for _, id := range target.Grants[:min(len(target.Grants), limit.Uses)] {
+		if g, _ := k.ledger.grant(id); g.Partition == schema.Root {
+			issuing = append(issuing, g)
+		}
+	}
+	return issuing
 }
 
 // firstNotice is what review would first say of the revocation at p under a grant, without a signature.

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -345,5 +347,91 @@ func TestAGrantThatIsShownOutlastsItsMakersRevocationInAGroup(t *testing.T) {
 	retire(ledger.Keep{None: true})
 	if o.isMember(recruit, credentials) {
 		t.Error("the recruit outlasts a second cut, which cancels its grant")
+	}
+}
+
+// The lead revokes the volunteer, and the outsider hears of that only from a coordinator. The founder, who has
+// the revocation but no notice, retires that coordinator.
+func TestAWitnessesNoticeOutlastsARevokerWhoLacksIt(t *testing.T) {
+	for name, hasEnrolled := range map[string]bool{"the witness enrolled the volunteer": true, "another did": false} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutsider(t)
+			witness := o.coordinator
+			if !hasEnrolled {
+				witness = o.enrol(o.lead, "witness", "coordinator", "north")
+				o.save(o.last())
+			}
+			lead := in("north", o.lead)
+			revocation := lead.Revoke(o.volunteer)
+			o.hearFrom(o.follower(t, witness, revocation))
+			if o.letsIn() {
+				t.Fatal("the volunteer may read from the start")
+			}
+			hub := o.follower(t, o.founder, revocation)
+			o.retire(t, hub, o.founder, witness, ledger.Keep{})
+			if o.letsIn() {
+				t.Error("the revoked volunteer may read again")
+			}
+			if !o.letsIn(lead.Next(withdraw(revocation))) {
+				t.Error("the notice outlasts the withdrawal of its revocation")
+			}
+		})
+	}
+}
+
+// A lead's 20 KB in the root cannot pay for a notice of each of the north's many revocations.
+func TestOthersRevocationsDoNotCrowdOutTheNoticesThatAKeyHasGiven(t *testing.T) {
+	const text = `CREATE ROLE lead GRANTED BY founder ALLOWANCE 100 MB, 20 KB IN ROOT;
+		CREATE ROLE coordinator GRANTED BY lead ALLOWANCE 10 MB, 1 KB IN ROOT;
+		CREATE ROLE volunteer GRANTED BY coordinator ALLOWANCE 1 KB;
+		CREATE TABLE notes (org TEXT NOT NULL, id TEXT NOT NULL, PRIMARY KEY (org, id)) PARTITION BY (org);`
+	genesis := ledgertest.Genesis(text, 1, signer("founder"))
+	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
+	lead := g.enrol(g.founder, "lead", "lead", "north")
+	leaver := in("north", g.enrol(g.founder, "leaver", "coordinator", "north"))
+	busy := in("north", g.enrol(g.founder, "busy", "coordinator", "north"))
+	o := &outsider{group: g}
+	o.volunteer, o.grant = leaver.Enrol(signer("volunteer"), "volunteer", "north")
+	own := leaver.Revoke(o.volunteer)
+	puppet, planted := busy.Enrol(signer("puppet"), "volunteer", "north")
+	ops := []op.Verified{own, planted}
+	for range 600 {
+		ops = append(ops, busy.Revoke(puppet))
+	}
+	plan := must(o.follower(t, lead, ops...).r.PlanRevocation(lead.Key(), leaver.Key(), ledger.Keep{}))
+	notice := o.say(leaver, own.Op().ID, 0, true)
+	want := []op.Alias{op.AliasOf(notice.ID(leaver.DB))}
+	if got := plan.Revocations[0].Notices; !slices.Equal(got, want) || !strings.Contains(plan.Warning, "notices") {
+		t.Errorf("the plan lists %d aliases, and warns %q", len(got), plan.Warning)
+	}
+}
+
+// One thief gives another a grant in each of many groups, and that one makes many grants of its own.
+func TestAPlanReadsAKeysGrantsOnceHoweverManyRevocationsItHas(t *testing.T) {
+	allocations := func(groups, grants int) float64 {
+		g := newPartitioned()
+		planter := g.enrol(g.founder, "planter", "lead", "*")
+		thief := in("north", g.enrol(g.founder, "thief", "coordinator", "north"))
+
+		// The chain begins under another grant, so each later operation has to be read to learn which it uses.
+		usual := thief.Uses
+		thief.Uses = g.enrol(g.founder, "thief", "coordinator", "north").Uses
+		ops := []op.Verified{thief.Next(op.Merge{})}
+		thief.Uses = usual
+		for i := range groups {
+			name := fmt.Sprint("group", i)
+			ops = append(ops, in(name, planter).Next(grant("thief", "volunteer", name)))
+		}
+		for i := range grants {
+			ops = append(ops, thief.Next(grant(fmt.Sprint("puppet", i), "observer", "north")))
+		}
+		r := g.replica(t)
+		r.Add(ops...)
+		ledger.NewNotices(r.Ledger).Update()
+		return testing.AllocsPerRun(1, func() { must(r.PlanRevocation(g.founder.Key(), thief.Key(), ledger.Keep{None: true})) })
+	}
+	apart, together := allocations(100, 1)+allocations(1, 500), allocations(100, 500)
+	if together > 2*apart {
+		t.Errorf("the plan makes %v allocations, against %v for the groups and the grants apart", together, apart)
 	}
 }
