@@ -664,7 +664,7 @@ A tester who made none of these changes read their diffs, and did not run the te
 | internal/core/ledger/revoke_test.go | The test of the default cut demands a refusal, and then takes each way on | Right: the old one demanded a cut that names cancelled work, which P118 forbids. Its outcome is still demanded, by `since`, with more. The first revocation now keeps one operation, so one that keeps nothing is no longer tried |
 | internal/core/ledger/bug_unlisted_notice_lapses_test.go | The old reproduction of notice-lapses-with-issuer is back, marked | Word for word, but for the bug's name |
 | internal/core/ledger/random_test.go | A refused default cut is tried again with `Live` or `since` | As strict, with the same draws. The key must still end up revoked. It would not notice a needless refusal |
-| internal/testing/scenario/honest_test.go | A refused default cut is tried again with `KeepLive` | The same draws and assertions. **Narrower:** no dry run of a cut that names cancelled work is checked any more, as `since` would have done |
-| internal/testing/sim/chaos.go | `Live` in place of the default | A change was needed, since the refusal would have skipped the revocation unseen. The draws are the same. **Narrower:** no planned cut there names cancelled work any more, so peers need not fetch it for one. Taking `since` in turn would restore that |
+| internal/testing/scenario/honest_test.go | A refused default cut is tried again with `KeepLive` | The same draws and assertions. **Narrower:** no dry run of a cut that names cancelled work is checked any more, as `since` would have done. Since then, a second revocation follows with `KeepCancelled`, which names it |
+| internal/testing/sim/chaos.go | `Live` in place of the default | A change was needed, since the refusal would have skipped the revocation unseen. The draws are the same. **Narrower:** no planned cut there names cancelled work any more, so peers need not fetch it for one. Taking `since` in turn would restore that, and it now does |
 | internal/core/op/op_test.go, the vectors | A list in a group's revocation was malformed, and is now good | Right, since the format changed. No version was raised, so the build before it takes such a revocation for malformed |
 | e2e/openapi/openapi_test.go, e2e/field/liars_test.go | Two more calls; a helper takes a schema | Only additions |

@@ -110,20 +110,29 @@ func expectedRow(t *schema.Table, c op.Change, old []op.Value) []op.Value {
 	return row
 }
 
-// revokeSomeone holds a dry run to what the revocation then does.
+// revokeSomeone revokes a key. If the default cut is refused, it leaves the key's cancelled work out, and then names it.
 func (d *delivery) revokeSomeone() {
-	action := replica.Action{Revoke: &replica.Revocation{Key: pick(d.rng, d.g.actors...).Key(), KeepNone: d.rng.IntN(2) == 0}}
+	key := pick(d.rng, d.g.actors...).Key()
+	if isRefused := d.revoke(replica.Revocation{Key: key, KeepNone: d.rng.IntN(2) == 0}); isRefused {
+		if d.revoke(replica.Revocation{Key: key, KeepLive: true}) || d.revoke(replica.Revocation{Key: key, KeepCancelled: true}) {
+			panic("a cut that says what to do with cancelled work was refused")
+		}
+	}
+}
+
+// revoke holds a dry run to what the revocation then does. It reports whether that was refused for its key's cancelled work.
+func (d *delivery) revoke(revocation replica.Revocation) (isRefused bool) {
+	action := replica.Action{Revoke: &revocation}
 	before := d.given.Current()
 	effect, err := d.DryRun(time.Time{}, action)
 	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
-		action.Revoke.KeepLive = true
-		effect, err = d.DryRun(time.Time{}, action)
+		return true
 	}
 	if err == nil {
 		_, err = d.StageAction(time.Time{}, action)
 	}
 	if errors.Is(err, schema.ErrForbidden) || errors.Is(err, replica.ErrNotFound) {
-		return
+		return false
 	}
 	check(err)
 	after := d.commitOwn()
@@ -141,4 +150,5 @@ func (d *delivery) revokeSomeone() {
 		panic("a revocation that keeps what is visible cancelled some of it")
 	}
 	d.reached.when(effect.Cancelled > 0, "a dry run")
+	return false
 }

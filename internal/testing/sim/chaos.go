@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -43,6 +44,8 @@ type chaos struct {
 	forgers []*liar.Dealer
 	absent  []*ledgertest.Author // members whose devices are not simulated
 	passing [][2]*node           // links that churn has made
+
+	keepingCuts int // how many cuts have been planned that keep something
 
 	faults   map[string]int
 	backups  map[*node]*disktest.FS
@@ -243,7 +246,14 @@ func (c *chaos) governs() {
 		return
 	}
 	target, keepsNone := pick(c.world, c.targets), c.Rand.IntN(2) == 0
-	plan, _ := n.ledger.PlanRevocation(founder.Key(), target, ledger.Keep{None: keepsNone, Live: !keepsNone})
+	keep := ledger.Keep{None: true}
+	if !keepsNone {
+		// These cuts name the target's cancelled work and leave it out in turn, so that nothing more is drawn.
+		ways := []ledger.Keep{{SinceMs: new(int64(math.MaxInt64))}, {Live: true}}
+		keep = ways[c.keepingCuts%len(ways)]
+		c.keepingCuts++
+	}
+	plan, _ := n.ledger.PlanRevocation(founder.Key(), target, keep)
 	for _, body := range plan.Revocations {
 		c.write(n, founder, body, func(p oplog.Pos) {
 			c.faults["revocation"]++
