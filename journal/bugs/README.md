@@ -35,6 +35,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [netting-still-differs](netting-still-differs.md): a REPLACE before a cascade means something else in one transaction than in several
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
+- [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
@@ -44,6 +45,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
+- [revocation-in-many-groups-stalls](revocation-in-many-groups-stalls.md): revoking a key that has grants in thousands of groups holds up the revoker's writes for seconds
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write
@@ -55,6 +57,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
+- [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacks a column that is added later
 
@@ -279,6 +282,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again †
+- [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation †
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
 - [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called
@@ -315,7 +319,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [deep-expression-stops-fold](deep-expression-stops-fold.md): a long chain of generated columns could overflow SQLite's stack in the fold
 - [deep-json-path-crashes](deep-json-path-crashes.md): one row under a JSON path of many steps crashed every replica
 - [deep-tree-row-inherits](deep-tree-row-inherits.md): a row that is entered again under a very deep tree inherits its old counts
-- [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md): a second revocation with the default cut had every replica store a thief's cancelled work †
+- [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md): a second revocation with the default cut had every replica store a thief's cancelled work
 - [default-cut-drops-held-work](default-cut-drops-held-work.md): the default cut silently cancelled held work that another revocation had cancelled for the moment
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [destroyed-record-loses-results](destroyed-record-loses-results.md): the retry of a write whose own record had been destroyed had no `results`
@@ -350,7 +354,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore
-- [field-app-cannot-keep-through](field-app-cannot-keep-through.md): the volunteers' app could not revoke a stolen phone at its last honest change, once that cut was refused †
+- [field-app-cannot-keep-through](field-app-cannot-keep-through.md): the volunteers' app could not revoke a stolen phone at its last honest change, once that cut was refused
 - [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed
 - [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed
 - [field-notice-blocks-the-rest](field-notice-blocks-the-rest.md): a notice that could not be explained hid all later ones in the volunteers' app
@@ -378,7 +382,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [keep-all-prompt-cancels-work](keep-all-prompt-cancels-work.md): at a terminal, `revoke --keep-all` said that nothing would be cancelled, and then cancelled honest work
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing
 - [keepers-crowd-out-a-write](keepers-crowd-out-a-write.md): a stolen lead could make an honest write need more parents than it may have
-- [kept-notice-outlasts-withdrawal](kept-notice-outlasts-withdrawal.md): a reinstated member was refused as revoked once the superior who had reinstated it was retired †
+- [kept-notice-outlasts-withdrawal](kept-notice-outlasts-withdrawal.md): a reinstated member was refused as revoked once the superior who had reinstated it was retired
 - [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key
 - [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations †
 - [last-sync-stale-after-kill](last-sync-stale-after-kill.md): after a kill, `last_sync_ms` went back to when the link had come up
@@ -407,6 +411,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
+- [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked †
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
 - [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too †
@@ -444,7 +449,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row
-- [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again †
+- [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
@@ -474,7 +479,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
 - [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing †
-- [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left †
+- [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
 - [retry-says-nothing-saved](retry-says-nothing-saved.md): the repeat of a saved write failed with `maybeSaved` false
 - [returning-rows-unseen](returning-rows-unseen.md): a transaction that loosened a CHECK wrote without seeing the rows that this brought back
@@ -488,6 +493,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
 - [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beat one that was made while it was cancelled
 - [revocation-ladder](revocation-ladder.md): a stolen key that can grant could still stack any number of its own branches
+- [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited †
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
@@ -559,5 +565,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
+- [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired †
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

@@ -1,0 +1,13 @@
+# planted-grant-carries-thiefs-work: retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
+
+**Status:** open.
+
+**Found by.** A tester who attacked the second fixes to revocations, on real processes.
+
+**How it showed.** A stolen coordinator wrote 50 rows and then made a grant to an honest volunteer. Only the founder held those when a lead revoked the thief. The founder later revoked the volunteer, and a bystander came to store all 51 operations, with no warning, which P118 rules out. They stay cancelled, and no row is wrong.
+
+**Cause.** A revocation ends its key's cancelled grants too, so that none comes back, and has as parents the operations that made them. That is also the cause of [revocations-carry-branches](revocations-carry-branches.md).
+
+**What was tried.** Only reasoned. To leave such a grant out would let the revoked key back in if the thief's revocation were withdrawn or fell, which is worse. To refuse would let a thief put off any junior's revocation. A revocation would have to name a grant without descending from it, which changes the format and the rules of liveness.
+
+**Test.** `TestBugRetiringAMemberCarriesTheWorkOfAThiefWhoPlantedAGrantOnIt` in internal/core/ledger/bug_planted_grant_carries_thiefs_work_test.go is expected to fail.
