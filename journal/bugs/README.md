@@ -13,6 +13,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
+- [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [dropped-name-changes-hands](dropped-name-changes-hands.md): a view silently reads another column, after a concurrent drop and addition
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
@@ -51,12 +52,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
+- [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
+- [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacks a column that is added later
@@ -367,7 +370,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it †
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
-- [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that †
+- [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
@@ -384,7 +387,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [keepers-crowd-out-a-write](keepers-crowd-out-a-write.md): a stolen lead could make an honest write need more parents than it may have
 - [kept-notice-outlasts-withdrawal](kept-notice-outlasts-withdrawal.md): a reinstated member was refused as revoked once the superior who had reinstated it was retired
 - [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key
-- [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations †
+- [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations
 - [last-sync-stale-after-kill](last-sync-stale-after-kill.md): after a kill, `last_sync_ms` went back to when the link had come up
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
@@ -423,9 +426,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
 - [null-since-keeps-thiefs-work](null-since-keeps-thiefs-work.md): `"since": null` in a revocation was taken for the default cut †
-- [offer-tells-of-unread-groups](offer-tells-of-unread-groups.md): a peer could learn whether a replica held an operation that it might not read †
+- [offer-tells-of-unread-groups](offer-tells-of-unread-groups.md): a peer could learn whether a replica held an operation that it might not read
 - [offline-command-forgets-drop](offline-command-forgets-drop.md): after a drop, a command without serve took the group for followed and empty, and hid or cancelled its rows everywhere
-- [old-cut-evicts-request-ids](old-cut-evicts-request-ids.md): damage in an old part of the log made a replica forget thousands of its latest request ids †
+- [old-cut-evicts-request-ids](old-cut-evicts-request-ids.md): damage in an old part of the log made a replica forget thousands of its latest request ids
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
@@ -512,7 +515,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link
-- [slow-link-taken-for-silent](slow-link-taken-for-silent.md): a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it †
+- [slow-link-taken-for-silent](slow-link-taken-for-silent.md): a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it
 - [slow-live-queries-spin](slow-live-queries-spin.md): of many live queries that were too slow, some ran again without end
 - [slow-reader-breaks-link](slow-reader-breaks-link.md): a link to a peer that read slowly broke every 15 s, so that a large write never crossed
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved

@@ -14,4 +14,4 @@
 
 **Cost.** A handover of something that has been cancelled ends about five seconds later. While a handover is stalled, what that one peer has of the followed groups still waits behind its backlog in the other, as it does on every link while a write of the device's own there is unacknowledged.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case, in which the north's write now takes 0.1 s, and tried handovers to restored hubs, with kills, in 600 groups, in a busy group, and with a revoked giver, taker or author. Those held. The wait behind an unacknowledged write is real, and is [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md).

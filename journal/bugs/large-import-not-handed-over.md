@@ -14,4 +14,4 @@
 
 **Cost.** A narrowed device reads the index entry of each imported operation once more.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case on real processes, and the hub had the write when `sync` ended. No other kind of import was tried.

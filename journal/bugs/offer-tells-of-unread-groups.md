@@ -14,4 +14,4 @@
 
 **Cost.** A device that has lost a grant without knowing it lingers in that group until it has read its revocation.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked a narrowed device's grant in the group that it had left, behind a backlog of 6 MB, and it fetched none of that. `Offer` was only read, not attacked. But `Confirm` gives the same answers away, which is [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A start that finds such a memo looks up each of the ring's witnesses once.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case, and then damaged the old part of one log twice, with kills during each repair, after 69,000 writes and after 66,000 requests that wrote nothing. No retry wrote again. Damage to the ring itself was not tried.
