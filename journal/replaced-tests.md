@@ -668,3 +668,13 @@ A tester who made none of these changes read their diffs, and did not run the te
 | internal/testing/sim/chaos.go | `Live` in place of the default | A change was needed, since the refusal would have skipped the revocation unseen. The draws are the same. **Narrower:** no planned cut there names cancelled work any more, so peers need not fetch it for one. Taking `since` in turn would restore that, and it now does |
 | internal/core/op/op_test.go, the vectors | A list in a group's revocation was malformed, and is now good | Right, since the format changed. No version was raised, so the build before it takes such a revocation for malformed |
 | e2e/openapi/openapi_test.go, e2e/field/liars_test.go | Two more calls; a helper takes a schema | Only additions |
+
+## The fix to guessed branches
+
+A tester who did not make the change read the diff of efab32ce, and did not run these tests again.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/node/branch_test.go | The two restore cases revoke with `CancelUnordered` | Right: a file's order is a guess, so the plain cut is now refused. The same rows are demanded. These two cases do not demand the refusal, which a new test does for other files |
+| internal/core/ledger/revoke_test.go | "It writes in the same group" demands a refusal first | The same outcome is demanded after it. The old test was not wrong: this refusal is a cost of the fix, and is recorded as one |
+| internal/testing/scenario/testdata/colluder.txt | The error names d.1, not b.1 | As strict. The ids changed, and any of the five branches is a right answer |

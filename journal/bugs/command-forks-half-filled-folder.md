@@ -14,4 +14,4 @@
 
 **Cost.** Availability: such a folder gives only `stale` reads until `sync` has run, or it is started with `--accept-old-disk`. An import does not end that.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester cut off the download of a group. `sql` refused, while `status`, `verify` and `export` still ran. But after a first run with `--follow` it answers: [command-answers-part-of-second-group](command-answers-part-of-second-group.md).

@@ -16,4 +16,4 @@ A device that links before it imports can only guess, and that cut is refused: s
 
 **Cost.** `peers.json` has one id for each partition in which the device had written when it last dropped a group.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried two drops, a drop of another group, a kill, a later repair and the thief's file coming first, and the owner's branch was kept each time. With an unreadable `peers.json` the cut was refused.

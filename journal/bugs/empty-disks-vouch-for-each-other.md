@@ -14,4 +14,4 @@
 
 **Cost.** Availability: an empty disk whose only peer is a copy that is still waiting now waits with it, where it gave up after 15 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that a peer which has given up on a group still vouches for a part of it: [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md). The fix also has a share in [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md). A copy and an empty disk with no other peer answered within a second.

@@ -14,4 +14,4 @@
 
 **Cost.** A new device cannot be told from one that is restored from its key. So if its first start has `--follow`, it needs a peer when it first follows more, and until then a command that writes with no `serve` warns, or asks.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester filled a folder in one group, and cut off the download of another. `serve` waited, but a command without it did not: [command-answers-part-of-second-group](command-answers-part-of-second-group.md). Cut logs were not tried.

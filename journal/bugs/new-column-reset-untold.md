@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried 16 races over unique, foreign-key, counter, renamed and dropped columns, and defaults of several types. The writer was told exactly when its row changed. Resumed streams were not tried.

@@ -14,4 +14,4 @@
 
 **Cost.** A join ends when the inviter's list has been caught up with, a moment after the grant. If the inviter does not carry all the device's groups, it ends only when the device has given up on other carriers, some seconds later.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester joined to full and empty groups and to `*`, also under load with a metered inviter, and each device then read and wrote offline. A join through an inviter that holds the group and does not follow it fails: [handed-group-never-fills](handed-group-never-fills.md).

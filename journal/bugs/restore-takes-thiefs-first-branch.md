@@ -19,4 +19,4 @@ The refusal names both branches, and `cancel_unordered` overrides it.
 The cut is also refused where the guess was right: after a restore from the device's own export, which nothing tells from a thief's, and where the device has continued what a thief added to its own branch.
 If the guess was wrong, no cut keeps the device's later writes without the thief's branch, so they must be made again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored the device from its key, an old copy and a hub's export, against a longer and a shorter branch of the thief's, and followed that with a drop, a repair or a last write in another group. Each cut was refused, and nothing was cancelled.
