@@ -423,7 +423,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
 - [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too
 - [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too
-- [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north †
+- [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
@@ -482,7 +482,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md): a restored device's guess at its branch decided what `keep_through` cancelled
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
-- [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up †
+- [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
 - [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing †

@@ -14,4 +14,4 @@
 
 **Cost.** None beyond that fix's.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored the hub from its key and from an old copy, and ran `sync` before and after it was ready, with and without `serve`. The hub had the write each time.

@@ -16,4 +16,4 @@ The ten minutes cannot be had for less without a wrong answer. Take a second run
 
 **Cost.** The device still waits for ten minutes, unless the absent phone or another member comes, or its owner gives `--accept-old-disk`. After that it answers even in the second run, as it already did if the hub had any other member for company.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again, and the device answered rightly after ten minutes. A hub restored from a copy and a phone restored from its key, with no other peer, answered within a second.
