@@ -678,3 +678,17 @@ A tester who did not make the change read the diff of efab32ce, and did not run 
 | internal/node/branch_test.go | The two restore cases revoke with `CancelUnordered` | Right: a file's order is a guess, so the plain cut is now refused. The same rows are demanded. These two cases do not demand the refusal, which a new test does for other files |
 | internal/core/ledger/revoke_test.go | "It writes in the same group" demands a refusal first | The same outcome is demanded after it. The old test was not wrong: this refusal is a cost of the fix, and is recorded as one |
 | internal/testing/scenario/testdata/colluder.txt | The error names d.1, not b.1 | As strict. The ids changed, and any of the five branches is a right answer |
+
+## The undoing of updates before a cascade, and the cuts that keep cancelled work
+
+A tester who made none of these changes read their diffs, and ran all but the simulator's, the OpenAPI test and the marked story.
+
+| files | change | verdict |
+| --- | --- | --- |
+| netting_test.go, bug_netting_misses_two_cases_test.go | The test of an update before a cascade is split, and its first three races are marked | **Weaker, as the bug is open again.** The old test was right. All six races keep their SQL and their answers, and each marked one fails by the bug |
+| check/story/story.go | The story of that bug is listed in `Open` | **Weaker in the same way.** The story is unchanged |
+| bug_stale_insert_adds_up_test.go, reopened_parent_test.go | Two marked tests share their set-up with new ordinary ones, and one returns after its first failure | As strict: the return skips steps only once the test has failed, where it used to panic. The new tests show that a revocation loses nothing. While the bug is open the old counts show before the revocation too, so they cannot show that it brings them back |
+| check/story/theft.go | The default cut must be refused and save nothing, and `since` then keeps the work | Right: the old story demanded a default that carries cancelled work, which P118 forbids. As strict, since the same row must come back on both replicas |
+| internal/testing/scenario/honest_test.go | A refused default cut is followed by `KeepLive` and then `KeepCancelled` | Stricter, with no further draw. Cuts intersect, so the second never brings the work back there |
+| internal/testing/sim/chaos.go | Cuts that keep something take `since` and `Live` in turn | Wider than the last version, with no further draw. No limit or seed changed |
+| e2e/openapi/openapi_test.go | Two calls with `keep_cancelled` | Only additions |

@@ -66,6 +66,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
+- [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait
+- [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation, or falls with its granter
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacks a column that is added later
 
 ## Fixed: saved writes, repair and backups
@@ -289,7 +291,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again †
-- [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation †
+- [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
 - [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called
@@ -300,7 +302,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
-- [cascade-saves-trigger-updates](cascade-saves-trigger-updates.md): a plain DELETE saves what a trigger does to a row that its cascade then removes †
+- [cascade-saves-trigger-updates](cascade-saves-trigger-updates.md): a plain DELETE saves what a trigger does to a row that its cascade then removes
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported
 - [command-forks-half-filled-folder](command-forks-half-filled-folder.md): a half-restored folder answered and wrote at once, in a command without `serve` or a start without `--peer`
@@ -372,7 +374,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
-- [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it †
+- [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
 - [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
@@ -500,7 +502,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
 - [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beat one that was made while it was cancelled
 - [revocation-ladder](revocation-ladder.md): a stolen key that can grant could still stack any number of its own branches
-- [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited †
+- [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
@@ -572,6 +574,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
-- [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired †
+- [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

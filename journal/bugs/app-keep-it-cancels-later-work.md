@@ -14,4 +14,4 @@
 
 **Cost.** There is a new field in the API and in the Go package.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the case again in a browser, and gave `keep_cancelled` to a revocation, a replacement and a proposal, as a founder and as a lead, after a kill, with groups and without. Each kept all the work, and a withdrawal brought back the cancelled part. It was refused beside any other cut.

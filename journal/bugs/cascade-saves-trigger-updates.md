@@ -15,4 +15,4 @@ With no race, the `DELETE` was refused as `cross_partition` if the lists were in
 
 **Cost.** The second case of [netting-misses-two-cases](netting-misses-two-cases.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the three cases again on real processes, tried triggers that run before the delete, recount or upsert, and raced 5,400 random transactions with triggers, whole and statement by statement. The writer always matched SQLite, and the 83 races that differ also did before the undone fix. The cost reaches a trigger's total too: a transaction that deletes a card and then its board saves that delete and not the lowering, so a list that survives counts 3 for 2 cards.

@@ -15,4 +15,4 @@ When someone inserts a new Di, the task shows with her as its helper.
 
 **Cost.** The second case of [netting-misses-two-cases](netting-misses-two-cases.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had the writer and another device enter Di again, in one transaction and in several, and refilled cascaded keys by an insert and by a change of key, on real processes. No row was adopted.

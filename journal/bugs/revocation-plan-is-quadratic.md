@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the case of 1,000 groups and 10,000 grants again, which took 0.5 s. The same commit has opened another way to stall a revoker: see [witness-list-stalls-revoker](witness-list-stalls-revoker.md).

@@ -14,4 +14,4 @@
 
 **Cost.** Revoking a grant in the root takes 16 more bytes for each standing revocation in a group that the grant could have made. So a small allowance meets [unlisted-notice-lapses](unlisted-notice-lapses.md) sooner. A witness's notice of a later round, or of only some of a revocation's grants, is still listed only if the revoker holds it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried other cuts and revokers, a replacement, a proposal, top-ups, withdrawals and a kill on real processes, which held. The fix has caused [witness-list-stalls-revoker](witness-list-stalls-revoker.md), and does not cover [witness-notice-still-lapses](witness-notice-still-lapses.md).

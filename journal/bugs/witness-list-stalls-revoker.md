@@ -1,0 +1,14 @@
+# witness-list-stalls-revoker: a thief's many revocations make its own take over a minute, while the revoker's writes wait
+
+**Status:** open. The fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md) caused it.
+
+**Found by.** A tester who attacked that fix, on real processes.
+
+**How it showed.** A stolen lead gave a stolen coordinator 64 grants. That one gave a puppet 800 grants and revoked it 1,500 times, all in 42 s. Revoking the coordinator then took 85 s, and a write waited for 44 s, against P85.
+Before the fix it took 1.3 s. The revocation does succeed.
+
+**Cause.** `witnessNoticesOf`, in internal/core/ledger/keptnotices.go, drafts a notice of every revocation under each of the key's grants, and only then asks whether that revocation will stand. Those that will not never count towards the limit.
+
+**What was tried.** A trial build that asks first took 0.2 s on a smaller case, which takes 8.7 s now. Nobody has attacked that change.
+
+**Test.** `TestBugAPlanReadsEachRevocationOnceForEachOfItsKeysGrants` in internal/core/ledger/bug_witness_list_stalls_revoker_test.go counts allocations, and is expected to fail.
