@@ -191,7 +191,7 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-const exportMagic = "tidewatch ops 4\n"
+const exportMagic = "tidewatch ops 5\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
