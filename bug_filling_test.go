@@ -40,39 +40,6 @@ func wantAllOrNoAnswer(t *testing.T, db *tidewatch.DB, wait time.Duration) {
 	}
 }
 
-// Nothing has been written in the north, and the only other peer is of the south.
-func TestBugTwoNewDevicesOfAGroupWaitForEachOther(t *testing.T) {
-	knownbug.Expect(t, "new-devices-wait-for-each-other")
-	c := newHub(t, clerksTasks)
-	firstDir, secondDir := c.newClerk("north"), c.newClerk("north")
-	outsider, _ := c.enrol("clerk", "south")
-	must(0, c.hub.Close())
-	south := must(outsider.Status()).Addrs[0]
-	first := c.open(firstDir, tidewatch.Options{Peers: []string{south}})
-	second := c.open(secondDir, tidewatch.Options{Peers: []string{south, must(first.Status()).Addrs[0]}})
-	wantAnswer(t, first)
-	wantAnswer(t, second)
-}
-
-// The new device's only peer has left the north, and hands all of it over.
-func TestBugAnEmptyDiskThatIsHandedAGroupNeverAnswers(t *testing.T) {
-	knownbug.Expect(t, "handed-group-never-fills")
-	c := newHub(t, clerksTasks)
-	newDir, leaverDir := c.newClerk("north"), c.newClerk("north", "south")
-	written := must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 1, '')`))
-	leaver := c.open(leaverDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
-	wantAnswer(t, leaver)
-	await(t, leaver, written)
-	must(0, leaver.Close())
-	must(0, c.hub.Close())
-	leaver = c.open(leaverDir, tidewatch.Options{Follow: []string{"south"}})
-	wantAnswer(t, leaver)
-
-	phone := c.open(newDir, tidewatch.Options{Peers: must(leaver.Status()).Addrs})
-	wantAnswer(t, phone)
-	wantRows(t, `[["north" 1]]`, tasksOf(t, phone))
-}
-
 // A new device has given up on the north, and then fetches the half of it that another has.
 func TestBugAHalfFilledDiskIsFilledByItsOwnHalf(t *testing.T) {
 	knownbug.Expect(t, "half-filled-disk-hears-its-echo")
@@ -101,4 +68,27 @@ func TestBugAnOfflineFolderAnswersFromAPartOfItsSecondGroup(t *testing.T) {
 	must(0, phone.Close())
 	must(0, c.halfFill(dir).Close())
 	wantAllOrNoAnswer(t, c.open(dir, tidewatch.Options{Offline: true}), time.Second)
+}
+
+// A member of the south brings the whole root, and the only carrier of the north stalls.
+func TestBugAnEmptyDiskAnswersFromAPartOfAGroup(t *testing.T) {
+	knownbug.Expect(t, "empty-disk-answers-part-of-group")
+	c, dir := newHub(t, `CREATE ROLE clerk GRANTED BY founder;
+		CREATE TABLE tasks (org TEXT, id INTEGER, body TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
+		CREATE POLICY own ON tasks USING (has_role('clerk', org));`), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "north")
+	outsider, _ := c.enrol("clerk", "south")
+	for i := range bulkNotes {
+		must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, strings.Repeat("x", bulkNoteBytes)))
+	}
+	phone := c.halfFill(dir)
+	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
+	wantNoAnswer(t, phone, 3*limit.CatchUpPatience)
+	must(0, phone.Close())
+	phone = c.open(dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	wantNoAnswer(t, phone, 3*limit.CatchUpPatience)
+
+	must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
 }

@@ -44,3 +44,27 @@ These are b834b71 against 819616f5, in the same way. Every run was `ok`.
 | | `rss_mb` | 108, 105, 104 | 118, 113, 114 |
 
 The two together took 15% more of the processors. The slower commits fit the second fsync of each save, though that was not measured alone.
+
+## The three benchmarks again
+
+These are the first three commands, for b834b71 against 26e39281, alternately on one machine of 32 cores. Every `rejoin` and `storm` was `ok`, and every command exited with 0.
+
+| run | figure | b834b71 | 26e39281 |
+| --- | --- | --- | --- |
+| `field` | `p50_ms` | 3,133, 967, 962 | 2,965, 3,228, 3,904 |
+| | `p99_ms` | 14,256, 1,807, 3,751 | 13,359, 15,599, 16,481 |
+| | `commit_p99_ms` | 906, 375, 502 | 1,595, 2,017, 2,275 |
+| | `cpu_us_per_op` | 159, 138, 141 | 158, 157, 158 |
+| | `net_bytes_per_op` | 296, 299, 302 | 308, 307, 304 |
+| | `rss_mb` | 145, 100, 108 | 150, 146, 155 |
+| `rejoin` | `seconds` | 9.9, 10.1, 9.6 | 9.4, 9.9, 10.6 |
+| | `round_trips` | 4.4, 5.9, 4.4 | 5.1, 5.9, 13.2 |
+| | `rss_mb` | 226, 228, 221 | 239, 232, 247 |
+| `storm` | `apply_ms` | 787, 739, 805 | 834, 804, 862 |
+| | `undo_ms` | 764, 850, 839 | 869, 819, 776 |
+| | `write_max_ms` | 153, 116, 144 | 166, 157, 149 |
+| | `commit_p99_ms` | 64, 62, 72 | 100, 97, 78 |
+
+**`field` is clearly worse.** Its 100 replicas leave this machine almost no room, and with the fixes they fell behind in all three runs, against one of three before. Its median p99 is four times as high, as is that of a commit.
+An operation takes about 12% more of the processor, and a save has more fsyncs. Which of those tips it over was not measured, nor was a machine with room to spare. The virtual machine waited for its host for 67 to 137 s in each run.
+The 13 round trips of one `rejoin` have not been explained.

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +44,7 @@ func runScripts(t *testing.T, dir string, variables map[string]string) {
 		Dir:  dir,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "decay": decay, "expand": expand, "serving": serving, "until": until},
 		Setup: func(env *testscript.Env) error {
+			env.Setenv("LASTING_PORT", lastingPort())
 			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
 				env.Setenv(name, os.Getenv(name))
 			}
@@ -122,4 +126,20 @@ func TestParseTime(t *testing.T) {
 			t.Errorf("%q was taken as %v", text, got)
 		}
 	}
+}
+
+var portsTried atomic.Int32
+
+// lastingPort finds a free port below the range from which the system gives ports to other sockets.
+// A replica that restarts can count on getting it back, however busy the other tests are.
+func lastingPort() string {
+	const first, count = 10_000, 10_000
+	for range count {
+		port := strconv.Itoa(first + (os.Getpid()*100+int(portsTried.Add(1)))%count)
+		if l, err := net.Listen("tcp", "127.0.0.1:"+port); err == nil {
+			l.Close()
+			return port
+		}
+	}
+	return "0"
 }

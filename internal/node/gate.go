@@ -37,10 +37,8 @@ type gate struct {
 	// isInDoubt is set while such a disk may lack what an absent peer has. The gate then stays shut.
 	isInDoubt bool
 	// isFilling is set while the disk began empty, and has only what peers have brought so far. The
-	// gate then stays shut until it has had the whole of the root, and of each group that a peer has begun to bring.
+	// gate then stays shut until it has had the whole of the root.
 	isFilling bool
-	// begun is the unsynced groups of which such a disk holds something.
-	begun []string
 
 	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
 	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
@@ -214,21 +212,8 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 // lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
 
-// holdsOnlyPart reports whether a disk that began empty must wait for the rest of the database.
-func (g *gate) holdsOnlyPart() bool {
-	isPart := func(group string) bool { return g.hasBegun(group) && !g.hasHadAllOf(group) }
-	return g.isFilling && (!g.hasHadAllOf(schema.Root) || slices.ContainsFunc(g.unsynced, isPart))
-}
-
-// hasBegun reports whether something of a group has come, or a carrier has offered it. A hub goes only by another hub's offer.
-func (g *gate) hasBegun(group string) bool {
-	for _, w := range g.waits {
-		if w.known && w.lists.Has(group) && (w.lists.All || !g.followsAll) {
-			return true
-		}
-	}
-	return slices.Contains(g.begun, group)
-}
+// holdsOnlyPart reports whether a disk that began empty must wait for the rest of the root.
+func (g *gate) holdsOnlyPart() bool { return g.isFilling && !g.hasHadAllOf(schema.Root) }
 
 // hasHadAllOf reports whether some peer has filled a partition.
 func (g *gate) hasHadAllOf(partition string) bool {

@@ -16,11 +16,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [command-answers-part-of-second-group](command-answers-part-of-second-group.md): a command without `serve` answers from a part of a group, if the folder was first filled with `--follow`
 - [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [dropped-name-changes-hands](dropped-name-changes-hands.md): a view silently reads another column, after a concurrent drop and addition
+- [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md): a half-filled disk answers as `synced` once a new device has fetched its half
-- [handed-group-never-fills](handed-group-never-fills.md): an empty disk that gets a group from a device which has left it never answers, and its `join` fails
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
@@ -37,7 +37,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that is submitted on a device that follows only some groups hides other groups' rows
 - [netting-misses-two-cases](netting-misses-two-cases.md): a row that moves onto a deleted key gets that row's additions, and an update is lost if a cascade then removes its row
 - [netting-still-differs](netting-still-differs.md): a REPLACE before a cascade means something else in one transaction than in several
-- [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
@@ -66,7 +65,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
-- [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation, or falls with its granter
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacks a column that is added later
 
@@ -345,7 +343,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-false-overwrite](dropped-table-false-overwrite.md): after a table was dropped, a replay named a delete that had overwritten nothing
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
-- [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
@@ -376,6 +373,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
+- [handed-group-never-fills](handed-group-never-fills.md): an empty disk that gets a group from a device which has left it never answers, and its `join` fails †
 - [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed
@@ -428,6 +426,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column
+- [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up †
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
@@ -576,6 +575,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
+- [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait †
 - [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

@@ -1,6 +1,6 @@
 # handed-group-never-fills: an empty disk that gets a group from a device which has left it never answers, and its `join` fails
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it.
 
@@ -9,6 +9,10 @@ If that peer follows the group, all is well. Before the fix the join ended at on
 
 **Cause.** A narrowed device hands a group over, but is never caught up with in it. `holdsOnlyPart` in internal/node/gate.go waits for any group of which the log holds something, until a peer has been caught up with there.
 
-**What was tried.** In a trial build whose `holdsOnlyPart` looks only at the root, the join ends and the device answers after 5 s. That undoes the fix which caused this.
+**Fix.** The fix that caused it is undone, so an empty disk waits only for the root.
 
-**Test.** `TestBugAnEmptyDiskThatIsHandedAGroupNeverAnswers` in bug_filling_test.go is expected to fail.
+**Test.** `TestAnEmptyDiskThatIsHandedAGroupAnswers` in filling_test.go is the reproduction, which failed before.
+
+**Cost.** [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) is open again.
+
+**Attempts to break it.** None yet.

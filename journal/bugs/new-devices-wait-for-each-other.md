@@ -1,6 +1,6 @@
 # new-devices-wait-for-each-other: two new devices of one group that start together never answer, while no other carrier of it is up
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it, together with that of [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md).
 
@@ -9,6 +9,10 @@ If the second starts once the first is ready, both answer. Before the fix both a
 
 **Cause.** `hasBegun` in internal/node/gate.go takes any member's listing of a group for an offer, even if that member holds nothing of it. Each then holds only a part, and so states the greatest number of rounds. Such a peer fills nothing, so neither ends the other's wait. This is probably also why two keys wait with no peer away in [two-restored-wait-for-ever](two-restored-wait-for-ever.md).
 
-**What was tried.** In a trial build whose `holdsOnlyPart` looks only at the root, both answer at once. That undoes the fix which caused this.
+**Fix.** The fix that caused it is undone, so an empty disk waits only for the root.
 
-**Test.** `TestBugTwoNewDevicesOfAGroupWaitForEachOther` in bug_filling_test.go is expected to fail.
+**Test.** `TestTwoNewDevicesOfAGroupDoNotWaitForEachOther` in filling_test.go is the reproduction, which failed before.
+
+**Cost.** [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) is open again.
+
+**Attempts to break it.** None yet.

@@ -1,6 +1,6 @@
 # witness-list-stalls-revoker: a thief's many revocations make its own take over a minute, while the revoker's writes wait
 
-**Status:** open. The fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md) caused it.
+**Status:** fixed. The fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md) caused it.
 
 **Found by.** A tester who attacked that fix, on real processes.
 
@@ -9,6 +9,10 @@ Before the fix it took 1.3 s. The revocation does succeed.
 
 **Cause.** `witnessNoticesOf`, in internal/core/ledger/keptnotices.go, drafts a notice of every revocation under each of the key's grants, and only then asks whether that revocation will stand. Those that will not never count towards the limit.
 
-**What was tried.** A trial build that asks first took 0.2 s on a smaller case, which takes 8.7 s now. Nobody has attacked that change.
+**Fix.** It asks first. In the tester's trial of that change, a smaller case took 0.2 s in place of 8.7.
 
-**Test.** `TestBugAPlanReadsEachRevocationOnceForEachOfItsKeysGrants` in internal/core/ledger/bug_witness_list_stalls_revoker_test.go counts allocations, and is expected to fail.
+**Test.** `TestAPlanDraftsNoNoticeOfARevocationThatItCancels` in internal/core/ledger/keptnotices_test.go counts allocations, and failed before.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

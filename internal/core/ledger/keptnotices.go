@@ -367,10 +367,10 @@ func (k *noticeKeeper) witnessNoticesOf(target authority.Target) (ids []op.ID) {
 			break
 		}
 		for _, own := range issuing {
-			if !own.WorksIn(l.source.partitionAt(p)) {
+			if !own.WorksIn(l.source.partitionAt(p)) || k.endedBy(p) == nil {
 				continue
 			}
-			if n := k.firstNotice(p, own); len(n.Grants) > 0 && k.endedBy(p) != nil {
+			if n := k.firstNotice(p, own); len(n.Grants) > 0 {
 				ids = append(ids, n.ID(l.DB()))
 			}
 		}
