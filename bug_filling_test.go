@@ -92,3 +92,26 @@ func TestBugAnEmptyDiskAnswersFromAPartOfAGroup(t *testing.T) {
 	wantAnswer(t, phone)
 	wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
 }
+
+// Both have the root from a member of the south, and half of the north.
+func TestBugTwoHalfFilledDisksOfAGroupCallItSynced(t *testing.T) {
+	knownbug.Expect(t, "half-filled-pair-says-synced")
+	c := newHub(t, clerksTasks)
+	firstDir, secondDir := c.newClerk("north"), c.newClerk("north")
+	outsider, _ := c.enrol("clerk", "south")
+	c.addNorthernBulk()
+	must(0, c.halfFill(firstDir).Close())
+	must(0, c.halfFill(secondDir).Close())
+	must(0, c.hub.Close())
+	south := must(outsider.Status()).Addrs[0]
+	first := c.open(firstDir, tidewatch.Options{Peers: []string{south}})
+	second := c.open(secondDir, tidewatch.Options{Peers: []string{south, must(first.Status()).Addrs[0]}})
+	brief, cancel := context.WithTimeout(t.Context(), 6*limit.CatchUpPatience)
+	defer cancel()
+	if second.Ready(brief) != nil {
+		return
+	}
+	if answer := must(second.Query(t.Context(), `SELECT count(*) FROM tasks`)); len(answer.UnsyncedGroups) == 0 {
+		wantRows(t, `[[200]]`, answer)
+	}
+}

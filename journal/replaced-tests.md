@@ -692,3 +692,13 @@ A tester who made none of these changes read their diffs, and ran all but the si
 | internal/testing/scenario/honest_test.go | A refused default cut is followed by `KeepLive` and then `KeepCancelled` | Stricter, with no further draw. Cuts intersect, so the second never brings the work back there |
 | internal/testing/sim/chaos.go | Cuts that keep something take `since` and `Live` in turn | Wider than the last version, with no further draw. No limit or seed changed |
 | e2e/openapi/openapi_test.go | Two calls with `keep_cancelled` | Only additions |
+
+## The undoing of an empty disk's wait for each group
+
+A tester who made none of these changes read their diffs, and ran the tests.
+
+| files | change | verdict |
+| --- | --- | --- |
+| filling_test.go, bug_filling_test.go | The test of a part of a group is marked, and two marked tests become ordinary | **The first is weaker, as its bug is open again.** The old test was right, and it fails by the bug. All three bodies are unchanged |
+| internal/core/ledger/keptnotices_test.go | The marked test of a plan's allocations becomes ordinary | As strict: the body and the bound are unchanged |
+| internal/cli/script_test.go, testdata/replace-only-peer.txtar | The laptop first listens on a port below the ephemeral range | Right: the old test counted on a port that any socket could take. As strict, since no check changed, and the restart must still find the port in the folder. The port is probed and not reserved, so another listener could still take it |

@@ -9,7 +9,7 @@
 **Cause.** The wait of an empty disk ended for all partitions at once, when any peer had been caught up with in any.
 
 **What was tried.** In 03f77013 the gate stayed shut while a followed group was unfilled of which the log held something, or which a carrier had offered. A tester found that this caused two waits without end in plain use:
-[new-devices-wait-for-each-other](new-devices-wait-for-each-other.md) and [handed-group-never-fills](handed-group-never-fills.md). Those are worse than an answer that names its group as unsynced, so it was undone.
+[new-devices-wait-for-each-other](new-devices-wait-for-each-other.md) and [handed-group-never-fills](handed-group-never-fills.md). Those are worse than an answer that names its group as unsynced, so it was undone. But if two such devices are linked, their answers do not name it: [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
 A cure has to tell a peer that has stalled half way from one that has sent all it holds, but cannot vouch for the group. That has not been tried.
 
 **Test.** `TestBugAnEmptyDiskAnswersFromAPartOfAGroup` in bug_filling_test.go is expected to fail, with "it answers with".

@@ -15,4 +15,4 @@ If that peer follows the group, all is well. Before the fix the join ended at on
 
 **Cost.** [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the join and the new hub on real processes. Each answered after 5 s, and named the group as unsynced. The undoing has caused [half-filled-pair-says-synced](half-filled-pair-says-synced.md).

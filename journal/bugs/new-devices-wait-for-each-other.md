@@ -15,4 +15,4 @@ If the second starts once the first is ready, both answer. Before the fix both a
 
 **Cost.** [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case on real processes, and both answered within a second. The undoing has caused [half-filled-pair-says-synced](half-filled-pair-says-synced.md).

@@ -14,4 +14,4 @@
 
 **Cost.** As there.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case, and the folder was refused as of another version. See [old-revocation-taken-for-damage](old-revocation-taken-for-damage.md) for the rest.

@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again. The few unreleased builds that had the rule have the same format numbers, so their folders are not refused, and must not be used.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** The versions have since been raised. A tester found that folders, exports and peers of e51d6b9c are now refused, and that the case passes within this build.

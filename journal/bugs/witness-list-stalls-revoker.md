@@ -15,4 +15,4 @@ Before the fix it took 1.3 s. The revocation does succeed.
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the smaller case on real processes, which took 1 s. Revocations that stand still stall the revoker: [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md).
