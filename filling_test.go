@@ -172,20 +172,46 @@ func TestTwoNewDevicesOfAGroupDoNotWaitForEachOther(t *testing.T) {
 	wantAnswer(t, second)
 }
 
-// The new device's only peer has left the north, and hands all of it over.
-func TestAnEmptyDiskThatIsHandedAGroupAnswers(t *testing.T) {
-	c := newHub(t, clerksTasks)
-	newDir, leaverDir := c.newClerk("north"), c.newClerk("north", "south")
-	written := must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 1, '')`))
-	leaver := c.open(leaverDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
-	wantAnswer(t, leaver)
-	await(t, leaver, written)
-	must(0, leaver.Close())
-	must(0, c.hub.Close())
-	leaver = c.open(leaverDir, tidewatch.Options{Follow: []string{"south"}})
-	wantAnswer(t, leaver)
+// A member of the south brings the whole root, and the only carrier of the north stalls.
+func TestAnEmptyDiskDoesNotAnswerFromAPartOfAGroup(t *testing.T) {
+	c, dir := newHub(t, `CREATE ROLE clerk GRANTED BY founder;
+		CREATE TABLE tasks (org TEXT, id INTEGER, body TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
+		CREATE POLICY own ON tasks USING (has_role('clerk', org));`), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "north")
+	outsider, _ := c.enrol("clerk", "south")
+	for i := range bulkNotes {
+		must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, strings.Repeat("x", bulkNoteBytes)))
+	}
+	phone := c.halfFill(dir)
+	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
+	wantNoAnswer(t, phone, 3*limit.CatchUpPatience)
+	must(0, phone.Close())
+	phone = c.open(dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	wantNoAnswer(t, phone, 3*limit.CatchUpPatience)
 
-	phone := c.open(newDir, tidewatch.Options{Peers: must(leaver.Status()).Addrs})
+	must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
 	wantAnswer(t, phone)
-	wantRows(t, `[["north" 1]]`, tasksOf(t, phone))
+	wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
+}
+
+// Both have the root from a member of the south, and half of the north.
+func TestTwoHalfFilledDisksOfAGroupDoNotCallItSynced(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	firstDir, secondDir := c.newClerk("north"), c.newClerk("north")
+	outsider, _ := c.enrol("clerk", "south")
+	c.addNorthernBulk()
+	must(0, c.halfFill(firstDir).Close())
+	must(0, c.halfFill(secondDir).Close())
+	must(0, c.hub.Close())
+	south := must(outsider.Status()).Addrs[0]
+	first := c.open(firstDir, tidewatch.Options{Peers: []string{south}})
+	second := c.open(secondDir, tidewatch.Options{Peers: []string{south, must(first.Status()).Addrs[0]}})
+	brief, cancel := context.WithTimeout(t.Context(), 6*limit.CatchUpPatience)
+	defer cancel()
+	if second.Ready(brief) != nil {
+		return
+	}
+	if answer := must(second.Query(t.Context(), `SELECT count(*) FROM tasks`)); len(answer.UnsyncedGroups) == 0 {
+		wantRows(t, `[[200]]`, answer)
+	}
 }

@@ -37,8 +37,10 @@ type gate struct {
 	// isInDoubt is set while such a disk may lack what an absent peer has. The gate then stays shut.
 	isInDoubt bool
 	// isFilling is set while the disk began empty, and has only what peers have brought so far. The
-	// gate then stays shut until it has had the whole of the root.
+	// gate then stays shut until it has had the whole of the root, and of each group that a peer has begun to bring.
 	isFilling bool
+	// begun is the unsynced groups of which such a disk holds something.
+	begun []string
 
 	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
 	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
@@ -212,8 +214,11 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 // lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
 
-// holdsOnlyPart reports whether a disk that began empty must wait for the rest of the root.
-func (g *gate) holdsOnlyPart() bool { return g.isFilling && !g.hasHadAllOf(schema.Root) }
+// holdsOnlyPart reports whether a disk that began empty must wait for the rest of the database.
+func (g *gate) holdsOnlyPart() bool {
+	isPart := func(group string) bool { return !g.hasHadAllOf(group) }
+	return g.isFilling && (isPart(schema.Root) || slices.ContainsFunc(g.begun, isPart))
+}
 
 // hasHadAllOf reports whether some peer has filled a partition.
 func (g *gate) hasHadAllOf(partition string) bool {

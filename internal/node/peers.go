@@ -393,6 +393,9 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	g.isOld = s.waitsAsOld()
 	g.isInDoubt = g.isOld && n.peers.doubt.level > 0
 	g.isFilling = g.isWary && n.noteFilling(peers)
+	if g.isFilling {
+		g.begun = slices.DeleteFunc(slices.Clone(g.unsynced), func(group string) bool { return !n.replica.Ledger.Log().Holds(group) })
+	}
 	n.reviewProofs(peers)
 	again = g.review(now, peers, unreached, held)
 	n.reviewFilling()

@@ -16,12 +16,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [command-answers-part-of-second-group](command-answers-part-of-second-group.md): a command without `serve` answers from a part of a group, if the folder was first filled with `--follow`
 - [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [dropped-name-changes-hands](dropped-name-changes-hands.md): a view silently reads another column, after a concurrent drop and addition
-- [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md): a half-filled disk answers as `synced` once a new device has fetched its half
-- [half-filled-pair-says-synced](half-filled-pair-says-synced.md): two empty disks of a group end each other's wait, and answer from a part of it as `synced`
+- [handed-group-never-fills](handed-group-never-fills.md): an empty disk that gets a group from a device which has left it never answers, and its `join` fails
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
@@ -345,6 +344,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-false-overwrite](dropped-table-false-overwrite.md): after a table was dropped, a replay named a delete that had overwritten nothing
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
+- [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
@@ -375,7 +375,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
-- [handed-group-never-fills](handed-group-never-fills.md): an empty disk that gets a group from a device which has left it never answers, and its `join` fails
+- [half-filled-pair-says-synced](half-filled-pair-says-synced.md): two empty disks of a group end each other's wait, and answer from a part of it as `synced` †
 - [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed
@@ -428,7 +428,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north
 - [neighbour-fills-lobby](neighbour-fills-lobby.md): a stranger at a member's own address could keep it from shaking hands
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column
-- [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up
+- [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up †
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group

@@ -1,6 +1,6 @@
 # empty-disk-answers-part-of-group: an empty disk answered from a part of a group whose carrier had stalled
 
-**Status:** open. Its fix was undone.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [empty-disk-answers-part](empty-disk-answers-part.md), who recorded it as a gap.
 
@@ -8,8 +8,11 @@
 
 **Cause.** The wait of an empty disk ended for all partitions at once, when any peer had been caught up with in any.
 
-**What was tried.** In 03f77013 the gate stayed shut while a followed group was unfilled of which the log held something, or which a carrier had offered. A tester found that this caused two waits without end in plain use:
-[new-devices-wait-for-each-other](new-devices-wait-for-each-other.md) and [handed-group-never-fills](handed-group-never-fills.md). Those are worse than an answer that names its group as unsynced, so it was undone. But if two such devices are linked, their answers do not name it: [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
-A cure has to tell a peer that has stalled half way from one that has sent all it holds, but cannot vouch for the group. That has not been tried.
+**Fix.** The gate notes which groups each peer has filled. It stays shut while a followed group is unfilled of which the log holds something.
+A group of which nothing has come is given up on as before, and is named as unsynced. It may have nobody else in it.
 
-**Test.** `TestBugAnEmptyDiskAnswersFromAPartOfAGroup` in bug_filling_test.go is expected to fail, with "it answers with".
+**Test.** `TestAnEmptyDiskDoesNotAnswerFromAPartOfAGroup` in filling_test.go fails without the fix with "it answers with".
+
+**Cost.** Availability: such a device answers only `stale` reads until it meets a carrier of that group, or is started with `--accept-old-disk`. That holds for a hub too, if a group's only carrier leaves half way, or lies.
+
+**Attempts to break it.** A tester found that this fix has caused two waits without end in plain use: [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md) and [handed-group-never-fills](handed-group-never-fills.md). The first is cured, since an offer alone no longer counts, and nobody has attacked that change. The second is open.

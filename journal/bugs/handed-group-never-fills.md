@@ -1,6 +1,6 @@
 # handed-group-never-fills: an empty disk that gets a group from a device which has left it never answers, and its `join` fails
 
-**Status:** fixed.
+**Status:** open.
 
 **Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it.
 
@@ -9,10 +9,7 @@ If that peer follows the group, all is well. Before the fix the join ended at on
 
 **Cause.** A narrowed device hands a group over, but is never caught up with in it. `holdsOnlyPart` in internal/node/gate.go waits for any group of which the log holds something, until a peer has been caught up with there.
 
-**Fix.** The fix that caused it is undone, so an empty disk waits only for the root.
+**What was tried.** In a trial build whose `holdsOnlyPart` looks only at the root, the join ends and the device answers after 5 s. That undoes the fix which caused this. It was tried in 1b73ec77, and taken back, since it let in a wrong answer: [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
+A cure has to tell a peer that has stalled half way from one that has sent all it holds, but cannot vouch for the group. Until then, `--accept-old-disk` or a peer that follows the group ends the wait.
 
-**Test.** `TestAnEmptyDiskThatIsHandedAGroupAnswers` in filling_test.go is the reproduction, which failed before.
-
-**Cost.** [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) is open again.
-
-**Attempts to break it.** A tester reran the join and the new hub on real processes. Each answered after 5 s, and named the group as unsynced. The undoing has caused [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
+**Test.** `TestBugAnEmptyDiskThatIsHandedAGroupNeverAnswers` in bug_filling_test.go is expected to fail.

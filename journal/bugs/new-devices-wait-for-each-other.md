@@ -9,10 +9,10 @@ If the second starts once the first is ready, both answer. Before the fix both a
 
 **Cause.** `hasBegun` in internal/node/gate.go takes any member's listing of a group for an offer, even if that member holds nothing of it. Each then holds only a part, and so states the greatest number of rounds. Such a peer fills nothing, so neither ends the other's wait. This is probably also why two keys wait with no peer away in [two-restored-wait-for-ever](two-restored-wait-for-ever.md).
 
-**Fix.** The fix that caused it is undone, so an empty disk waits only for the root.
+**Fix.** An empty disk waits only for a group of which it holds something. A first fix, which undid the wait for groups altogether, caused [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
 
 **Test.** `TestTwoNewDevicesOfAGroupDoNotWaitForEachOther` in filling_test.go is the reproduction, which failed before.
 
-**Cost.** [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) is open again.
+**Cost.** A device whose carrier stalls before anything of the group has come answers without that group.
 
-**Attempts to break it.** A tester reran the case on real processes, and both answered within a second. The undoing has caused [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
+**Attempts to break it.** None yet of this form. A tester broke the first.
