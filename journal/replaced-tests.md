@@ -702,3 +702,10 @@ A tester who made none of these changes read their diffs, and ran the tests.
 | filling_test.go, bug_filling_test.go | The test of a part of a group is marked, and two marked tests become ordinary | **The first is weaker, as its bug is open again.** The old test was right, and it fails by the bug. All three bodies are unchanged |
 | internal/core/ledger/keptnotices_test.go | The marked test of a plan's allocations becomes ordinary | As strict: the body and the bound are unchanged |
 | internal/cli/script_test.go, testdata/replace-only-peer.txtar | The laptop first listens on a port below the ephemeral range | Right: the old test counted on a port that any socket could take. As strict, since no check changed, and the restart must still find the port in the folder. The port is probed and not reserved, so another listener could still take it |
+
+## Changes that nobody else has checked yet
+
+| test | change | why |
+| --- | --- | --- |
+| internal/node/write_test.go | `writeTogether` lets the save run SQL for a minute | It failed once on a busy machine. A write that is too slow for its save runs again after the others, which is allowed, and the test needs them in order. No assertion changed |
+| filling_test.go, bug_filling_test.go | Two tests lost their marks, and one got its mark back | The wait for a group came back in part. Their bodies are unchanged |

@@ -36,6 +36,9 @@ type writeQueue struct {
 
 	mu     sync.Mutex
 	writes []*write
+
+	// leastTime, which only tests set, is how long a save may run SQL for at least. The save's lock guards it.
+	leastTime time.Duration
 }
 
 // push queues a write. The write lock bounds how many there can be.
@@ -217,7 +220,7 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 		return nil, err
 	}
 	defer g.Close()
-	start, allowed := time.Now(), n.pacer.quickWriteTime()
+	start, allowed := time.Now(), max(n.pacer.quickWriteTime(), n.writes.leastTime)
 	for len(staged) < limit.GroupWrites && g.Err() == nil && time.Since(start) < allowed {
 		w := n.writes.pop()
 		if w == nil {

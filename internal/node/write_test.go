@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -12,6 +13,7 @@ import (
 func (h *host) writeTogether(transactions []string) {
 	errs := make(chan error)
 	h.saveMu.Lock()
+	h.writes.leastTime = time.Minute // On a busy machine one would be too slow for the save, and run again after the others.
 	for i, sql := range transactions {
 		go func() {
 			_, err := h.noteOnce("", sql)
