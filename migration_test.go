@@ -873,6 +873,34 @@ func TestAProposalIsVettedAgainstRowsThatWereWrittenSinceItsDrafting(t *testing.
 	}
 }
 
+// docs/schema.md says that only a device that follows every group may reword a CHECK of a partitioned table.
+func TestADeviceThatLacksAGroupSubmitsNoCheckOverItsRowsUnlessForced(t *testing.T) {
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, `CREATE ROLE coordinator GRANTED BY founder;
+		CREATE TABLE t (org TEXT, id INTEGER, x INTEGER CHECK (x < 100), PRIMARY KEY (org, id)) PARTITION BY (org)`))
+	var file []byte
+	following := func(groups []string, use func(*tidewatch.DB)) {
+		db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true, Follow: groups}))
+		defer db.Close()
+		use(db)
+	}
+	following(nil, func(db *tidewatch.DB) {
+		must(db.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "south"}))
+		file = must(db.Propose(t.Context(), tidewatch.Action{Schema: `ALTER TABLE t ALTER CHECK (x < 100) TO (x < 10)`})).File
+		play(t, db, `INSERT INTO t VALUES ('south', 1, 50)`)
+	})
+	following([]string{"north"}, func(db *tidewatch.DB) {
+		if warning := must(db.ReviewProposal(t.Context(), file)).Warning; !strings.Contains(warning, "follows only some") {
+			t.Errorf("the dry run's warning is %q", warning)
+		}
+		if _, err := db.Submit(t.Context(), file); !errors.Is(err, tidewatch.ErrConstraint) {
+			t.Errorf("submitting gives %v", err)
+		}
+	})
+	following(nil, func(db *tidewatch.DB) { play(t, db, `SELECT x FROM t => [[50]]`) })
+	following([]string{"north"}, func(db *tidewatch.DB) { must(db.ForceSubmit(t.Context(), file)) })
+}
+
 // The member has not heard of the columns when it gives Ann's bed to Bob.
 func TestARowFromAnOlderSchemaInheritsNothingInANewColumn(t *testing.T) {
 	const (

@@ -481,7 +481,7 @@ func joinWarnings(a, b string) string {
 	return a + "; " + b
 }
 
-// doubtAboutRows says so if a proposal changes the schema, and a row that is here does not fit it.
+// doubtAboutRows says so if a proposal changes the schema, and a row does not fit it, or is not here to be checked.
 // The row may have been written since the proposal was drafted.
 func (n *Node) doubtAboutRows(ctx context.Context, v op.Verified) (doubt string, err error) {
 	change, changesSchema := v.Op().Body.(op.Schema)
@@ -495,8 +495,11 @@ func (n *Node) doubtAboutRows(ctx context.Context, v op.Verified) (doubt string,
 	latest := n.shown.current()
 	defer latest.Release()
 	err = latest.VetProposedSchema(ctx, change.Text)
+	if errors.Is(err, sandbox.ErrUnseenRows) {
+		return sandbox.ErrUnseenRows.Error() + "; submit it on one that follows them all", nil
+	}
 	if errors.Is(err, schema.ErrConstraint) || errors.Is(err, sandbox.ErrSyntax) {
-		return "rows that are here do not fit it (" + err.Error() + ")", nil
+		return "rows that are here do not fit it (" + err.Error() + "); change those rows", nil
 	}
 	return "", err
 }
@@ -543,7 +546,7 @@ func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.R
 			return replica.Result{}, err
 		}
 		if doubt != "" && !force {
-			return replica.Result{}, fmt.Errorf("%w: nothing was submitted, since %s. Change those rows, or force it", schema.ErrConstraint, doubt)
+			return replica.Result{}, fmt.Errorf("%w: nothing was submitted, since %s, or force it", schema.ErrConstraint, doubt)
 		}
 		return n.saveAct(ctx, func(time.Time) (replica.Result, error) {
 			if err := n.history.StageBefore(v.Op()); err != nil {

@@ -98,12 +98,15 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	return nil
 }
 
-// CheckRows fails if a row does not fit what a schema change adds. It leaves the transaction's
-// schema as it is, and does not judge a text that is invalid under that.
+// CheckRows fails if a row does not fit what a schema change adds, or if the device lacks rows that might not.
+// It leaves the transaction's schema as it is, and does not judge a text that is invalid under that.
 func (s *Scratch) CheckRows(ctx context.Context, text string) error {
 	next, err := Extend(s.catalog, text)
 	if err != nil {
 		return nil
+	}
+	if err := s.refuseUnseenRows(next); err != nil {
+		return err
 	}
 	return s.own(ctx, func() error {
 		return cmp.Or(s.refuseUniqueOverRows(next), s.refuseBrokenChecks(next), s.refuseFailingExpressions(next))
@@ -199,6 +202,9 @@ func (s *Scratch) withDependents(ctx context.Context, alter string) (string, err
 	return alter + clause, err
 }
 
+// ErrUnseenRows marks the refusal of a schema change that depends on rows which the device lacks.
+var ErrUnseenRows = errors.New("this change depends on the rows of every group, and this device follows only some")
+
 // refuseUnseenRows refuses a change that depends on a table's rows, if the device lacks some groups' rows.
 func (s *Scratch) refuseUnseenRows(next *schema.Catalog) error {
 	if s.version.Device.FollowsAll() {
@@ -212,8 +218,7 @@ func (s *Scratch) refuseUnseenRows(next *schema.Catalog) error {
 		}
 		purges := len(old.DroppedConstraints(next)) > 0 && s.version.Device.MayDefine() == nil
 		if purges || len(uniquesOverRows(old, t)) > 0 || len(t.NewRisks(old)) > 0 || len(t.Rewordings(old)) > 0 {
-			return fmt.Errorf("%w: this change depends on the rows of %s in every group, and this device follows only some; "+
-				"make it on a device that follows them all, and has caught up", schema.ErrForbidden, t.Name)
+			return fmt.Errorf("%w: %s: %w; make it on a device that follows them all, and has caught up", schema.ErrForbidden, t.Name, ErrUnseenRows)
 		}
 	}
 	return nil
