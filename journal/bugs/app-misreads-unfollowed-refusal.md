@@ -1,6 +1,6 @@
 # app-misreads-unfollowed-refusal: the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md), on real processes. That fix caused the false question. The old code cancelled the same work, with the same note.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `needsChoice` in revoke.tsx takes every `constraint` of the default cut for cancelled work, and hides its message. Both of the answers that it offers are chosen cuts, which go ahead.
 
-**What was tried.** Nothing yet. The two refusals have one code, and the app needs a way to tell them apart.
+**Fix.** That refusal is now `forbidden`, like every other that comes of not following a group, and it outranks the one that asks for a choice. The app shows its message, and offers nothing.
 
-**Test.** `TestBugTheAppOffersToKeepWorkOfAGroupThatItDoesNotFollow`, in e2e/field.
+**Test.** `TestTheAppDoesNotOfferToKeepWorkOfAGroupThatItDoesNotFollow`, in e2e/field.
+
+**Cost.** The refusal has another code. On such a phone the app can revoke only a stolen one.
+
+**Attempts to break it.** None yet.

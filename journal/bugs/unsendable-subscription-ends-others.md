@@ -1,6 +1,6 @@
 # unsendable-subscription-ends-others: in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [bad-bookmark-ends-others](bad-bookmark-ends-others.md), on real processes. That fix missed this case, and did not cause it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The client opens all new subscriptions in one request, and fails them all if that cannot be encoded or is too large. The fix mended only the replica's decoding.
 
-**What was tried.** Nothing yet. The client could send them one at a time after such a failure.
+**Fix.** An edit of the stream that is refused whole is sent again in parts, so only the subscription at fault ends. Its closes, which were lost with it, are sent too.
 
-**Test.** `TestBugASubscriptionThatCannotBeSentEndsOthers`, in e2e/field.
+**Test.** `TestASubscriptionThatCannotBeSentEndsNoOther`, in e2e/field.
+
+**Cost.** After such a refusal, each subscription of that edit takes a request of its own.
+
+**Attempts to break it.** None yet.

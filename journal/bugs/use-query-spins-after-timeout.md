@@ -1,6 +1,6 @@
 # use-query-spins-after-timeout: `useQuery` runs a query that is too slow again and again, with too little rest
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [slow-live-queries-spin](slow-live-queries-spin.md), and confirmed by a tester on real processes. The retry came with the fix of [field-app-dead-query](field-app-dead-query.md), and so caused it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The replica's rest belongs to a subscription, and a `timeout` ends that. The hook opens a new one after 50 ms at first, and after 10 s at most, however long the query ran.
 
-**What was tried.** Nothing yet. The hook could wait four times as long as the failed try took.
+**Fix.** After a failure the hook rests for four times as long as the try took, as the replica does after an answer.
 
-**Test.** `TestBugUseQueryRunsATimedOutQueryAgainWithoutItsRest`, in e2e/field.
+**Test.** `TestUseQueryRestsAQueryThatHasTimedOut`, in e2e/field.
+
+**Cost.** A query that has timed out is tried again 40 s later, even if it spent that time waiting for its `after`.
+
+**Attempts to break it.** None yet.

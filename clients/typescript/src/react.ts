@@ -3,7 +3,7 @@ import { createContext, useContext, useEffect, useState } from "react";
 import type { Tidewatch } from "./client.js";
 import type { TidewatchError } from "./errors.js";
 import { encode, type Params } from "./json.js";
-import { backOff } from "./transport.js";
+import { backOff, sleep } from "./transport.js";
 import type { Coverage, QueryOptions, Row, Status } from "./types.js";
 
 const context = createContext<Tidewatch | null>(null);
@@ -26,7 +26,13 @@ export interface Live<R> extends Partial<Coverage> {
   error?: TidewatchError;
 }
 
-const longestRestMs = 10_000;
+const longestBackOffMs = 10_000;
+
+/** A replica ends a query after this time. */
+const longestRunMs = 10_000;
+
+/** A replica has a live query rest for this many times as long as it ran. A failure ends the subscription, and that rest with it. */
+const restFactor = 4;
 
 const loading: Live<never> = { rows: [], loading: true };
 
@@ -40,15 +46,21 @@ export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<Q
     let live: Live<R> = loading;
     (async () => {
       for (let failures = 0; !signal.aborted; failures++) {
+        const began = performance.now();
+        let hasAnswered = false;
         try {
           for await (const { rows, synced, groups, unsynced_groups } of db.subscribe<R>(sql, params, { ...options, signal })) {
             failures = 0;
+            hasAnswered = true;
             live = { rows, loading: false, synced, groups, unsynced_groups };
             setLatest({ db, query, live });
           }
         } catch (error) {
-          setLatest({ db, query, live: { rows: live.rows, loading: false, error: error as TidewatchError } });
-          await backOff(failures, signal, longestRestMs);
+          const failure = error as TidewatchError;
+          setLatest({ db, query, live: { rows: live.rows, loading: false, error: failure } });
+          // The time since an answer may all have been idle, so then only a timeout shows that the run was long.
+          const ranMs = hasAnswered && failure.code !== "timeout" ? 0 : Math.min(performance.now() - began, longestRunMs);
+          await Promise.all([backOff(failures, signal, longestBackOffMs), sleep(restFactor * ranMs, signal)]);
         }
       }
     })();

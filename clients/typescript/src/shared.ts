@@ -112,14 +112,22 @@ export class SharedStream {
       link.opened.set(++this.#lastId, subscriber);
       return { id: this.#lastId, ...subscriber.request() };
     });
-    if (open.length + close.length === 0) return;
+    await this.#send(link, open, close);
+  }
+
+  /** Sends an edit. One that is refused whole is sent again in parts, so that only the subscription at fault ends. */
+  async #send(link: Link, open: { id: number }[], close: number[]) {
+    const parts = open.length + Math.min(close.length, 1);
+    if (parts === 0 || link.abort.signal.aborted) return;
     try {
       const path = `/v1/streams/${link.stream}`;
       for await (const _ of this.#transport.once({ method: "POST", path, body: { open, close }, signal: link.abort.signal }));
     } catch (cause) {
       const error = classify(cause);
-      if (error.code === "bad_request" || error.code === "too_large") this.#fail(fresh, error);
-      else link.abort.abort(); // it is unknown what is open, so start afresh
+      if (error.code !== "bad_request" && error.code !== "too_large") return link.abort.abort(); // it is unknown what is open, so start afresh
+      if (parts === 1) return this.#fail(open.flatMap(({ id }) => link.opened.get(id) ?? []), error);
+      await this.#send(link, [], close);
+      for (const one of open) await this.#send(link, [one], []);
     }
   }
 }

@@ -52,13 +52,18 @@ export function classify(cause: unknown, signal?: AbortSignal): TidewatchError {
 
 /** Waits longer after each failure, up to a limit, or until the signal aborts. */
 export function backOff(failures: number, signal?: AbortSignal, longestMs = 2000): Promise<void> {
+  return sleep(Math.min(longestMs, 50 * 2 ** failures) * (0.5 + Math.random() / 2), signal);
+}
+
+/** Waits for a time, or until the signal aborts. */
+export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);
       signal?.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, Math.min(longestMs, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
+    const timer = setTimeout(wake, ms);
     signal?.addEventListener("abort", wake);
   });
 }

@@ -161,13 +161,16 @@ function classify(cause, signal) {
   return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
 }
 function backOff(failures, signal, longestMs = 2e3) {
+  return sleep(Math.min(longestMs, 50 * 2 ** failures) * (0.5 + Math.random() / 2), signal);
+}
+function sleep(ms, signal) {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);
       signal?.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, Math.min(longestMs, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
+    const timer = setTimeout(wake, ms);
     signal?.addEventListener("abort", wake);
   });
 }
@@ -348,14 +351,21 @@ var SharedStream = class {
       link.opened.set(++this.#lastId, subscriber);
       return { id: this.#lastId, ...subscriber.request() };
     });
-    if (open.length + close.length === 0) return;
+    await this.#send(link, open, close);
+  }
+  /** Sends an edit. One that is refused whole is sent again in parts, so that only the subscription at fault ends. */
+  async #send(link, open, close) {
+    const parts = open.length + Math.min(close.length, 1);
+    if (parts === 0 || link.abort.signal.aborted) return;
     try {
       const path = `/v1/streams/${link.stream}`;
       for await (const _ of this.#transport.once({ method: "POST", path, body: { open, close }, signal: link.abort.signal })) ;
     } catch (cause) {
       const error = classify(cause);
-      if (error.code === "bad_request" || error.code === "too_large") this.#fail(fresh, error);
-      else link.abort.abort();
+      if (error.code !== "bad_request" && error.code !== "too_large") return link.abort.abort();
+      if (parts === 1) return this.#fail(open.flatMap(({ id }) => link.opened.get(id) ?? []), error);
+      await this.#send(link, [], close);
+      for (const one of open) await this.#send(link, [one], []);
     }
   }
 };

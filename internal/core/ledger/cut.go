@@ -111,9 +111,10 @@ func (p *planner) checkUnfollowed() {
 	isChosen := p.keep.Live || p.keep.SinceMs != nil || len(p.keep.Through) > 0
 	if isChosen {
 		p.warn("%s", reason)
-	} else if p.refusal == nil {
-		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To revoke it here all the same, give keep_live (--keep-live)", schema.ErrConstraint, reason)
+		return
 	}
+	// This outranks a refusal that asks for a choice, since no choice could keep that work.
+	p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To revoke it here all the same, give keep_live (--keep-live)", schema.ErrForbidden, reason)
 }
 
 // checkLeftovers refuses a default cut that leaves out work under a grant. Cuts intersect, so this one would

@@ -31,18 +31,22 @@ export function Revoke({ person }: { person: Person }) {
   const [cut, setCut] = useState<Cut>();
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
   const [effect, setEffect] = useState<Effect>();
+  const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
   const [done, setDone] = useState<{ ticket?: Ticket }>();
 
   useEffect(() => {
     setEffect(undefined);
+    setForbidden(undefined);
     let current = true;
     async function preview(cut: Cut) {
       try {
         const effect = await db.dryRun({ revoke: { key: person.key, ...cut } });
         if (current) setEffect(effect);
       } catch (error) {
-        if (!needsChoice(cut, error)) throw error;
-        if (current) setRefused((first) => first ?? cut);
+        if (!current) return;
+        if (needsChoice(cut, error)) setRefused((first) => first ?? cut);
+        else if (error instanceof TidewatchError && error.code === "forbidden") setForbidden(error.message);
+        else throw error;
       }
     }
     if (cut) void attempt(() => preview(cut));
@@ -94,6 +98,7 @@ export function Revoke({ person }: { person: Person }) {
       {lastHonest && <ChooseUnordered key={lastHonest} person={person} lastHonest={lastHonest} onChoose={setCut} />}
       {refused && !lastHonest && <ChooseCancelled onChoose={setCut} />}
       {problem}
+      {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
       {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
       {effect && (
         <p className={`banner ${effect.cancelled ? "warn" : "off"}`}>
