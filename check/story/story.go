@@ -29,7 +29,6 @@ var All = slices.Concat(schemaStories, mergingStories, theftStories, authoritySt
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{
 	"two devices that were reinstated sync with each other":                     "both-seem-revoked",
-	"two restored members of a group give up on a third that is away":           "two-restored-wait-for-ever",
 	"an addition counts though its transaction deletes the row's former parent": "netting-misses-two-cases",
 }
 

@@ -184,7 +184,8 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 		g.vouchedAt = now
 	}
 	wait(g.awaitVouchers(now, peers, unfed, mustWait))
-	if isFetching || mayLackOwn || g.holdsOnlyPart() || mustWait && missesPeer {
+	// Absent peers are no reason here. The doubt alone decides for how long a copy waits for those.
+	if isFetching || mayLackOwn || g.holdsOnlyPart() {
 		g.rounds = wire.MaxRounds
 	}
 	g.lagsUntil = time.Time{}

@@ -362,6 +362,9 @@ func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
 		return "it has only a part of the database, and no peer is bringing the rest; to go on with that, start with --accept-old-disk"
 	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
 		return list(g.delivering(now)) + " is still delivering; if that is not to be trusted, start with --accept-old-disk"
+	case g.isOld && g.synced && len(g.unfed(peers)) > 0:
+		unfed := g.unfed(peers)
+		return fmt.Sprintf("it has yet to catch up with a member of %q who has itself caught up", unfed[:min(len(unfed), most)])
 	}
 	return ""
 }

@@ -58,7 +58,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
-- [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
@@ -562,6 +561,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [trigger-changes-after-view](trigger-changes-after-view.md): in a trigger, `changes()` was wrong after a write to a view that matched nothing
 - [trigger-changes-is-outer-count](trigger-changes-is-outer-count.md): in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
+- [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away †
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
