@@ -2,6 +2,8 @@ package tidewatch_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -108,5 +110,81 @@ func TestARetryRepeatsItsWarningAfterARestart(t *testing.T) {
 	lead = c.open(dir, tidewatch.Options{})
 	if again := warnings(); again != first {
 		t.Errorf("after a restart, a retry warns of %q, want %q", again, first)
+	}
+}
+
+// The restored folder gets the first writes back from the hub, without their answers.
+func TestARetryAfterARestoreWritesNothing(t *testing.T) {
+	t.Parallel()
+	hub, device, restore := aDeviceWithABackup(t)
+	requests := []tidewatch.Transaction{
+		request("append", `UPDATE t SET a = coalesce(a, '') || 'x'`),
+		request("insert", `INSERT INTO t (id) VALUES ('l'), ('m')`),
+	}
+	var answers []tidewatch.Result
+	for _, tx := range requests {
+		answers = append(answers, must(device.Write(t.Context(), tx)))
+	}
+	carry(t, device, hub)
+	restored := restore()
+	must(restored.Write(t.Context(), request("new", `UPDATE t SET a = a || 'y'`)))
+	for i, tx := range requests {
+		first, retry := answers[i], must(restored.Write(t.Context(), tx))
+		if *retry.Op != *first.Op || retry.RowsAffected != first.RowsAffected || retry.Warning == "" {
+			t.Errorf("the answer was %+v, and the retry's is %+v", first, retry)
+		}
+	}
+	if got := must(restored.Query(t.Context(), `SELECT a FROM t WHERE id = 'k'`)).Rows[0][0].Text(); got != "xy" {
+		t.Errorf("one x and one y were appended, and the row has %v", got)
+	}
+}
+
+func TestActionsAndSchemaChangesAreNotRepeatedAfterTheLossOfADisk(t *testing.T) {
+	t.Parallel()
+	dir, keyOnly := t.TempDir(), t.TempDir()
+	id := must(tidewatch.Init(dir, `CREATE ROLE member GRANTED BY founder`))
+	must(0, os.WriteFile(filepath.Join(keyOnly, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	grant := tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "member", Scope: "*", Name: "Vera"}
+	ask := func(db *tidewatch.DB) []tidewatch.ID {
+		granted := must(db.Do(t.Context(), tidewatch.Action{Grants: []tidewatch.Grant{grant}, RequestID: "grant"}))
+		migrated := must(db.Write(t.Context(), request("migrate", `CREATE TABLE t (id INTEGER PRIMARY KEY)`, `INSERT INTO t VALUES (1)`)))
+		return append(granted.Ops, *migrated.Op)
+	}
+	lost := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+	defer lost.Close()
+	first := ask(lost)
+	restored := must(tidewatch.Open(keyOnly, tidewatch.Options{DB: id, Offline: true, AcceptOldDisk: true}))
+	defer restored.Close()
+	carry(t, lost, restored)
+	must(0, restored.Ready(t.Context()))
+	if retried := ask(restored); !reflect.DeepEqual(retried, first) {
+		t.Errorf("the requests made %v, and their retries %v", first, retried)
+	}
+}
+
+// aDeviceWithABackup returns a hub with one row, and a member. Calling restore closes the member,
+// and opens a copy of its folder as it is now, which is then given all that the hub has.
+func aDeviceWithABackup(t *testing.T) (hub, device *tidewatch.DB, restore func() *tidewatch.DB) {
+	hub, _ = twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	open := func(dir string) *tidewatch.DB {
+		db := must(tidewatch.Open(dir, tidewatch.Options{DB: must(hub.Status()).DB, Offline: true, AcceptOldDisk: true}))
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	dir, backup := t.TempDir(), t.TempDir()
+	device = open(dir)
+	must(hub.Grant(t.Context(), tidewatch.Grant{Key: device.Key(), Role: "member", Scope: "*"}))
+	carry(t, hub, device)
+	must(0, device.Close())
+	must(0, os.CopyFS(backup, os.DirFS(dir)))
+	must(0, os.Chmod(filepath.Join(backup, "key"), 0o600))
+	device = open(dir)
+	must(0, device.Ready(t.Context()))
+	return hub, device, func() *tidewatch.DB {
+		must(0, device.Close())
+		restored := open(backup)
+		carry(t, hub, restored)
+		must(0, restored.Ready(t.Context()))
+		return restored
 	}
 }

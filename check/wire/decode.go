@@ -37,6 +37,11 @@ func Decode(data []byte) (*Op, error) {
 		o.Kind -= AdoptsPrev
 		o.Adopts = true
 	}
+	if o.Kind >= HasReceipt {
+		o.Kind -= HasReceipt
+		copy(o.Request[:], r.Take(8))
+		o.Outcome = r.Uint()
+	}
 	switch o.Kind {
 	case Rows:
 		var spelt []ID

@@ -49,6 +49,9 @@ const HasTrace = 128
 // AdoptsPrev is added to the kind of an operation that adopts its prev.
 const AdoptsPrev = 64
 
+// HasReceipt is added to the kind of an operation that has a receipt.
+const HasReceipt = 32
+
 // KeyBranches is how many branches a key may have. One more suspends it.
 const KeyBranches = 4
 
@@ -189,6 +192,8 @@ type Op struct {
 	Kind    byte
 	Follows [16]byte // the trace of an operation in another partition, or zeros
 	Adopts  bool     // its writer had no record of having written its prev
+	Request [8]byte  // the tag in its receipt, or zeros
+	Outcome uint64   // the rest of its receipt
 
 	Changes   []Change
 	Grants    []Grant
@@ -271,11 +276,14 @@ func (o *Op) Parts() Parts {
 	if o.Adopts {
 		kind += AdoptsPrev
 	}
-	if o.Follows == [16]byte{} {
-		b = append(b, kind)
-	} else {
-		b = append(append(b, kind+HasTrace), o.Follows[:]...)
+	var after Buffer
+	if o.Follows != [16]byte{} {
+		kind, after = kind+HasTrace, append(after, o.Follows[:]...)
 	}
+	if o.Request != [8]byte{} || o.Outcome != 0 {
+		kind, after = kind+HasReceipt, append(after, o.Request[:]...).Uint(o.Outcome)
+	}
+	b = append(append(b, kind), after...)
 	return Parts{Header: o.Header.Bytes(), Parents: o.Parents, Unsealed: o.body(b)}
 }
 

@@ -44,7 +44,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undoes the earlier renames in a text with a join by name
 - [remade-table-fails-trial](remade-table-fails-trial.md): a sound trigger refuses every write once a table that it uses is renamed and then made anew
-- [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocation-in-many-groups-stalls](revocation-in-many-groups-stalls.md): revoking a key that has grants in thousands of groups holds up the revoker's writes for seconds
@@ -482,6 +481,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
 - [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
+- [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again †
 - [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md): a restored device's guess at its branch decided what `keep_through` cancelled
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
 - [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up

@@ -1,6 +1,6 @@
 # restore-forgets-request-ids: after a restore, the retry of a saved write writes again
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to the clients, on real processes. No fix caused it.
 
@@ -8,6 +8,11 @@
 
 **Cause.** A request id is kept in the folder, and is no part of the operation. So neither peers nor exports have it, and a restored folder cannot tell a retry from a new request.
 
-**What was tried.** Nothing yet. The operation would have to carry a digest of its id, which changes its format, or a client's retry would have to name the folder that it was first sent to, so that another could refuse it as in doubt.
+**Fix.** The last operation of a request that has an id carries a receipt: a keyed hash of the id, and the count of rows or operations. An id that the folder does not know is looked for among the receipts of the device's own operations that it has fetched, on its own branch. They are indexed apart from the folder's ids, so that old ones which come back push none out.
 
-**Test.** `TestBugARetryAfterARestoreWritesAgain`.
+**Test.** `TestARetryAfterARestoreWritesNothing` and `TestActionsAndSchemaChangesAreNotRepeatedAfterTheLossOfADisk`.
+
+**Cost.** The operation's format changed, and a write with an id is 9 to 13 bytes longer. The first such write after a start reads up to 65,536 entries of the index for each group in which the device has written, and after a restore their records too.
+What only the lost folder had stays lost: the retry gets a warning in place of the first answer's `results`, and a request that wrote nothing runs afresh. A thief who has a copy of the key, and can guess an id, can have that request taken for a retry.
+
+**Attempts to break it.** None yet.

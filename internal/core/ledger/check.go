@@ -44,7 +44,7 @@ type Valid struct {
 	catalog  *schema.Catalog // of its past
 	act      *act            // nil for row changes and merges
 	version  *schema.Version // for the genesis and schema changes
-	memo     []byte          // see WriteRows
+	memo     []byte          // see WriteAnswer
 	suspends bool            // see Suspends
 	awaited  bool            // a barrier was waiting for it, by a mark, when it was checked
 	local    bool            // see flagLocal

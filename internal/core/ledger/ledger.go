@@ -73,6 +73,7 @@ type Ledger struct {
 	ancestry  map[[2]Pos]bool // see precedes
 
 	keyChains keyChains
+	receipts  fetchedReceipts
 	openedAt  Pos            // the log's length when the ledger was opened
 	dropped   *LastWrite     // see RecallLastWrite
 	cutOwn    map[op.ID]bool // see Recall

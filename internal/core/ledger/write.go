@@ -17,18 +17,12 @@ import (
 // Write stages a new operation by s, in the partition that its body belongs to. It descends
 // from the history of that partition and of the root. If those have more heads than one
 // operation can name, merges go first, and so do the lists of ListsAhead. A body that is refused stages nothing.
+// It lowers the depths that row changes have seen as far as the operation needs to be valid.
 func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
-	return l.write(s, nowMs, body, nil)
+	return l.WriteAnswer(s, nowMs, body, op.Receipt{}, nil)
 }
 
-// WriteRows is Write for row changes, with a memo: bytes that are saved with the
-// operation, in this log only. Memo reads them back. It lowers the depths
-// that the changes have seen as far as the operation needs to be valid, and so does Write.
-func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, memo []byte) (Pos, error) {
-	return l.write(s, nowMs, rows, memo)
-}
-
-// Memo is what WriteRows was given for the operation at p, whose record is rec.
+// Memo is what WriteAnswer was given for the operation at p, whose record is rec.
 func (l *Ledger) Memo(p Pos, rec oplog.Record) []byte {
 	if flags(rec.Mark.Flags)&flagLocal == 0 || l.log.Entry(p).Kind != op.KindRows {
 		return nil
@@ -58,7 +52,9 @@ func (l *Ledger) LocalRows(from, to Pos) iter.Seq[Pos] {
 	}
 }
 
-func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Pos, error) {
+// WriteAnswer is Write for the last operation of a request, which carries its receipt. Row changes may also
+// have a memo: bytes that are saved with the operation, in this log only. Memo reads them back.
+func (l *Ledger) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt, memo []byte) (Pos, error) {
 	if genesis, ok := body.(op.Genesis); ok {
 		if l.log.Len() > 0 {
 			return 0, fmt.Errorf("%w: this folder already holds database %s", schema.ErrConstraint, l.DB())
@@ -84,6 +80,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 		return 0, err
 	}
 	d, parents := l.place(s.Key(), d, heads)
+	d.Receipt = receipt
 	return l.stage(s, d, parents, memo)
 }
 

@@ -147,8 +147,8 @@ func (d *decoder) tail(o *Draft) {
 	}
 	o.Time = int64(d.AtMost(limit.Time, "time"))
 	o.Uses = d.grantRefs(limit.Uses)
-	kind, lineage := d.kind()
-	o.Follows, o.Adopts = lineage.Follows, lineage.Adopts
+	kind, e := d.kind()
+	o.Follows, o.Adopts, o.Receipt = e.lineage.Follows, e.lineage.Adopts, e.receipt
 	if o.Adopts && o.Seq == 1 {
 		d.Failf("an operation with no prev adopts none")
 	}

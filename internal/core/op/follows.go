@@ -27,43 +27,56 @@ type Lineage struct {
 const (
 	hasTrace   = 0x80 // a trace comes next
 	adoptsPrev = 0x40 // see Draft.Adopts
+	hasReceipt = 0x20 // a receipt comes next, after any trace
 )
+
+// extras is what may come with an operation's kind.
+type extras struct {
+	lineage Lineage
+	receipt Receipt
+}
 
 func (d *Draft) appendKind(b []byte) []byte {
 	kind := byte(d.Body.Kind())
 	if d.Adopts {
 		kind |= adoptsPrev
 	}
-	if d.Follows == (Trace{}) {
-		return append(b, kind)
+	var after []byte
+	if d.Follows != (Trace{}) {
+		kind, after = kind|hasTrace, append(after, d.Follows[:]...)
 	}
-	return append(append(b, kind|hasTrace), d.Follows[:]...)
+	if d.Receipt != (Receipt{}) {
+		kind, after = kind|hasReceipt, d.Receipt.appendTo(after)
+	}
+	return append(append(b, kind), after...)
 }
 
-// kind reads an operation's kind, and the lineage that comes with it.
-func (d *decoder) kind() (kind Kind, lineage Lineage) {
+// kind reads an operation's kind, and what comes with it.
+func (d *decoder) kind() (kind Kind, e extras) {
 	b := d.Byte()
-	kind = Kind(b &^ (hasTrace | adoptsPrev))
-	lineage.Adopts = b&adoptsPrev != 0
-	if b&hasTrace == 0 {
-		return kind, lineage
+	kind = Kind(b &^ (hasTrace | adoptsPrev | hasReceipt))
+	e.lineage.Adopts = b&adoptsPrev != 0
+	if b&hasTrace != 0 {
+		d.Fill(e.lineage.Follows[:])
+		if e.lineage.Follows == (Trace{}) || kind == KindGenesis || kind == KindProof {
+			d.Failf("a trace is not zero, and neither the genesis nor a proof has one")
+		}
 	}
-	d.Fill(lineage.Follows[:])
-	if lineage.Follows == (Trace{}) || kind == KindGenesis || kind == KindProof {
-		d.Failf("a trace is not zero, and neither the genesis nor a proof has one")
+	if b&hasReceipt != 0 {
+		e.receipt = d.receipt(kind)
 	}
-	return kind, lineage
+	return kind, e
 }
 
 // ReadOpening is the Time and the Lineage in the Rest of an operation that is known to be well formed.
 func ReadOpening(seq uint32, rest []byte) (time int64, lineage Lineage, err error) {
 	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
-	time, _, lineage = d.opening(seq)
-	return time, lineage, d.Err()
+	time, _, e := d.opening(seq)
+	return time, e.lineage, d.Err()
 }
 
 // opening reads a Rest up to its body, and passes over what names parents.
-func (d *decoder) opening(seq uint32) (time int64, kind Kind, lineage Lineage) {
+func (d *decoder) opening(seq uint32) (time int64, kind Kind, e extras) {
 	if seq > 1 {
 		d.parent()
 	}
@@ -71,6 +84,6 @@ func (d *decoder) opening(seq uint32) (time int64, kind Kind, lineage Lineage) {
 	for range 2 * d.Count(limit.Uses, 2, "the number of grants named") {
 		d.Uvarint()
 	}
-	kind, lineage = d.kind()
-	return time, kind, lineage
+	kind, e = d.kind()
+	return time, kind, e
 }

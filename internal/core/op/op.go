@@ -111,8 +111,9 @@ type Draft struct {
 	Uses    []GrantRef
 	Follows Trace // its author's last operation, if that is in another partition
 	// Adopts says that its author's device had no record of having written Prev.
-	Adopts bool
-	Body   Body
+	Adopts  bool
+	Receipt Receipt // of the request that it completes, if that had an id
+	Body    Body
 }
 
 // An Op is a well-formed operation whose signatures have not been checked.

@@ -138,6 +138,8 @@ func goodSamples() []sample {
 	traced.Follows = early.Trace()
 	adopting := draft(Merge{})
 	adopting.Adopts = true
+	receipted := traced
+	receipted.Receipt = Receipt{alice.TagOf("once"), 300}
 	return []sample{
 		{"a genesis", genesis.Op().Encode()},
 		{"the same genesis with two co-signatures", must(bob.Cosign(must(carol.Cosign(genesis)))).Op().Encode()},
@@ -160,6 +162,7 @@ func goodSamples() []sample {
 		{"a proof with four forks of two", proof(slices.Concat(forks(1, 2), forks(2, 2), forks(3, 2), forks(4, 2))...).Encode()},
 		{"a delete with two anchors", signed(anchored).Encode()},
 		{"a merge that adopts its prev", must(alice.Sign(adopting)).Op().Encode()},
+		{"row changes with a trace and a receipt", must(alice.Sign(receipted)).Op().Encode()},
 	}
 }
 
@@ -260,6 +263,7 @@ func malformedSamples() []sample {
 		{"the partition *", byHand{partition: "\x01*"}},
 		{"a partition that is not UTF-8", byHand{partition: "\x01\xff"}},
 		{"a partition of 129 bytes", byHand{partition: "\x81\x01" + strings.Repeat("p", 129)}},
+		{"a receipt of zeros", byHand{body: "\x20" + strings.Repeat("\x00", 9)}},
 		{"a trace of zeros", byHand{body: "\x80" + strings.Repeat("\x00", 16)}},
 		{"depth 0", byHand{depth: "\x00"}},
 		{"a header with another prev than the rest", byHand{prevID: raw(early)}},

@@ -282,7 +282,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 			return Result{}, err
 		}
 	}
-	staged, err := r.stageAll(now, plan)
+	staged, err := r.stageAll(now, plan, a.RequestID)
 	if err != nil {
 		return Result{}, err
 	}
@@ -324,9 +324,14 @@ func (r *Replica) postponePolicy(proposal op.Verified) error {
 	return nil
 }
 
-func (r *Replica) stageAll(now time.Time, p plan) (staged []Pos, err error) {
-	for _, body := range p.inOrder(r.Ledger.Catalog().Names) {
-		at, err := r.Ledger.Write(r.Signer, millis(now), body)
+func (r *Replica) stageAll(now time.Time, p plan, requestID string) (staged []Pos, err error) {
+	bodies := p.inOrder(r.Ledger.Catalog().Names)
+	for i, body := range bodies {
+		var receipt op.Receipt
+		if i == len(bodies)-1 {
+			receipt = r.receiptFor(requestID, isAction|int64(len(bodies)))
+		}
+		at, err := r.Ledger.WriteAnswer(r.Signer, millis(now), body, receipt, nil)
 		if err != nil {
 			r.Ledger.Abort()
 			return nil, err
@@ -343,7 +348,7 @@ func (r *Replica) Try(now time.Time, a Action) error {
 		return err
 	}
 	defer r.Ledger.Abort()
-	_, err = r.stageAll(now, plan)
+	_, err = r.stageAll(now, plan, "")
 	return err
 }
 
@@ -409,7 +414,7 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	_, err = r.stageAll(now, plan)
+	_, err = r.stageAll(now, plan, "")
 	r.Ledger.Abort()
 	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
 		return Effect{}, err

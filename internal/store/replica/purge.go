@@ -32,7 +32,7 @@ func (r *Replica) stagePurge(now time.Time, next *schema.Catalog) error {
 		}
 		for _, edits := range byPartition {
 			for chunk := range slices.Chunk(edits, purgedRows) {
-				if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: chunk, Catalog: current}); err != nil {
+				if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: chunk, Catalog: current}, op.Receipt{}); err != nil {
 					r.Ledger.Abort()
 					return err
 				}

@@ -50,6 +50,9 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 		a, ok = r.answers[i], true
 	}
 	if !ok || !r.stands(a) {
+		a, ok = r.answerInReceipt(requestID)
+	}
+	if !ok {
 		return Result{}, false
 	}
 	result := a.result()
@@ -59,6 +62,25 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 		result.Results = r.resultsOf(a)
 	}
 	return result, true
+}
+
+const restoredWarning = "this request was saved before the device was restored, and the results and warnings of its first answer are no longer known"
+
+// answerInReceipt is what an operation that has been fetched says of a request to an earlier folder.
+func (r *Replica) answerInReceipt(requestID string) (a answer, found bool) {
+	p, receipt := r.Ledger.FetchedReceipt(r.Signer.Key(), r.Signer.TagOf(requestID))
+	if p == 0 {
+		return a, false
+	}
+	return answer{witness: r.Log.ID(p), wrote: true, rowsAffected: receipt.Outcome, warning: restoredWarning}, true
+}
+
+// receiptFor is the receipt in the last operation of a request, whose answer will have that rowsAffected.
+func (r *Replica) receiptFor(requestID string, rowsAffected int64) op.Receipt {
+	if requestID == "" {
+		return op.Receipt{}
+	}
+	return op.Receipt{Request: r.Signer.TagOf(requestID), Outcome: uint32(rowsAffected)}
 }
 
 // isAction is set in the rowsAffected of an action's answer, whose other bits then count its operations.
@@ -247,11 +269,15 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		}
 	}
 	var last Pos
-	for _, step := range steps {
+	for i, step := range steps {
+		var receipt op.Receipt
+		if i == len(steps)-1 {
+			receipt = r.receiptFor(requestID, d.outcome())
+		}
 		if step.Schema != "" {
-			last, err = r.Ledger.Write(r.Signer, millis(now), op.Schema{Text: step.Schema})
+			last, err = r.Ledger.WriteAnswer(r.Signer, millis(now), op.Schema{Text: step.Schema}, receipt, nil)
 		} else {
-			last, err = r.stageRows(now, d.Position(), step)
+			last, err = r.stageRows(now, d.Position(), step, receipt)
 		}
 		if err != nil {
 			r.Ledger.Abort() // such a transaction shares no commit
@@ -287,7 +313,7 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 	if stamped.RestsOnStaged { // This is its only step, so what is staged is another transaction's.
 		return Result{}, ErrNeedsNextGroup
 	}
-	if a.inLog, err = r.stageStamped(now, stamped, memo); err != nil {
+	if a.inLog, err = r.stageStamped(now, stamped, r.receiptFor(requestID, d.outcome()), memo); err != nil {
 		return Result{}, err
 	}
 	a.witness = r.Log.ID(a.inLog)
@@ -298,12 +324,12 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 	return a.result(), nil
 }
 
-func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step) (Pos, error) {
+func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
 	stamped, err := r.stamp(now, basis, step)
 	if err != nil {
 		return 0, err
 	}
-	return r.stageStamped(now, stamped, nil)
+	return r.stageStamped(now, stamped, receipt, nil)
 }
 
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
@@ -312,8 +338,8 @@ func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Sta
 	})
 }
 
-func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, memo []byte) (Pos, error) {
-	p, err := r.Ledger.WriteRows(r.Signer, millis(now), stamped.Rows, memo)
+func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, receipt op.Receipt, memo []byte) (Pos, error) {
+	p, err := r.Ledger.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt, memo)
 	if err == nil {
 		stamped.Keep(r.Log.Entry(p).Depth)
 	}
