@@ -11,7 +11,6 @@ import (
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
-	"github.com/libp2p/go-libp2p/p2p/security/noise"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -24,6 +23,8 @@ const (
 	readBufferBytes = 4 << 10
 	// inlineBytes is the largest frame that Send writes on its caller's goroutine.
 	inlineBytes = 16 << 10
+	// batchBytes is the most of a queue that is written to a socket at once.
+	batchBytes = 48 * muxed.RecordBytes
 	// longQueueBytes is the queue whose emptying the handler hears of.
 	longQueueBytes = 8 << 10
 	// lingerTime is how long a closing link tries to deliver what is queued.
@@ -79,9 +80,8 @@ type Link struct {
 	exchangeState
 
 	// The tick owns these.
-	ticks          int
-	receivedAtTick uint64 // by the socket
-	outAtRestart   uint64
+	ticks        int
+	outAtRestart uint64
 
 	// Hold and Collect own these.
 	held     bool
@@ -234,23 +234,23 @@ func (l *Link) write() {
 	}
 }
 
-// writeBatch packs messages into writes that each make one Noise record.
+// writeBatch packs messages into few writes.
 func (l *Link) writeBatch(batch []message) error {
 	const header = 8
-	record := noise.MaxPlaintextLength
+	size := batchBytes
 	if l.pipe.socket == nil {
-		record = muxed.RecordBytes
+		size = muxed.RecordBytes
 	}
-	whole := pool.Get(record)
+	whole := pool.Get(size)
 	defer pool.Put(whole)
 	buf, payload := whole[:0], 0
 	for i, m := range batch {
 		batch[i] = message{}
 		buf = m.appendHeader(buf)
 		for rest, more := m.body, true; more; more = len(rest) > 0 {
-			n := min(len(rest), record-len(buf))
+			n := min(len(rest), size-len(buf))
 			buf, rest, payload = append(buf, rest[:n]...), rest[n:], payload+n
-			if len(buf) < record-header && i < len(batch)-1 {
+			if len(buf) < size-header && i < len(batch)-1 {
 				break
 			}
 			if err := l.pipe.writeAll(buf); err != nil {
@@ -328,7 +328,8 @@ func (l *Link) read() error {
 }
 
 // linkReader counts bytes as they come, so that a long frame on a slow path
-// is not taken for silence.
+// is not taken for silence. Only those that Noise has authenticated count: after a
+// record's length has been spoilt, the socket goes on receiving and nothing is heard.
 type linkReader struct{ l *Link }
 
 func (r linkReader) Read(b []byte) (int, error) {
@@ -341,22 +342,10 @@ func (r linkReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// noteReceived reports whether the link's own socket has been read from since the last tick.
-// Noise hands over only whole records, and on a slow path one takes longer than a link may be silent.
-func (l *Link) noteReceived() bool {
-	if l.pipe.socket == nil {
-		return false
-	}
-	before := l.receivedAtTick
-	l.receivedAtTick = l.pipe.socket.Received()
-	return l.receivedAtTick != before
-}
-
 // tick keeps the heartbeat. A beat is data, so TCP retries it and gives up on
 // it like any other, and a peer that has forgotten the link answers with a reset.
 func (l *Link) tick() {
-	hasReceived := l.noteReceived()
-	if hasReceived || l.handling.Load() {
+	if l.handling.Load() {
 		l.unheard.Store(0)
 	}
 	if l.unheard.Add(1) >= silentTicks {

@@ -57,8 +57,8 @@ func newValve(t *testing.T, target string) *valve {
 	return v
 }
 
-// The path carries one segment a tick, so one Noise record takes several times the silence that is allowed.
-func TestALinkThatDeliversPartOfARecordIsNotSilent(t *testing.T) {
+// The path carries one segment a tick, so the frame takes many times the silence that is allowed.
+func TestALinkThatDeliversASegmentATickIsNotSilent(t *testing.T) {
 	a := start(t, Config{})
 	v := newValve(t, a.Addrs()[0])
 	b := start(t, Config{Peers: []string{v.addr}})
@@ -66,9 +66,9 @@ func TestALinkThatDeliversPartOfARecordIsNotSilent(t *testing.T) {
 	v.isShut.Store(true)
 	far.Send(randomBytes(100_000))
 	for range 3 * silentTicks {
-		before := l.pipe.socket.Received()
+		before := l.in.Load()
 		v.turns <- struct{}{}
-		eventually(t, "a segment's arrival", func() bool { return l.pipe.socket.Received() > before })
+		eventually(t, "a segment's arrival", func() bool { return l.in.Load() > before })
 		l.tick()
 		if l.Err() != nil {
 			t.Fatalf("the link ended with %v", l.Err())
@@ -92,5 +92,28 @@ func TestAMultiplexedLinkIsHeardAfterAFewSegments(t *testing.T) {
 	s.SetReadDeadline(time.Now().Add(patience / 2))
 	if _, err := io.ReadFull(s, make([]byte, 2*segmentBytes)); err != nil {
 		t.Fatalf("the frame's beginning did not come: %v", err)
+	}
+}
+
+// The path loses the end of one record and then works again, so all that follows is taken for more of that record.
+func TestALinkThatHasLostPartOfARecordEnds(t *testing.T) {
+	for _, frame := range [][]byte{nil, randomBytes(2 * segmentBytes)} {
+		a := start(t, Config{})
+		b := start(t, Config{Peers: []string{proxy(t, a.Addrs()[0])}})
+		far, l := a.await(b.key), b.await(a.key)
+		beginning := []byte{0xff, 0xff} // A Noise record begins with its length.
+		if _, err := far.pipe.socket.TCPConn.Write(beginning); err != nil {
+			t.Fatal(err)
+		}
+		const ticks = 2 * silentTicks
+		for range ticks {
+			far.sendNote(nil)
+			far.Send(frame)
+			time.Sleep(20 * time.Millisecond) // The link cannot tell that these have come.
+			l.tick()
+		}
+		if l.Err() == nil {
+			t.Errorf("with frames of %d bytes, the link is open and has delivered nothing for %v", len(frame), ticks*tickTime)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -52,6 +53,23 @@ func (p *pipe) Read(b []byte) (int, error) {
 	p.unread = p.unread[n:]
 	if len(p.unread) == 0 {
 		p.unread = nil
+	}
+	return n, nil
+}
+
+// Write makes Noise records that each fit in a TCP segment. The peer hears nothing of a record until all
+// of it has come, and on a slow path a long one would take more time than a link may be silent.
+func (p *pipe) Write(b []byte) (n int, err error) {
+	if p.socket != nil && len(b) > muxed.RecordBytes {
+		p.socket.Cork()
+		defer p.socket.Uncork()
+	}
+	for record := range slices.Chunk(b, muxed.RecordBytes) {
+		written, err := p.ReadWriter.Write(record)
+		n += written
+		if err != nil {
+			return n, err
+		}
 	}
 	return n, nil
 }

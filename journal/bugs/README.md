@@ -52,7 +52,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
-- [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
@@ -526,6 +525,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-reader-breaks-link](slow-reader-breaks-link.md): a link to a peer that read slowly broke every 15 s, so that a large write never crossed
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
+- [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing †
 - [sqlite-export-converts-any](sqlite-export-converts-any.md): `export --sqlite` turned text in a STRICT table's ANY column into numbers
 - [sqlite-export-omits-groups](sqlite-export-omits-groups.md): `export --sqlite` left out whole groups, and said nothing
 - [sqlite-export-under-old-wal](sqlite-export-under-old-wal.md): `export --sqlite` over an earlier report left its `-wal`, so SQLite read the old rows

@@ -8,10 +8,10 @@
 
 **Cause.** The heartbeat counted bytes above Noise, which hands over nothing until a whole record of up to 64 KB has come.
 
-**Fix.** A link that has a socket to itself counts the bytes read from that. A multiplexed link writes records that fit in one TCP segment, and a relay passes them on in pieces of that size, since the far end cannot see a record that is still on its way to the relay. The multiplexer's own limit on a blocked write is five minutes instead of ten seconds.
+**Fix.** Every link writes records that fit in one TCP segment, and a relay passes them on in pieces of that size, since the far end cannot see a record that is still on its way to the relay. The multiplexer's own limit on a blocked write is five minutes instead of ten seconds.
 
-**Test.** `TestALinkThatDeliversPartOfARecordIsNotSilent` and `TestAMultiplexedLinkIsHeardAfterAFewSegments` in internal/transport. Without the fix they fail with "the peer has gone silent" and "the frame's beginning did not come". No test has a slow path through a relay.
+**Test.** `TestALinkThatDeliversASegmentATickIsNotSilent` and `TestAMultiplexedLinkIsHeardAfterAFewSegments` in internal/transport. Without the fix they fail with a wait for "a segment's arrival" and "the frame's beginning did not come". No test has a slow path through a relay.
 
 **Cost.** Relayed and hole-punched links make a write for each 1,280 bytes, so they take more processor time, and about 2% more bytes for each layer of encryption. Their throughput was not measured.
 
-**Attempts to break it.** A tester sent 100 KB over a direct link of 2,600 bytes a second in 41 s, and through a relay between two NATs at 21 kbit/s in 70 s, where it had not crossed in 130 s before. At 12 kbit/s, 60 KB crossed the relay behind a queue of 4 s, but not behind one of 20 s, in one run whose cause was not traced. A fast relayed link carried 24 MB in 1.6 s, against 1.5, and caught up within a second after its reader had been stopped for 40 s. But the fix caused [spoilt-length-deafens-link](spoilt-length-deafens-link.md).
+**Attempts to break it.** A tester sent 100 KB over a direct link of 2,600 bytes a second in 41 s, and through a relay between two NATs at 21 kbit/s in 70 s, where it had not crossed in 130 s before. At 12 kbit/s, 60 KB crossed the relay behind a queue of 4 s, but not behind one of 20 s, in one run whose cause was not traced. A fast relayed link carried 24 MB in 1.6 s, against 1.5, and caught up within a second after its reader had been stopped for 40 s. But the fix's first form, in which a plain connection counted the bytes read from its socket, caused [spoilt-length-deafens-link](spoilt-length-deafens-link.md).

@@ -15,9 +15,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// RecordBytes is the most that should be written to a stream at once. Each write becomes a Noise
+// RecordBytes is the most that should be written to a link at once. Each write becomes a Noise
 // record, of which neither a relay nor the far end sees anything until all of it has come. This fits
-// in one TCP segment, so a stream is heard on any path on which TCP makes progress.
+// in one TCP segment, so a link is heard on any path on which TCP makes progress.
 const RecordBytes = 1280
 
 // writeTime is how long a write may wait for room in the socket. It is generous, since TCP

@@ -1,8 +1,9 @@
 package sock
 
 import (
+	"bytes"
 	"net"
-	"sync/atomic"
+	"sync"
 	"syscall"
 )
 
@@ -13,11 +14,13 @@ type Conn struct {
 	raw syscall.RawConn
 	direct
 
-	received atomic.Uint64
-
 	eager   bool
-	backlog []byte // accepted by Write, not yet by the kernel
+	backlog []byte        // accepted by Write, not yet by the kernel
+	corked  *bytes.Buffer // what has been written since Cork, or nil
 }
+
+// corks has the buffers of corked connections, so that an idle connection keeps none.
+var corks = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func newConn(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
@@ -30,14 +33,7 @@ func newConn(tcp *net.TCPConn) (*Conn, error) {
 	return c, nil
 }
 
-func (c *Conn) Read(b []byte) (int, error) {
-	n, err := c.read(b)
-	c.received.Add(uint64(n))
-	return n, err
-}
-
-// Received is the number of bytes that have been read. It is safe on any goroutine.
-func (c *Conn) Received() uint64 { return c.received.Load() }
+func (c *Conn) Read(b []byte) (int, error) { return c.read(b) }
 
 // Unblock makes every later Write return at once, keeping what the kernel has
 // no room for until Flush. This sits below the encryption, which cannot take
@@ -48,12 +44,31 @@ func (c *Conn) Write(b []byte) (int, error) {
 	if !c.eager {
 		return c.TCPConn.Write(b)
 	}
+	if c.corked != nil {
+		return c.corked.Write(b)
+	}
+	c.send(b)
+	return len(b), nil
+}
+
+// send gives the kernel what it has room for, and adds the rest to the backlog.
+func (c *Conn) send(b []byte) {
 	rest := b
 	if len(c.backlog) == 0 {
 		rest = b[c.tryWrite(b):]
 	}
 	c.backlog = append(c.backlog, rest...)
-	return len(b), nil
+}
+
+// Cork gathers the writes to an unblocked connection until Uncork, so that they share a system call and segments.
+func (c *Conn) Cork() { c.corked = corks.Get().(*bytes.Buffer) }
+
+// Uncork sends what has been written since Cork.
+func (c *Conn) Uncork() {
+	c.send(c.corked.Bytes())
+	c.corked.Reset()
+	corks.Put(c.corked)
+	c.corked = nil
 }
 
 // Backlog is the number of bytes that wait for Flush.
