@@ -519,3 +519,15 @@ func TestChangesInATriggerCountsItsWriteToAView(t *testing.T) {
 	must(db.Exec(t.Context(), `INSERT INTO sales VALUES ('a')`))
 	wantRows(t, `[["a" 1]]`, must(db.Query(t.Context(), `SELECT * FROM totals`)))
 }
+
+func TestAStatementAfterAPragmaIsRefusedAndNotDropped(t *testing.T) {
+	t.Parallel()
+	db, _ := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`, `INSERT INTO t VALUES ('k')`)
+	for _, pragma := range []string{"foreign_keys = ON", "busy_timeout = 5", "defer_foreign_keys = ON"} {
+		must(db.Exec(t.Context(), "; PRAGMA "+pragma+";; -- alone"))
+		_, err := db.Exec(t.Context(), "PRAGMA "+pragma+"; INSERT INTO t VALUES ('l')")
+		wantCode(t, tidewatch.ErrSyntax, err)
+		_, err = db.Query(t.Context(), "PRAGMA "+pragma+"; SELECT 1")
+		wantCode(t, tidewatch.ErrSyntax, err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
@@ -18,9 +19,18 @@ import (
 // Call makes any call of the HTTP API, within this process, and returns its answer.
 // For example: Call("POST", "/v1/revocations", `{"key": "9c41", "dry_run": true}`).
 func (r *Replica) Call(method, path, body string) (string, error) {
+	answer, err := r.CallBytes(method, path, []byte(body))
+	if err == nil && !utf8.Valid(answer) { // The bindings would replace what is not UTF-8.
+		return "", badRequest("the answer is a file, and no text; use CallBytes")
+	}
+	return string(answer), err
+}
+
+// CallBytes is Call for a body or an answer that is a file, as those of /v1/import and /v1/export are.
+func (r *Replica) CallBytes(method, path string, body []byte) ([]byte, error) {
 	var answer bytes.Buffer
-	err := r.call(r.life, r.api, method, path, body, &answer)
-	return answer.String(), coded(err)
+	err := r.call(r.life, r.api, method, path, string(body), &answer)
+	return answer.Bytes(), coded(err)
 }
 
 // A LineListener hears a stream. Its calls come one at a time, on a background thread.

@@ -45,3 +45,28 @@ func TestCallReachesTheWholeAPI(t *testing.T) {
 		t.Errorf("the app is %q", text)
 	}
 }
+
+func TestAnExportComesAsBytesAndNeverAsText(t *testing.T) {
+	dir := t.TempDir()
+	must(mobile.Found(dir, "CREATE TABLE notes (id TEXT PRIMARY KEY);"))
+	r := must(mobile.Open(dir, &mobile.Options{Paused: true}))
+	defer r.Close()
+	if _, err := r.Call("POST", "/v1/export", ""); err == nil || !strings.Contains(err.Error(), "CallBytes") {
+		t.Errorf("an export as text: %v", err)
+	}
+	file := must(r.CallBytes("POST", "/v1/export", nil))
+	if report := string(must(r.CallBytes("POST", "/v1/import", file))); !strings.Contains(report, `"known":1`) {
+		t.Errorf("its import says %s", report)
+	}
+}
+
+func TestAWritesWarningReachesTheApp(t *testing.T) {
+	dir := t.TempDir()
+	must(mobile.Found(dir, "CREATE TABLE stock (id TEXT PRIMARY KEY, name TEXT, n COUNTER);"))
+	r := must(mobile.Open(dir, &mobile.Options{Paused: true}))
+	defer r.Close()
+	must(r.Execute("INSERT INTO stock VALUES ('a', 'cots', 4)", ""))
+	if must(r.Execute("REPLACE INTO stock VALUES ('a', 'beds', 4)", "")).Warning == "" {
+		t.Error("a count that was saved back has no warning")
+	}
+}

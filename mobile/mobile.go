@@ -187,32 +187,30 @@ func (r *Replica) Grant(key, role, scope string) (string, error) {
 	return opOf(result), coded(err)
 }
 
-// Revoke ends a device's grants, and returns the operation's id. It cancels the
+// Revoke ends a device's grants, and returns what it did. It cancels the
 // device's writes that had not reached this one by sinceMillis, a Unix time, or
 // with 0, by now. With 0 it is refused if an earlier revocation has cancelled some of the
 // device's work. Give the present time to keep that work, or call RevokeKeepingLive.
-func (r *Replica) Revoke(key string, sinceMillis int64) (string, error) {
+func (r *Replica) Revoke(key string, sinceMillis int64) (*Result, error) {
 	k, err := tidewatch.ParseKey(key)
 	if err != nil {
-		return "", coded(err)
+		return nil, coded(err)
 	}
 	revocation := tidewatch.Revocation{Key: k}
 	if sinceMillis != 0 {
 		revocation.Since = time.UnixMilli(sinceMillis)
 	}
-	result, err := r.db.Revoke(context.Background(), revocation)
-	return opOf(result), coded(err)
+	return resultOf(r.db.Revoke(context.Background(), revocation))
 }
 
 // RevokeKeepingLive is Revoke with keep_live. It keeps all the device's writes that are
 // here now, but for those that are cancelled already and that no live work builds on.
-func (r *Replica) RevokeKeepingLive(key string) (string, error) {
+func (r *Replica) RevokeKeepingLive(key string) (*Result, error) {
 	k, err := tidewatch.ParseKey(key)
 	if err != nil {
-		return "", coded(err)
+		return nil, coded(err)
 	}
-	result, err := r.db.Revoke(context.Background(), tidewatch.Revocation{Key: k, KeepLive: true})
-	return opOf(result), coded(err)
+	return resultOf(r.db.Revoke(context.Background(), tidewatch.Revocation{Key: k, KeepLive: true}))
 }
 
 func within(millis int64) (context.Context, context.CancelFunc) {

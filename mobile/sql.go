@@ -16,13 +16,15 @@ type Result struct {
 	// Op is the operation's id, or "" if no row was written.
 	Op           string
 	RowsAffected int64
+	// Warning says so if the write did less than it may seem to, and is otherwise "".
+	Warning string
 }
 
 func resultOf(r tidewatch.Result, err error) (*Result, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	return &Result{opOf(r), r.RowsAffected}, nil
+	return &Result{opOf(r), r.RowsAffected, r.Warning}, nil
 }
 
 // Execute runs one INSERT, UPDATE or DELETE. When it returns, the write is on disk.

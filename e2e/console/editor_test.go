@@ -140,3 +140,18 @@ func TestTheSQLBoxSavesARetryOnceWhateverRanInBetween(t *testing.T) {
 		t.Errorf("5 were added to 0, and the table has %s", got)
 	}
 }
+
+func TestTheEditorKeepsLineBreaksAndReadsExponents(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE halls (name TEXT PRIMARY KEY, note, cots COUNTER)`)
+	r.exec(`INSERT INTO halls VALUES ('School gym', 'gate' || char(10) || 'code', 0)`)
+	page.Open(r.link()).See("School gym")
+	page.Press("Edit")
+	page.Eval(`document.querySelector("dialog [aria-label=note]").value += "!"`)
+	page.Enter("cots", "1e3")
+	page.Press("Save")
+	page.SeeNo("Edit a row")
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT length(note), cots FROM halls`)).Rows); got != "[[10 1000]]" {
+		t.Errorf("the note's length and the count are %s", got)
+	}
+}

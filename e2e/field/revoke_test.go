@@ -133,3 +133,25 @@ func TestTheAppDoesNotOfferToKeepWorkOfAGroupThatItDoesNotFollow(t *testing.T) {
 		t.Error("the app speaks of an earlier revocation, and offers to keep work that this phone would cancel")
 	}
 }
+
+func TestTheAppSendsNoTimeThatHasBeenCleared(t *testing.T) {
+	const enterTime = `(field => {
+		Object.getOwnPropertyDescriptor(HTMLInputElement.prototype, "value").set.call(field, %s);
+		field.dispatchEvent(new Event("input", { bubbles: true }));
+	})(document.querySelector("[type=datetime-local]"))`
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	deliver(t, vera, "north", "Water")
+	w.carry(vera, w.hq)
+	phone := w.beginRevoking(b)
+	phone.Press("It was stolen")
+	phone.Press("Water: added 1")
+	phone.See("Nothing here will be undone")
+	phone.Eval(enterTime, "2020-01-01T00:00")
+	phone.See("1 change will be undone")
+	phone.Eval(enterTime, "")
+	phone.SeeNo("will be undone")
+	phone.Press("Water: added 1")
+	phone.See("Nothing here will be undone")
+}

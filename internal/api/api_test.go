@@ -90,6 +90,7 @@ func TestARefusedWriteSavesNothing(t *testing.T) {
 	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "keep_none": true, "since": "2020-01-01T00:00:00Z"}`, b.Key)
 	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "since": null, "dry_run": true}`, b.Key)
 	a.Refused("400 bad_request", "POST /v1/replacements", `{"key": %q, "since": null, "dry_run": true}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "keep_through": null, "dry_run": true}`, b.Key)
 	a.Refused("404 not_found", "DELETE /v1/revocations/"+before.At("db"), "")
 	a.Refused("404 not_found", "GET /v1/ops/"+b.Key, "")
 	if op := b.Exec(`DELETE FROM tasks`); op != "null" {

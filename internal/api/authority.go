@@ -137,8 +137,8 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 }
 
 type revocation struct {
-	Key         string `json:"key"`
-	KeepThrough opList `json:"keep_through"`
+	Key         string  `json:"key"`
+	KeepThrough cutList `json:"keep_through"`
 	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
 	// journal/authority.md.
 	KeepNone        bool    `json:"keep_none"`
@@ -160,6 +160,16 @@ func (c *cutTime) UnmarshalJSON(text []byte) error {
 	return c.given.UnmarshalJSON(text)
 }
 
+// A cutList is an opList that may not be null either, which is the "op" of a write that changed nothing.
+type cutList opList
+
+func (c *cutList) UnmarshalJSON(text []byte) error {
+	if string(text) == "null" {
+		return errors.New(`"keep_through" is null; name an operation, or leave it out`)
+	}
+	return (*opList)(c).UnmarshalJSON(text)
+}
+
 type revokeRequest struct {
 	revocation
 	actionOptions
@@ -173,7 +183,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	if err != nil {
 		return nil, err
 	}
-	through, err := s.findOps(in.KeepThrough)
+	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
 		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered,
 		KeepNone: in.KeepNone, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,

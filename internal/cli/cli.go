@@ -38,16 +38,42 @@ type globals struct {
 
 	// Both escape control characters, as anything here may have come from a liar.
 	out, notes io.Writer
-	answered   bool // JSON has been printed, so a failure must add none
+	data       io.Writer // For CSV and SQL, which programs read back. It escapes only if it goes to a terminal.
+	answered   bool      // JSON has been printed, so a failure must add none
 }
 
 // Main runs the command that the arguments name, and exits if it fails.
 func Main() {
-	g := &globals{out: terminal.Safe(os.Stdout), notes: terminal.Safe(os.Stderr)}
-	if err := rootCommand(g).Execute(); err != nil {
+	stdout := &watchedWriter{w: os.Stdout}
+	g := &globals{out: terminal.Safe(stdout), notes: terminal.Safe(os.Stderr), data: stdout}
+	if terminal.Is(os.Stdout) {
+		g.data = g.out
+	}
+	if err := cmp.Or(rootCommand(g).Execute(), stdout.failure()); err != nil {
 		g.report(err)
 		os.Exit(1)
 	}
+}
+
+// A watchedWriter remembers its first failure, so that a command whose output was lost does not end well.
+type watchedWriter struct {
+	w     io.Writer
+	first atomic.Pointer[error]
+}
+
+func (w *watchedWriter) Write(b []byte) (int, error) {
+	n, err := w.w.Write(b)
+	if err != nil {
+		w.first.CompareAndSwap(nil, &err)
+	}
+	return n, err
+}
+
+func (w *watchedWriter) failure() error {
+	if err := w.first.Load(); err != nil {
+		return fmt.Errorf("the command has done its work, but could not print the answer: %w", *err)
+	}
+	return nil
 }
 
 func rootCommand(g *globals) *cobra.Command {
@@ -121,7 +147,7 @@ func interruptible(f func(ctx context.Context, args []string) error) runFunc {
 		defer stop()
 		context.AfterFunc(ctx, stop)
 		err := f(ctx, args)
-		if err != nil && ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil && !errors.Is(err, errPartlySaved) {
 			return errors.New("interrupted")
 		}
 		return err

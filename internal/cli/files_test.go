@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch"
 )
 
 // A second command begins on the same file when the first is half done, and fails.
@@ -27,5 +31,29 @@ func TestTheErrorOfAFailedCommandIsNotTakenForHoldings(t *testing.T) {
 	os.WriteFile(path, []byte(`{"error": {"code": "not_found"}}`), 0o600)
 	if _, err := readHoldings(path); err == nil {
 		t.Error("it is taken, and the export would have every group")
+	}
+}
+
+func TestAnInterruptedImportSaysThatRowsMayBeSaved(t *testing.T) {
+	g := &globals{dir: t.TempDir(), wait: patience, out: io.Discard, notes: io.Discard}
+	if _, err := tidewatch.Init(g.dir, `CREATE TABLE t (id INTEGER PRIMARY KEY)`); err != nil {
+		t.Fatal(err)
+	}
+	rows, input, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	stdin := os.Stdin
+	os.Stdin = rows
+	defer func() { os.Stdin = stdin }()
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		// This is more than a pipe holds, so it returns only once the import has begun.
+		io.WriteString(input, "id\n"+strings.Repeat("1\n", 1<<20))
+		interrupt()
+		input.Close()
+	}()
+	if err := g.importCSV(ctx, csvFlags{file: standard, table: "t"}); !errors.Is(err, errPartlySaved) {
+		t.Errorf("the import ended with %v", err)
 	}
 }

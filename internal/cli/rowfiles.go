@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,10 @@ type csvFlags struct {
 	dryRun      bool
 }
 
+// errPartlySaved is for an import that has ended without the replica's own account of what it saved.
+var errPartlySaved = errors.New("the import was cut off, and the file's first rows may be saved; " +
+	"they are saved in order, so look for the last of them in the table, and carry on after its line")
+
 // shownProblems is how many bad lines are listed, without --json.
 const shownProblems = 20
 
@@ -116,7 +121,10 @@ func (g *globals) importCSV(ctx context.Context, f csvFlags) error {
 	}
 	query := url.Values{"table": {f.table}, "dry_run": {fmt.Sprint(f.dryRun)}}
 	r, err := runJob[tidewatch.CSVReport](ctx, c, terminal.NewBar("importing").Of("row"), "/v1/import/csv?"+query.Encode(), file, size)
+	_, isAnswer := errors.AsType[*tidewatch.Error](err)
 	switch {
+	case err != nil && !f.dryRun && (!isAnswer || ctx.Err() != nil):
+		return fmt.Errorf("%w: %w", errPartlySaved, cmp.Or(context.Cause(ctx), err))
 	case err != nil:
 		return err
 	case r.Failed > 0:

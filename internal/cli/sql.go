@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,7 +17,7 @@ import (
 const historyFile = "sql-history"
 
 func sqlCommand(g *globals) *cobra.Command {
-	s := &shell.Shell{Attach: g.attach, Warn: g.warnOfSelf, Format: shell.Table, Out: g.out, Notes: g.notes, Data: os.Stdout}
+	s := &shell.Shell{Attach: g.attach, Warn: g.warnOfSelf, Format: shell.Table, Out: g.out, Notes: g.notes, Data: g.data}
 	cmd := &cobra.Command{
 		Use:   "sql [STATEMENT]",
 		Short: "Run SQL, or start a shell",
@@ -35,9 +36,6 @@ at its first failure. A sole founder may also CREATE, ALTER and DROP; migrate ta
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if g.json {
 				s.Format = shell.JSON
-			}
-			if terminal.Is(os.Stdout) {
-				s.Data = g.out
 			}
 			// A signal kills a script or a shell outright, as either may be waiting
 			// for input. What was reported as saved is on disk.
@@ -78,7 +76,7 @@ func schemaCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return g.showf(client.Object{"schema": text}, "%s", text)
+			return g.show(client.Object{"schema": text}, func() { fmt.Fprint(g.data, text) })
 		}),
 	}
 }

@@ -136,9 +136,8 @@ func (n *Node) writeQuickly(w *write) (replica.Result, error) {
 	defer n.writeLock.release(shared)
 	n.writes.push(w)
 	n.await(w)
-	if w.err == nil {
-		n.shown.reach(n.life, w.seen) // see save
-	}
+	// A refusal waits too, since it may rest on an earlier write of its group. See save.
+	n.shown.reach(n.life, w.seen)
 	return w.result, w.err
 }
 
@@ -195,6 +194,9 @@ func (g group) finish(err error) {
 		lost = err != nil && (lost || w.err == nil)
 		if lost {
 			w.result, w.err = replica.Result{}, err
+		}
+		if err != nil {
+			w.seen = 0 // What was staged will never show.
 		}
 		close(w.done)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -71,5 +72,27 @@ func TestARowEnteredAgainBesideACascadeIsWholeOnceThatIsCancelled(t *testing.T) 
 				t.Errorf("once the cascade is cancelled, the count and the notes are %s", got)
 			}
 		})
+	}
+}
+
+func TestTheRowThatAWriteWasRefusedForShowsAtOnce(t *testing.T) {
+	h := foundHost(t)
+	h.writes.leastTime = time.Minute
+	for round := range 30 {
+		insert := fmt.Sprintf(`INSERT INTO notes VALUES ('%d', NULL)`, round)
+		shownAtAnswer := make(chan replica.Pos)
+		h.saveMu.Lock()
+		h.projector.generation++ // This leaves the next save to be shown in the background, as a large one is.
+		for i := range 2 {
+			go func() {
+				h.noteOnce("", insert)
+				shownAtAnswer <- h.shown.position()
+			}()
+			h.eventually("the write is queued", func() bool { return h.writes.len() == i+1 })
+		}
+		h.saveMu.Unlock()
+		if first, second := <-shownAtAnswer, <-shownAtAnswer; first != second {
+			t.Fatalf("of two inserts of one key, one was answered at position %d, and the other at %d", first, second)
+		}
 	}
 }

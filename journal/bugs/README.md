@@ -285,6 +285,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again †
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it †
+- [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form †
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
 - [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called
@@ -302,6 +303,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount
 - [command-writes-on-cut-log](command-writes-on-cut-log.md): without serve, commands answered from a log that was known to be cut, and forked the key
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
+- [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3 †
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
@@ -353,6 +355,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
 - [failed-fsync-answered-503](failed-fsync-answered-503.md): when the disk went away, a write was told that nothing was saved, and was there after the restart
 - [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md): a key whose grant was never saved read the database while the failing fsync lasted
+- [failed-output-exits-well](failed-output-exits-well.md): a command whose output could not be written exited with 0 †
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore
@@ -379,6 +382,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
+- [interrupted-csv-hides-saved-rows](interrupted-csv-hides-saved-rows.md): an interrupted CSV import did not say that it had saved rows †
 - [invalid-date-keeps-thiefs-work](invalid-date-keeps-thiefs-work.md): an invalid `Date` was sent as null
 - [invite-dials-peers](invite-dials-peers.md): `invite` and `replace` dialled the added peers though `serve` was not running
 - [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md): the default cut cancelled all of a leaver's work in a group that the revoker had dropped, with only a warning
@@ -414,6 +418,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
+- [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed †
 - [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked †
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows †
@@ -427,6 +432,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
+- [null-keep-through-keeps-thief](null-keep-through-keeps-thief.md): `"keep_through": null` kept all of a thief's work †
 - [null-since-keeps-thiefs-work](null-since-keeps-thiefs-work.md): `"since": null` in a revocation was taken for the default cut †
 - [offer-tells-of-unread-groups](offer-tells-of-unread-groups.md): a peer could learn whether a replica held an operation that it might not read
 - [offline-command-forgets-drop](offline-command-forgets-drop.md): after a drop, a command without serve took the group for followed and empty, and hid or cancelled its rows everywhere
@@ -445,6 +451,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars
+- [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success †
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own
@@ -459,6 +466,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
+- [refusal-precedes-its-cause](refusal-precedes-its-cause.md): a client was told that a key was taken, and its next read had no such row †
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
@@ -509,6 +517,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
 - [saved-back-count-goes-zero](saved-back-count-goes-zero.md): a row that is saved back by REPLACE loses its count if another device has replaced its parent
+- [schema-command-changes-literals](schema-command-changes-literals.md): what `tidewatch schema` printed into a file had other literals than the schema †
 - [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert
 - [scrub-starts-afresh](scrub-starts-afresh.md): a device that ran only briefly never checked the later part of a long log
 - [second-drop-forgets-heads](second-drop-forgets-heads.md): a second drop forgot the heads that the first had recorded, and a migration cancelled settled rows

@@ -31,7 +31,7 @@ type Shell struct {
 	// Warn is called after the first write, to say what a writer should know.
 	Warn       func(context.Context, *client.Client)
 	Out, Notes io.Writer // both escape what they are given
-	Data       io.Writer // for CSV, which is escaped only if it goes to a terminal
+	Data       io.Writer // for CSV and the schema, which are escaped only if they go to a terminal
 
 	replica *client.Client
 	pending string // a statement that has yet to end
@@ -230,7 +230,7 @@ func (s *Shell) printSchema(ctx context.Context) error {
 	}
 	text, err := s.replica.Schema(ctx)
 	if err == nil {
-		_, err = io.WriteString(s.Out, text)
+		_, err = io.WriteString(s.Data, text)
 	}
 	return err
 }

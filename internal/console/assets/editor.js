@@ -17,7 +17,8 @@ function typed(column, old, text) {
 /** A control's edit() is undefined if it was left alone, or else the SQL for the new value and its parameter. */
 function plainControl(column, old, adding) {
   const isBlob = old?.blob !== undefined || column.type === "BLOB";
-  const input = h(column.type === "TEXT" && !adding ? "textarea" : "input", {
+  const mayHaveLines = column.type === "TEXT" || typeof old === "string" && /[\r\n]/.test(old); // An input would strip their breaks.
+  const input = h(mayHaveLines && !adding ? "textarea" : "input", {
     rows: 1, "aria-label": column.name, disabled: isBlob, spellcheck: "false",
     placeholder: isBlob ? "a blob, which only SQL can set" : adding && "its default",
   });
@@ -39,7 +40,8 @@ function counterControl(column, old) {
   const amount = h("input", { type: "number", step: 1, "aria-label": column.name });
   return {
     element: h("div.control", how, amount),
-    edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(? AS INTEGER)`, amount.value] : undefined,
+    // The field takes 1e3 too, which a cast straight from text to an integer would read as 1.
+    edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(CAST(? AS NUMERIC) AS INTEGER)`, amount.value] : undefined,
   };
 }
 

@@ -162,6 +162,22 @@ func parsePragma(sql string) (p pragma) {
 	return p
 }
 
+// checkAlone refuses a pragma that further statements follow. Most pragmas never reach SQLite, which would notice those.
+func checkAlone(sql string) error {
+	hasBegun, hasEnded := false, false
+	for t := range tokens(sql) {
+		switch {
+		case t.is(";"):
+			hasEnded = hasBegun
+		case hasEnded:
+			return errManyStatements
+		default:
+			hasBegun = true
+		}
+	}
+	return nil
+}
+
 func (p pragma) isOn() bool  { return slices.Contains([]string{"1", "on", "true", "yes"}, p.argument) }
 func (p pragma) isOff() bool { return slices.Contains([]string{"0", "off", "false", "no"}, p.argument) }
 
@@ -169,6 +185,9 @@ func (p pragma) isOff() bool { return slices.Contains([]string{"0", "off", "fals
 func (b *Box) describeSchema(ctx context.Context, v Version, st Statement, result *Result) error {
 	*result = emptyResult(st)
 	if KindOf(st.SQL) == Pragma {
+		if err := checkAlone(st.SQL); err != nil {
+			return err
+		}
 		p := parsePragma(st.SQL)
 		isFixed := slices.Contains(fixedPragmas, p.name)
 		switch {

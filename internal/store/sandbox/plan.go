@@ -12,6 +12,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
+var errManyStatements = fmt.Errorf("%w: send one statement at a time", ErrSyntax)
+
 // A plan is a prepared statement, and what is known about it.
 type plan struct {
 	stmt   *sqlite3.Stmt // nil for a write to a full-text index, which keeps itself
@@ -98,7 +100,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 	case stmt == nil:
 		err = fmt.Errorf("%w: there is no statement", ErrSyntax)
 	case firstToken(tail).text != "":
-		err = fmt.Errorf("%w: send one statement at a time", ErrSyntax)
+		err = errManyStatements
 	case !c.isOutline:
 		err = c.checkNames(sql)
 	case p.kind == Read:

@@ -87,7 +87,7 @@ export function Revoke({ person }: { person: Person }) {
     await db.revoke(revocation);
     setDone({});
   }
-  function chooseAfresh(cut: Cut) {
+  function chooseAfresh(cut?: Cut) {
     setRefused(undefined);
     setCut(cut);
   }
@@ -132,11 +132,21 @@ function useRecent(person: Person) {
   });
 }
 
-function ChooseCut({ person, undone, onChoose }: { person: Person; undone: string[]; onChoose(cut: Cut): void }) {
+function ChooseCut({ person, undone, onChoose }: { person: Person; undone: string[]; onChoose(cut?: Cut): void }) {
   const recent = useRecent(person);
-  const choice = (label: string, cut: () => Cut, note?: string, struck?: boolean) => (
+  // The form shows either a ticked choice or a time, and that is the cut which is sent.
+  const [{ ticked, time = "" }, setShown] = useState<{ ticked?: string; time?: string }>({});
+  function tick(id: string, cut: Cut) {
+    setShown({ ticked: id });
+    onChoose(cut);
+  }
+  function enter(time: string) {
+    setShown({ time });
+    onChoose(time ? { since: new Date(time) } : undefined);
+  }
+  const choice = (id: string, label: string, cut: Cut, note?: string, struck?: boolean) => (
     <label className="row">
-      <input type="radio" name="cut" aria-label={label} onChange={() => onChoose(cut())} />
+      <input type="radio" name="cut" aria-label={label} checked={ticked === id} onChange={() => tick(id, cut)} />
       <span className="grow">{struck ? <s>{label}</s> : label}{note && <small>{note}</small>}</span>
     </label>
   );
@@ -144,10 +154,10 @@ function ChooseCut({ person, undone, onChoose }: { person: Person; undone: strin
     <>
       <h3>Pick the last change that was really theirs</h3>
       <ul className="list">
-        {recent.map(({ op, what, note }) => <li key={op}>{choice(what, () => ({ keep_through: op }), note, undone.includes(op))}</li>)}
-        <li>{choice("None: undo everything", () => ({ keep_none: true }))}</li>
+        {recent.map(({ op, what, note }) => <li key={op}>{choice(op, what, { keep_through: op }, note, undone.includes(op))}</li>)}
+        <li>{choice("none", "None: undo everything", { keep_none: true })}</li>
       </ul>
-      <label>Or undo all that came after<input type="datetime-local" onChange={(e) => e.target.value && onChoose({ since: new Date(e.target.value) })} /></label>
+      <label>Or undo all that came after<input type="datetime-local" value={time} onChange={(e) => enter(e.target.value)} /></label>
     </>
   );
 }

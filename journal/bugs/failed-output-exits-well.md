@@ -1,0 +1,17 @@
+# failed-output-exits-well: a command whose output could not be written exited with 0
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** With standard output on a full disk, `schema`, `sql`, `invite`, `replace` and others ended well, and left an empty file.
+
+**Cause.** Errors of printing were dropped.
+
+**Fix.** Standard output remembers its first failure, and the command then exits with 1, saying that its work is done but its answer lost.
+
+**Test.** The script output.txtar, in internal/cli.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# mobile-export-is-garbled: an export through the phones' binding succeeded, and was destroyed
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** `call("POST", "/v1/export", "")` returned a string in which a third of the characters were U+FFFD, and which no import took. `execute` and `revoke` also dropped their answers' warnings.
+
+**Cause.** The bindings convert a Go string from UTF-8, and the package had no call that takes or gives bytes.
+
+**Fix.** `CallBytes` does, and `Call` refuses an answer that is no text. A `Result` has its `Warning`, and both ways to revoke return one.
+
+**Test.** `TestAnExportComesAsBytesAndNeverAsText` and `TestAWritesWarningReachesTheApp`, in mobile.
+
+**Cost.** `Revoke` and `RevokeKeepingLive` return a `Result`, and no longer a string.
+
+**Attempts to break it.** None yet.

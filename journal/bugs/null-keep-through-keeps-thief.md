@@ -1,0 +1,17 @@
+# null-keep-through-keeps-thief: `"keep_through": null` kept all of a thief's work
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** The API gives `"op": null` for a write that changed nothing. Passed on as `keep_through`, that was taken for the default cut.
+
+**Cause.** The fix of [null-since-keeps-thiefs-work](null-since-keeps-thiefs-work.md) mended only `since`.
+
+**Fix.** It is refused with `bad_request`.
+
+**Test.** A line of `TestARefusedWriteSavesNothing`, in internal/api.
+
+**Cost.** A client that sends null for a field that it means to leave out is refused.
+
+**Attempts to break it.** None yet.

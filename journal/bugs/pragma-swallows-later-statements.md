@@ -1,0 +1,17 @@
+# pragma-swallows-later-statements: what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** `PRAGMA foreign_keys = ON; INSERT ...`, sent as one statement, got 200 and inserted nothing. `SELECT 1; INSERT ...` was refused.
+
+**Cause.** Most pragmas are answered without SQLite, whose compiler is what noticed a second statement.
+
+**Fix.** Such a text is refused with "send one statement at a time", like any other.
+
+**Test.** `TestAStatementAfterAPragmaIsRefusedAndNotDropped`.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
