@@ -139,3 +139,32 @@ func TestNoGuessAtABranchDecidesWhatACutCancels(t *testing.T) {
 		})
 	}
 }
+
+// The backup lacks b, so the restored device's c has the same prev as that.
+func TestACutDoesNotSilentlyCancelWhatARestoredDeviceHadLost(t *testing.T) {
+	founder := foundHost(t)
+	owner := founder.enrol()
+	must(0, owner.Pause())
+	owner.note("a")
+	backup := owner.backup()
+	lost := owner.note("b")
+	founder.restore(owner.backup())
+
+	restored := must(owner.startOffline(disktest.New()))
+	restored.restore(backup)
+	must(0, restored.WaitReady(restored.ctx()))
+	restored.note("c")
+	last := restored.note("d")
+	founder.restore(restored.backup())
+
+	revocation := replica.Revocation{Key: owner.key, KeepThrough: []op.ID{last}}
+	_, err := founder.Do(founder.ctx(), replica.Action{Revoke: &revocation})
+	founder.wantNotes("abcd")
+	if !errors.Is(err, schema.ErrConstraint) {
+		t.Fatalf("the cut was not refused: %v", err)
+	}
+
+	revocation.KeepThrough = []op.ID{last, lost}
+	must(founder.Do(founder.ctx(), replica.Action{Revoke: &revocation}))
+	founder.wantNotes("abcd")
+}

@@ -327,11 +327,12 @@ func (p *planner) checkAdoptions(chain oplog.Author, named []Pos) {
 		if at == 0 {
 			continue
 		}
-		for adopted := l.log.Entry(at).Prev; adopted != 0; adopted = l.log.Entry(adopted).Prev {
-			if rival := rivals[l.log.Entry(adopted).Prev]; rival != 0 {
+		// The adopting operation has a rival of its own if the device had lost its latest writes.
+		for guess := at; guess != 0; guess = l.log.Entry(guess).Prev {
+			if rival := rivals[l.log.Entry(guess).Prev]; rival != 0 {
 				p.doubt(fmt.Sprintf("key %s has forked in %s, and the device that wrote %s could not tell which branch was its own, yet the cut keeps %s and cancels %s",
-					p.target.Short(), describePartition(l.log.PartitionOf(chain)), l.log.ID(at).Short(), l.log.ID(adopted).Short(), l.log.ID(rival).Short()),
-					"If the cancelled branch is the honest one, name its last operation instead, or name both to keep both")
+					p.target.Short(), describePartition(l.log.PartitionOf(chain)), l.log.ID(at).Short(), l.log.ID(guess).Short(), l.log.ID(rival).Short()),
+					"If the cancelled branch is the honest one, name its last operation instead. If both are, as when a restore lost some writes, name both")
 				return
 			}
 		}
