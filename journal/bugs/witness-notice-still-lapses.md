@@ -1,16 +1,16 @@
-# witness-notice-still-lapses: a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation, or falls with its granter
+# witness-notice-still-lapses: a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
 
-**Status:** open. It is what the fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md) leaves, and no fix caused it.
+**Status:** open. It is what the fixes of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md) and [witness-falls-with-granter](witness-falls-with-granter.md) leave, and no fix caused it.
 
-**Found by.** A tester who attacked that fix, on real processes.
+**Found by.** A tester who attacked the first of those, on real processes.
 
-**How it showed.** A device of another group has heard of a volunteer's revocation only from a coordinator, and refuses the volunteer. In two cases it then lets the volunteer read the root, against P130, and nobody is warned.
+**How it showed.** A device of another group has heard of a volunteer's revocation only from a coordinator, and refuses the volunteer. The founder retires the coordinator before that revocation has reached the founder.
+The device then lets the volunteer read the root, against P130, and nobody is warned. A later link with the founder mends that.
 
-1. The founder retires the coordinator before the volunteer's revocation has reached the founder. A later link with the founder mends that.
-2. The founder has the revocation but not the notice, and revokes the lead who had enrolled the coordinator, keeping nothing.
+**Cause.** A notice outlasts its issuer only if the revoker lists it, and a revoker lists only what its own log bears out. A suspension lists nothing, so a notice also lapses if its issuer's granter is suspended.
 
-**Cause.** A revoker works out a witness's notices only for the revocations in its own log, and only for the key that it revokes, not for those whose grants fall with that one's. The notice is not listed, and so lapses.
+**What was tried.** Only reasoned. In a second history there is no such revocation, and the coordinator is a thief who has made the notice up. The founder and the outsider hold the same in both, but for a hash that neither can open.
+P130 asks the outsider to refuse in the first, and P108 and P129 ask it to let the volunteer in in the second, as `TestARevokedThiefsNoticesFall` holds.
+To keep every notice until a follower denies it does not help: the founder is a follower, and would have to deny it in both histories or in neither.
 
-**What was tried.** Nothing was built. The second case needs the same list for the grants that fall. In the first the revoker cannot tell a true notice from a thief's.
-
-**Test.** The two in internal/core/ledger/bug_witness_notice_still_lapses_test.go, `TestBugANoticeLapsesIfItsWitnessIsRetiredByOneWhoLacksTheRevocation` and `TestBugANoticeLapsesIfItsWitnessFallsWithItsGranter`, are expected to fail.
+**Test.** `TestBugANoticeLapsesIfItsWitnessIsRetiredByOneWhoLacksTheRevocation` in internal/core/ledger/bug_witness_notice_still_lapses_test.go is expected to fail.

@@ -18,20 +18,3 @@ func TestBugANoticeLapsesIfItsWitnessIsRetiredByOneWhoLacksTheRevocation(t *test
 		t.Error("the revoked volunteer may read again")
 	}
 }
-
-// The founder has the revocation. The witness's grant falls because the founder revokes the lead who made it.
-func TestBugANoticeLapsesIfItsWitnessFallsWithItsGranter(t *testing.T) {
-	knownbug.Expect(t, "witness-notice-still-lapses")
-	o := newOutsider(t)
-	granter := o.enrol(o.founder, "granter", "lead", "north")
-	o.save(o.last())
-	witness := o.enrol(granter, "witness", "coordinator", "north")
-	o.save(o.last())
-	revocation := in("north", o.lead).Revoke(o.volunteer)
-	o.hearFrom(o.follower(t, witness, revocation))
-	wasKeptOut := !o.letsIn()
-	o.retire(t, o.follower(t, o.founder, revocation), o.founder, granter, ledger.Keep{None: true})
-	if wasKeptOut && o.letsIn() {
-		t.Error("the revoked volunteer may read again")
-	}
-}

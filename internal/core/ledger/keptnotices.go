@@ -15,13 +15,14 @@ import (
 // When the issuer of a notice is revoked, an outsider cannot tell whether the notice is true. The revoker
 // can, if it follows the group. So its revocation lists the notices that it keeps, as its cut does the
 // operations. Like cuts, the lists intersect: a notice outlasts its issuer's grant only if all that end the grant list it.
+// The list has what the notices say, and not who said it, since a revoker cannot know who has passed on what.
 //
 // Nor can an outsider follow a chain back from a mark or a cut, to tell whether the cut keeps a grant or a
 // withdrawal that it is shown. So the list also has the aliases of those operations.
 
-// counts reports whether a notice that was issued under a grant is to be believed. A suspension
+// counts reports whether a statement that was issued under a grant is to be believed. A suspension
 // has no bearing on that, since a key that is suspended in the root can still revoke in a group.
-func (ns *Notices) counts(id op.ID, g authority.Grant) bool {
+func (ns *Notices) counts(statement op.Alias, g authority.Grant) bool {
 	l := ns.ledger
 	if g.ID == authority.Founders || l.authority.WouldAllow(g.ID, schema.Root, math.MaxUint32) {
 		return true
@@ -31,9 +32,8 @@ func (ns *Notices) counts(id op.ID, g authority.Grant) bool {
 		_, isMade := l.authority.Grant(g.ID)
 		return isMade
 	}
-	alias := op.AliasOf(id)
 	omits := func(cause authority.Cause) bool {
-		_, isListed := slices.BinarySearchFunc(ns.listedBy(cause.By), alias, op.Alias.Compare)
+		_, isListed := slices.BinarySearchFunc(ns.listedBy(cause.By), statement, op.Alias.Compare)
 		return !isListed
 	}
 	return len(causes) <= mostEnds && !slices.ContainsFunc(causes, omits)
@@ -245,11 +245,33 @@ type noticeKeeper struct {
 	*Notices
 	planned lifts
 	enders  planIndex
-	ended   map[Pos]map[op.Alias]bool // the answers of endedBy so far
+
+	// These have the answers so far of the methods with like names.
+	standing   map[Pos]bool
+	ended      map[Pos]map[op.Alias]bool
+	statements map[draftName]op.Alias
+	revoked    map[authority.GrantID]revokedGrant
+}
+
+// A draftName determines the first notice that says of a revocation that it stands, or that it does not.
+type draftName struct {
+	revocation Pos
+	role       schema.RoleID // the issuer's
+	stands     bool
+}
+
+// A revokedGrant is what a notice's issuer needs to know of a grant.
+type revokedGrant struct {
+	alias op.Alias
+	role  schema.RoleID
 }
 
 func (ns *Notices) newKeeper(planned lifts) *noticeKeeper {
-	return &noticeKeeper{Notices: ns, planned: planned, enders: indexByGrant(planned), ended: map[Pos]map[op.Alias]bool{}}
+	return &noticeKeeper{
+		Notices: ns, planned: planned, enders: indexByGrant(planned),
+		standing: map[Pos]bool{}, ended: map[Pos]map[op.Alias]bool{},
+		statements: map[draftName]op.Alias{}, revoked: map[authority.GrantID]revokedGrant{},
+	}
 }
 
 // isUndone reports whether the planned revocations would cancel an operation.
@@ -260,18 +282,25 @@ func (k *noticeKeeper) isUndone(p Pos) bool {
 	})
 }
 
-// keptBy lists the true notices whose issuers' grants a revocation would end. Those that are held here come first.
-// Witnessed has the further ones that its key may have given of others' revocations, and that may not exist.
+// keptBy lists the statements of the true notices whose issuers' grants a revocation would end. Those that are held here come first.
+// Witnessed has the further ones that those issuers may have made of others' revocations.
 func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept, witnessed []op.Alias) {
-	isInRoot := func(target authority.Target) bool { return len(k.issuingAmong(target)) > 0 }
-	if !slices.ContainsFunc(barrier.revokes, isInRoot) {
+	issuers := make([]rolesByScope, len(barrier.revokes))
+	isAnyInRoot := false
+	for i, target := range barrier.revokes {
+		issuers[i] = k.issuingAmong(target)
+		isAnyInRoot = isAnyInRoot || len(issuers[i]) > 0
+	}
+	if !isAnyInRoot {
 		return nil, nil // Notices rest only on grants in the root.
 	}
 	isKept := map[op.Alias]bool{}
-	keep := func(list *[]op.Alias, id op.ID) {
-		if alias := op.AliasOf(id); !isKept[alias] {
-			isKept[alias] = true
-			*list = append(*list, alias)
+	keep := func(list *[]op.Alias, statements ...op.Alias) {
+		for _, statement := range statements {
+			if !isKept[statement] {
+				isKept[statement] = true
+				*list = append(*list, statement)
+			}
 		}
 	}
 	falls := map[authority.GrantID]bool{authority.Founders: false}
@@ -281,15 +310,18 @@ func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept, witnessed []op.Alias
 			falls[g] = barrier.ends(g) || k.ledger.wouldUndo(lifts{barrier}, g.Pos())
 		}
 		if falls[g] && k.isTrue(n) {
-			keep(&kept, n.id)
+			keep(&kept, n.statement)
 		}
 	}
-	for _, target := range barrier.revokes {
-		for _, id := range k.likelyNoticesOf(target) {
-			keep(&kept, id)
-		}
-		for _, id := range k.witnessNoticesOf(target) {
-			keep(&witnessed, id)
+	logged := slices.Sorted(maps.Values(k.logged))
+	for i, target := range barrier.revokes {
+		for _, p := range logged {
+			if len(kept) < limit.KeptNotices {
+				keep(&kept, k.ownStatements(p, target.Key, issuers[i])...)
+			}
+			if len(witnessed) < limit.KeptNotices {
+				keep(&witnessed, k.witnessStatements(p, issuers[i])...)
+			}
 		}
 	}
 	return kept, witnessed
@@ -309,94 +341,124 @@ func (k *noticeKeeper) isTrue(n *Notice) bool {
 	return len(ended) > 0 && !slices.ContainsFunc(n.Grants, func(g op.Alias) bool { return !ended[g] })
 }
 
+// willStand reports whether the revocation at p will stand.
+func (k *noticeKeeper) willStand(p Pos) bool {
+	stands, isKnown := k.standing[p]
+	if !isKnown {
+		lasts := func(undoer Pos) bool { return !k.isUndone(undoer) }
+		stands = !k.isUndone(p) && !slices.ContainsFunc(k.ledger.undoersOf(p), lasts)
+		k.standing[p] = stands
+	}
+	return stands
+}
+
 // endedBy is the grants that the revocation at p ends, or nil if it will not stand.
 func (k *noticeKeeper) endedBy(p Pos) map[op.Alias]bool {
-	l := k.ledger
-	ended, isKnown := k.ended[p]
-	if isKnown {
-		return ended
-	}
-	lasts := func(undoer Pos) bool { return !k.isUndone(undoer) }
-	if !k.isUndone(p) && !slices.ContainsFunc(l.undoersOf(p), lasts) {
-		ended = map[op.Alias]bool{}
-		for _, g := range revokedBy(l.source.act(p)) {
-			ended[op.AliasOf(l.ref(g).ID())] = true
+	if k.ended[p] == nil && k.willStand(p) {
+		k.ended[p] = map[op.Alias]bool{}
+		for _, g := range revokedBy(k.ledger.source.act(p)) {
+			k.ended[p][k.revokedGrant(g).alias] = true
 		}
 	}
-	k.ended[p] = ended
-	return ended
+	return k.ended[p]
 }
 
-// likelyNoticesOf works out the ids of the notices that a key gives as it makes a revocation or undoes one, where that
-// will last. Other devices may hold such a notice although this one does not, as when the operation came in a file.
-func (k *noticeKeeper) likelyNoticesOf(target authority.Target) (ids []op.ID) {
+func (k *noticeKeeper) revokedGrant(id authority.GrantID) revokedGrant {
+	revoked, isKnown := k.revoked[id]
+	if !isKnown {
+		g, _ := k.ledger.grant(id)
+		revoked = revokedGrant{op.AliasOf(k.ledger.ref(id).ID()), g.Role}
+		k.revoked[id] = revoked
+	}
+	return revoked
+}
+
+// ownStatements works out what a key says as it makes the revocation at p or undoes it, if that will last.
+// Other devices may hold such a notice although this one does not, as when the operation came in a file.
+func (k *noticeKeeper) ownStatements(p Pos, key op.Key, issuer rolesByScope) []op.Alias {
 	l := k.ledger
-	issuing := k.issuingAmong(target)
-	if len(issuing) == 0 {
+	roles := issuer.in(l.source.partitionAt(p))
+	isOwn := func(p Pos) bool { return l.authorAt(p) == key }
+	isOwnAndLasts := func(undoer Pos) bool { return isOwn(undoer) && !k.isUndone(undoer) }
+	switch {
+	case len(roles) == 0:
+		return nil
+	case slices.ContainsFunc(l.undoersOf(p), isOwnAndLasts):
+		return k.firstStatements(p, roles, false)
+	case isOwn(p) && k.willStand(p):
+		return k.firstStatements(p, roles, true)
+	}
+	return nil
+}
+
+// witnessStatements works out what a key would say as the first to hear of the revocation at p, if that will stand.
+// The revoker cannot know whether it has, and an outsider may hold no other notice. The same goes for
+// those whom the key has enrolled, whose grants may fall with its own, and whose roles are below its own.
+func (k *noticeKeeper) witnessStatements(p Pos, issuer rolesByScope) []op.Alias {
+	own := issuer.in(k.ledger.source.partitionAt(p))
+	if len(own) == 0 || !k.willStand(p) {
 		return nil
 	}
-	isOwn := func(p Pos) bool { return l.log.KeyOf(l.log.Entry(p).Author) == target.Key }
-	isOwnAndLasts := func(undoer Pos) bool { return isOwn(undoer) && !k.isUndone(undoer) }
-	for _, p := range slices.Sorted(maps.Values(k.logged)) {
-		if len(ids) >= limit.KeptNotices {
-			break
-		}
-		hasMade, hasUndone := isOwn(p) && k.endedBy(p) != nil, slices.ContainsFunc(l.undoersOf(p), isOwnAndLasts)
-		if !hasMade && !hasUndone {
-			continue
-		}
-		for _, own := range issuing {
-			n := k.firstNotice(p, own)
-			if hasUndone {
-				n.Round, n.Stands = 1, false
-			}
-			if len(n.Grants) > 0 {
-				ids = append(ids, n.ID(l.DB()))
-			}
+	c := k.ledger.catalog()
+	var roles []schema.RoleID
+	for _, r := range c.Roles {
+		includes := func(role schema.RoleID) bool { return role == r.ID || c.Outranks(role, r.ID) }
+		if slices.ContainsFunc(own, includes) {
+			roles = append(roles, r.ID)
 		}
 	}
-	return ids
+	return k.firstStatements(p, roles, true)
 }
 
-// witnessNoticesOf works out the ids of the notices that a key would give as the first to hear of each revocation that
-// will stand. The revoker cannot know which of them it has given, and an outsider may hold no other.
-func (k *noticeKeeper) witnessNoticesOf(target authority.Target) (ids []op.ID) {
-	l, issuing := k.ledger, k.issuingAmong(target)
-	for _, p := range slices.Sorted(maps.Values(k.logged)) {
-		if len(ids) >= limit.KeptNotices {
-			break
+// firstStatements is what review would first say of the revocation at p, under each role that has something to say.
+func (k *noticeKeeper) firstStatements(p Pos, roles []schema.RoleID, stands bool) (statements []op.Alias) {
+	for _, role := range roles {
+		name := draftName{p, role, stands}
+		if _, isKnown := k.statements[name]; !isKnown {
+			k.statements[name] = k.draft(name)
 		}
-		for _, own := range issuing {
-			if !own.WorksIn(l.source.partitionAt(p)) || k.endedBy(p) == nil {
-				continue
-			}
-			if n := k.firstNotice(p, own); len(n.Grants) > 0 {
-				ids = append(ids, n.ID(l.DB()))
-			}
+		if statement := k.statements[name]; statement != (op.Alias{}) {
+			statements = append(statements, statement)
 		}
 	}
-	return ids
+	return statements
 }
 
-// issuingAmong is the first few of a revocation's grants, if they are in the root, where those of issuers are.
-func (k *noticeKeeper) issuingAmong(target authority.Target) (issuing []authority.Grant) {
-	for _, id := range target.Grants[:min(len(target.Grants), limit.Uses)] {
-		if g, _ := k.ledger.grant(id); g.Partition == schema.Root {
-			issuing = append(issuing, g)
+// draft is a notice's statement, or zero if its issuer may revoke none of the grants.
+func (k *noticeKeeper) draft(name draftName) op.Alias {
+	l, p := k.ledger, name.revocation
+	n := op.Notice{Group: l.source.partitionAt(p), Revocation: op.AliasOf(l.log.ID(p)), Stands: name.stands}
+	if !name.stands {
+		n.Round = 1 // It answers the notice that the revocation stood.
+	}
+	for _, id := range revokedBy(l.acts.act(&l.source, p)) {
+		if g := k.revokedGrant(id); l.catalog().Outranks(name.role, g.role) {
+			n.Grants = append(n.Grants, g.alias)
+		}
+	}
+	if len(n.Grants) == 0 {
+		return op.Alias{}
+	}
+	slices.SortFunc(n.Grants, op.Alias.Compare)
+	return n.Statement(l.DB())
+}
+
+// A rolesByScope has the distinct roles of some grants in the root.
+type rolesByScope map[string][]schema.RoleID
+
+// in is the roles that work in a group.
+func (r rolesByScope) in(group string) []schema.RoleID {
+	return slices.Concat(r[group], r[schema.EveryScope])
+}
+
+// issuingAmong describes those of a revocation's grants that are in the root, where those of issuers are.
+func (k *noticeKeeper) issuingAmong(target authority.Target) rolesByScope {
+	issuing := rolesByScope{}
+	for _, id := range target.Grants {
+		g, _ := k.ledger.grant(id)
+		if g.Partition == schema.Root && !slices.Contains(issuing[g.Scope], g.Role) {
+			issuing[g.Scope] = append(issuing[g.Scope], g.Role)
 		}
 	}
 	return issuing
-}
-
-// firstNotice is what review would first say of the revocation at p under a grant, without a signature.
-func (ns *Notices) firstNotice(p Pos, own authority.Grant) op.Notice {
-	l, group := ns.ledger, ns.ledger.source.partitionAt(p)
-	n := op.Notice{Issuer: own.Key, Uses: l.ref(own.ID), Group: group, Revocation: op.AliasOf(l.log.ID(p)), Stands: true}
-	for _, id := range revokedBy(l.acts.act(&l.source, p)) {
-		if g, isKnown := l.grant(id); isKnown && ns.mayRevoke(own, g.Held, group) {
-			n.Grants = append(n.Grants, op.AliasOf(l.ref(id).ID()))
-		}
-	}
-	slices.SortFunc(n.Grants, op.Alias.Compare)
-	return n
 }

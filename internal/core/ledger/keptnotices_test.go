@@ -218,7 +218,7 @@ func TestAReviewWarnsOfANoticeThatItCannotConfirm(t *testing.T) {
 		t.Errorf("an honest proposal has the warning %q", warning)
 	}
 	lie := r.say(r.revoker, op.ID{1}, 0, true)
-	body.Notices = append(body.Notices, op.AliasOf(lie.ID(r.revoker.DB)))
+	body.Notices = append(body.Notices, lie.Statement(r.revoker.DB))
 	if warning := must(hub.r.ReviewProposal(with(r.founder).Next(body))).Warning; !strings.Contains(warning, "cannot confirm 1 ") {
 		t.Errorf("a proposal that keeps a false notice has the warning %q", warning)
 	}
@@ -400,7 +400,7 @@ func TestOthersRevocationsDoNotCrowdOutTheNoticesThatAKeyHasGiven(t *testing.T) 
 	}
 	plan := must(o.follower(t, lead, ops...).r.PlanRevocation(lead.Key(), leaver.Key(), ledger.Keep{}))
 	notice := o.say(leaver, own.Op().ID, 0, true)
-	want := []op.Alias{op.AliasOf(notice.ID(leaver.DB))}
+	want := []op.Alias{notice.Statement(leaver.DB)}
 	if got := plan.Revocations[0].Notices; !slices.Equal(got, want) || !strings.Contains(plan.Warning, "notices") {
 		t.Errorf("the plan lists %d aliases, and warns %q", len(got), plan.Warning)
 	}
@@ -457,5 +457,73 @@ func TestAPlanDraftsNoNoticeOfARevocationThatItCancels(t *testing.T) {
 	apart, together := allocations(64, 1)+allocations(1, 300), allocations(64, 300)
 	if together > 2*apart {
 		t.Errorf("the plan makes %v allocations, against %v for the grants and the revocations apart", together, apart)
+	}
+}
+
+// A lead revokes an aide again and again. A coordinator may not revoke aides, so it has no notice to give of that.
+func TestAPlanReadsAStandingRevocationOnceHoweverManyGrantsItsKeyHas(t *testing.T) {
+	const text = `CREATE ROLE lead GRANTED BY founder;
+		CREATE ROLE coordinator GRANTED BY lead ALLOWANCE 10 MB, 1 KB IN ROOT;
+		CREATE ROLE volunteer GRANTED BY coordinator ALLOWANCE 1 KB;
+		CREATE ROLE aide GRANTED BY lead ALLOWANCE 1 KB;
+		CREATE TABLE tasks (org TEXT, id INTEGER, PRIMARY KEY (org, id)) PARTITION BY (org);`
+	allocations := func(grants, revocations int) float64 {
+		genesis := ledgertest.Genesis(text, 1, signer("founder"))
+		g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
+		g.lead = g.enrol(g.founder, "lead", "lead", "north")
+		thief := g.enrol(g.lead, "thief", "coordinator", "north")
+		for range grants - 1 {
+			g.enrol(g.lead, "thief", "coordinator", "north")
+		}
+		lead := in("north", g.lead)
+		aide, planted := lead.Enrol(signer("aide"), "aide", "north")
+		ops := []op.Verified{planted}
+		for range revocations {
+			ops = append(ops, lead.Revoke(aide))
+		}
+		r := g.replica(t)
+		r.Add(ops...)
+		ledger.NewNotices(r.Ledger).Update()
+		return testing.AllocsPerRun(1, func() { must(r.PlanRevocation(g.founder.Key(), thief.Key(), ledger.Keep{None: true})) })
+	}
+	apart, together := allocations(64, 1)+allocations(1, 300), allocations(64, 300)
+	if together > 2*apart {
+		t.Errorf("the plan makes %v allocations, against %v for the grants and the revocations apart", together, apart)
+	}
+}
+
+// The founder has the revocation. The witness's grant falls because the founder revokes the lead who made it.
+func TestANoticeOutlastsAWitnessWhoFallsWithItsGranter(t *testing.T) {
+	o := newOutsider(t)
+	granter := o.enrol(o.founder, "granter", "lead", "north")
+	o.save(o.last())
+	witness := o.enrol(granter, "witness", "coordinator", "north")
+	o.save(o.last())
+	revocation := in("north", o.lead).Revoke(o.volunteer)
+	o.hearFrom(o.follower(t, witness, revocation))
+	if o.letsIn() {
+		t.Fatal("the volunteer may read from the start")
+	}
+	o.retire(t, o.follower(t, o.founder, revocation), o.founder, granter, ledger.Keep{None: true})
+	if o.letsIn() {
+		t.Error("the revoked volunteer may read again")
+	}
+}
+
+// The revocation also ends a grant that the witness does not outrank, so its notice is not the one that its granter would give.
+func TestANoticeOfPartOfARevocationOutlastsAWitnessWhoFallsWithItsGranter(t *testing.T) {
+	o := newOutsider(t)
+	granter := o.enrol(o.founder, "granter", "lead", "north")
+	o.save(o.last())
+	witness := o.enrol(granter, "witness", "coordinator", "north")
+	o.save(o.last())
+	lead := in("north", o.lead)
+	promoted, promotion := lead.Enrol(o.volunteer.Signer, "coordinator", "north")
+	revocation := lead.Next(op.Revocation{Grants: slices.Concat(o.volunteer.Uses, promoted.Uses)})
+	o.hearFrom(o.follower(t, witness, promotion, revocation))
+	lie := o.say(witness, revocation.Op().ID, 1, false)
+	o.retire(t, o.follower(t, o.founder, promotion, revocation), o.founder, granter, ledger.Keep{None: true})
+	if o.hears(lie) || o.letsIn() {
+		t.Error("the revoked volunteer may read again")
 	}
 }

@@ -27,10 +27,11 @@ type Notice struct {
 	// Serial is greater for a notice that was taken later.
 	Serial uint64
 
-	id       op.ID
-	size     int
-	grant    authority.Grant // its issuer's
-	sponsors []op.Key        // from the top of the tree of grants down to its issuer
+	id        op.ID
+	statement op.Alias
+	size      int
+	grant     authority.Grant // its issuer's
+	sponsors  []op.Key        // from the top of the tree of grants down to its issuer
 }
 
 // Notices is a ledger's revocation list. It is used under the same lock as the ledger.
@@ -106,7 +107,7 @@ func (ns *Notices) sweep() bool {
 	before := len(ns.byID)
 	clear(ns.listed)
 	for _, n := range slices.Backward(ns.all()) {
-		if !ns.counts(n.id, n.grant) {
+		if !ns.counts(n.statement, n.grant) {
 			ns.remove(n)
 		}
 	}
@@ -149,7 +150,7 @@ func (ns *Notices) Take(notice op.Notice) (isTaken bool, err error) {
 	if !isKnown || !ns.mayIssue(notice.Issuer, g) || !slices.ContainsFunc(l.catalog().Roles, isAbove) {
 		return false, nil
 	}
-	if !ns.counts(id, g) || !ns.add(ns.entryFor(notice, g)) {
+	if !ns.counts(notice.Statement(l.DB()), g) || !ns.add(ns.entryFor(notice, g)) {
 		return false, nil
 	}
 	if p, isLogged := ns.logged[notice.Revocation]; isLogged {
@@ -159,7 +160,8 @@ func (ns *Notices) Take(notice op.Notice) (isTaken bool, err error) {
 }
 
 func (ns *Notices) entryFor(notice op.Notice, g authority.Grant) *Notice {
-	n := &Notice{Notice: notice, id: notice.ID(ns.ledger.DB()), size: len(notice.Append(nil)), grant: g}
+	db := ns.ledger.DB()
+	n := &Notice{Notice: notice, id: notice.ID(db), statement: notice.Statement(db), size: len(notice.Append(nil)), grant: g}
 	for isKnown := true; isKnown && g.ID != authority.Founders; g, isKnown = ns.ledger.madeUnder(g) {
 		n.sponsors = append(n.sponsors, g.Key)
 	}

@@ -40,6 +40,13 @@ func (n *Notice) ID(db ID) ID {
 	return sha256.Sum256(n.appendSigned(slices.Concat([]byte("tidewatch notice\x00"), db[:])))
 }
 
+// Statement stands for what a notice says, whoever says it. It is the alias of the id that it would have with no issuer.
+func (n *Notice) Statement(db ID) Alias {
+	anonymous := *n
+	anonymous.Issuer, anonymous.Uses = Key{}, GrantRef{}
+	return AliasOf(anonymous.ID(db))
+}
+
 // SignNotice makes s the issuer of n, and sorts its grants.
 func (s *Signer) SignNotice(db ID, n *Notice) {
 	n.Issuer = s.key

@@ -209,7 +209,7 @@ type Revocation struct {
 	Grants []GrantRef
 	Cut    []ID   // in the revocation's own partition
 	Marks  []Mark // in groups
-	// Notices has the aliases of the notices that outlast their issuers' grants, and of the grants and withdrawals
+	// Notices has the statements of the notices that outlast their issuers' grants, and the aliases of the grants and withdrawals
 	// that it keeps in groups. They bear on no verdict, and need name nothing that exists.
 	Notices []Alias
 }
