@@ -109,7 +109,7 @@ var layouts = map[byte]string{
 	tagGranted:       "[b]",
 	tagProbe:         "u",
 	tagHeard:         "[88]",
-	tagNotice:        "iiub88u1[88]ii",
+	tagNotice:        "iiub88u1[88][88]ii",
 	tagStanding:      "uuu",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",

@@ -1,6 +1,6 @@
 # unsynced-recruit-locked-out: other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 
-**Status:** open. It is left over from [retired-granter-locks-out](retired-granter-locks-out.md).
+**Status:** fixed. It was left over from [retired-granter-locks-out](retired-granter-locks-out.md).
 
 **Found by.** A tester who attacked the second fixes to revocations, on real processes.
 
@@ -8,6 +8,12 @@
 
 **Cause.** Only the revocation lists the grants that it keeps. The outsider has just the notice, and the volunteer does not yet have the revocation to show.
 
-**What was tried.** Only reasoned. To believe the grant without the list would let in every puppet that a revoked coordinator's key makes afterwards. The notice would have to carry the list, which changes its format, its bounds, and what a false one can do.
+**Fix.** A notice repeats its revocation's list. A false list gives its issuer no new power, since that one outranks the coordinator and could make those grants itself.
+It falls with its issuer, because a revoker keeps a notice only if the list is the true one.
 
-**Test.** `TestBugARecruitWhoLacksItsCoordinatorsRetirementIsRefused` in internal/core/ledger/bug_unsynced_recruit_locked_out_test.go is expected to fail.
+**Test.** `TestARecruitNeedNotHaveItsCoordinatorsRetirement` in internal/core/ledger/keptnotices_test.go fails without the fix with "the recruit, whose grant is live, is refused". The two after it have a false list and a short one.
+
+**Cost.** The format of a notice changes, on the wire and in the file `notices`: it has one more byte, and 16 for each kept operation. So a witness's room fills sooner.
+A notice has room for 4,096. If a key has made grants in more operations than that, the holders of the rest must still show the revocation.
+
+**Attempts to break it.** None yet.

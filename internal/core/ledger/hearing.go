@@ -87,11 +87,15 @@ func (h *hearing) isCancelled(o *op.Op) bool {
 	return cancelled
 }
 
-// isKept reports whether a grant has ended only by revocations that are among the credentials, and that list
-// an operation. A notice names its revocation by a hash, so no other operation can pass for that one.
+// isKept reports whether a grant has ended only by revocations that list an operation. Their notices say so, or else
+// they are among the credentials. A notice names its revocation by a hash, so no other operation can pass for that one.
 func (h *hearing) isKept(o *op.Op, used op.GrantRef) bool {
 	standing := h.standing[used]
-	omits := func(n *Notice) bool { return !h.lists(n.Revocation, o) }
+	alias := op.AliasOf(o.ID)
+	omits := func(n *Notice) bool {
+		_, isListed := slices.BinarySearchFunc(n.Kept, alias, op.Alias.Compare)
+		return !isListed && !h.lists(n.Revocation, alias)
+	}
 	if len(standing) == 0 || slices.ContainsFunc(standing, omits) {
 		return false
 	}
@@ -100,11 +104,10 @@ func (h *hearing) isKept(o *op.Op, used op.GrantRef) bool {
 }
 
 // lists reports whether the credentials have a revocation with that alias, which lists an operation as kept.
-func (h *hearing) lists(revocation op.Alias, o *op.Op) bool {
-	alias := op.AliasOf(o.ID)
+func (h *hearing) lists(revocation, kept op.Alias) bool {
 	return slices.ContainsFunc(h.ops, func(shown *op.Op) bool {
 		r, _ := shown.Body.(op.Revocation)
-		_, isListed := slices.BinarySearchFunc(r.Notices, alias, op.Alias.Compare)
+		_, isListed := slices.BinarySearchFunc(r.Notices, kept, op.Alias.Compare)
 		return isListed && op.AliasOf(shown.ID) == revocation
 	})
 }

@@ -248,7 +248,7 @@ type noticeKeeper struct {
 
 	// These have the answers so far of the methods with like names.
 	standing   map[Pos]bool
-	ended      map[Pos]map[op.Alias]bool
+	terms      map[Pos]revocationTerms
 	statements map[draftName]op.Alias
 	revoked    map[authority.GrantID]revokedGrant
 }
@@ -260,6 +260,12 @@ type draftName struct {
 	stands     bool
 }
 
+// A revocationTerms is what a notice may say of a revocation that stands.
+type revocationTerms struct {
+	ends map[op.Alias]bool
+	kept []op.Alias
+}
+
 // A revokedGrant is what a notice's issuer needs to know of a grant.
 type revokedGrant struct {
 	alias op.Alias
@@ -269,7 +275,7 @@ type revokedGrant struct {
 func (ns *Notices) newKeeper(planned lifts) *noticeKeeper {
 	return &noticeKeeper{
 		Notices: ns, planned: planned, enders: indexByGrant(planned),
-		standing: map[Pos]bool{}, ended: map[Pos]map[op.Alias]bool{},
+		standing: map[Pos]bool{}, terms: map[Pos]revocationTerms{},
 		statements: map[draftName]op.Alias{}, revoked: map[authority.GrantID]revokedGrant{},
 	}
 }
@@ -327,18 +333,19 @@ func (k *noticeKeeper) keptBy(barrier undoneBarrier) (kept, witnessed []op.Alias
 	return kept, witnessed
 }
 
-// isTrue reports whether a notice says rightly whether a revocation will stand, and has it end no grant that it does not.
+// isTrue reports whether a notice says rightly whether a revocation will stand, and what it ends and keeps.
 // One in a round that cannot be answered does not qualify, since it could never be taken back.
 func (k *noticeKeeper) isTrue(n *Notice) bool {
 	p, isLogged := k.logged[n.Revocation]
 	if !isLogged || !k.mayAnswer(n) || k.ledger.source.partitionAt(p) != n.Group {
 		return false
 	}
-	ended := k.endedBy(p)
-	if !n.Stands {
-		return ended == nil
+	if stands := k.willStand(p); !stands || !n.Stands {
+		return stands == n.Stands
 	}
-	return len(ended) > 0 && !slices.ContainsFunc(n.Grants, func(g op.Alias) bool { return !ended[g] })
+	terms := k.termsOf(p)
+	isSpared := func(g op.Alias) bool { return !terms.ends[g] }
+	return slices.Equal(n.Kept, terms.kept) && !slices.ContainsFunc(n.Grants, isSpared)
 }
 
 // willStand reports whether the revocation at p will stand.
@@ -352,15 +359,17 @@ func (k *noticeKeeper) willStand(p Pos) bool {
 	return stands
 }
 
-// endedBy is the grants that the revocation at p ends, or nil if it will not stand.
-func (k *noticeKeeper) endedBy(p Pos) map[op.Alias]bool {
-	if k.ended[p] == nil && k.willStand(p) {
-		k.ended[p] = map[op.Alias]bool{}
-		for _, g := range revokedBy(k.ledger.source.act(p)) {
-			k.ended[p][k.revokedGrant(g).alias] = true
+func (k *noticeKeeper) termsOf(p Pos) revocationTerms {
+	terms, isKnown := k.terms[p]
+	if !isKnown {
+		revocation := k.ledger.source.act(p)
+		terms = revocationTerms{ends: map[op.Alias]bool{}, kept: keptInNotice(revocation)}
+		for _, g := range revokedBy(revocation) {
+			terms.ends[k.revokedGrant(g).alias] = true
 		}
+		k.terms[p] = terms
 	}
-	return k.ended[p]
+	return terms
 }
 
 func (k *noticeKeeper) revokedGrant(id authority.GrantID) revokedGrant {
@@ -428,10 +437,13 @@ func (k *noticeKeeper) firstStatements(p Pos, roles []schema.RoleID, stands bool
 func (k *noticeKeeper) draft(name draftName) op.Alias {
 	l, p := k.ledger, name.revocation
 	n := op.Notice{Group: l.source.partitionAt(p), Revocation: op.AliasOf(l.log.ID(p)), Stands: name.stands}
-	if !name.stands {
+	revocation := l.acts.act(&l.source, p)
+	if name.stands {
+		n.Kept = keptInNotice(revocation)
+	} else {
 		n.Round = 1 // It answers the notice that the revocation stood.
 	}
-	for _, id := range revokedBy(l.acts.act(&l.source, p)) {
+	for _, id := range revokedBy(revocation) {
 		if g := k.revokedGrant(id); l.catalog().Outranks(name.role, g.role) {
 			n.Grants = append(n.Grants, g.alias)
 		}

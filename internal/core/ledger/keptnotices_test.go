@@ -527,3 +527,77 @@ func TestANoticeOfPartOfARevocationOutlastsAWitnessWhoFallsWithItsGranter(t *tes
 		t.Error("the revoked volunteer may read again")
 	}
 }
+
+// A groupRetirement has a coordinator whose own grant is in the north, and who has enrolled a recruit. The lead has retired
+// it while the recruit was away. Its puppet's grant is beyond the cut.
+type groupRetirement struct {
+	*outsider
+	hub             *outsider
+	revocation      op.Verified
+	recruit, puppet *ledgertest.Author
+	// These are the credentials of those two, which lack the revocation.
+	recruits, puppets []op.Verified
+}
+
+func newGroupRetirement(t *testing.T) *groupRetirement {
+	r := &groupRetirement{outsider: newOutsider(t)}
+	coordinator, first := in("north", r.lead).Enrol(signer("insider"), "coordinator", "north")
+	coordinator.Partition = "north"
+	recruit, second := coordinator.Enrol(signer("recruit"), "volunteer", "north")
+	puppet, third := coordinator.Enrol(signer("puppet"), "volunteer", "north")
+	r.recruit, r.recruits = recruit, []op.Verified{first, second}
+	r.puppet, r.puppets = puppet, []op.Verified{first, third}
+	r.hub = r.follower(t, r.lead, r.recruits...)
+	r.revocation = revoke(t, r.hub.r, r.lead.Signer, coordinator.Key(), ledger.Keep{})[0]
+	r.hub.Update()
+	return r
+}
+
+func (r *groupRetirement) wantOnlyTheRecruit(t *testing.T) {
+	t.Helper()
+	if !r.isMember(r.recruit, r.recruits) {
+		t.Error("the recruit, whose grant is live, is refused")
+	}
+	if r.isMember(r.puppet, r.puppets) {
+		t.Error("the puppet is let in")
+	}
+}
+
+func TestARecruitNeedNotHaveItsCoordinatorsRetirement(t *testing.T) {
+	r := newGroupRetirement(t)
+	r.hearFrom(r.hub)
+	r.wantOnlyTheRecruit(t)
+
+	// The founder, who has no notice, retires the issuer.
+	r.retire(t, r.follower(t, r.founder, append(r.recruits, r.revocation)...), r.founder, r.lead, ledger.Keep{})
+	r.wantOnlyTheRecruit(t)
+}
+
+func TestARevocationKeepsNoNoticeWithAFalseList(t *testing.T) {
+	r := newGroupRetirement(t)
+	thief := r.enrol(r.founder, "thief", "lead", "north")
+	r.save(r.last())
+	lie := r.hub.notices()[0]
+	lie.Uses, lie.Round, lie.Kept = thief.Uses[0], 1, []op.Alias{op.AliasOf(r.puppets[1].Op().ID)}
+	thief.Signer.SignNotice(thief.DB, &lie)
+	founder := r.follower(t, r.founder, append(r.recruits, r.revocation)...)
+	r.hearFrom(r.hub)
+	if !r.hears(lie) || !founder.hears(lie) {
+		t.Fatal("the notice is not taken")
+	}
+	r.retire(t, founder, r.founder, thief, ledger.Keep{None: true})
+	r.wantOnlyTheRecruit(t)
+}
+
+// A notice has room for only part of a long list.
+func TestARecruitWhomANoticeOmitsCanShowTheRevocation(t *testing.T) {
+	r := newGroupRetirement(t)
+	short := r.hub.notices()[0]
+	short.Kept = nil
+	r.lead.Signer.SignNotice(r.lead.DB, &short)
+	if !r.hears(short) || r.isMember(r.recruit, r.recruits) {
+		t.Fatal("the notice does not count")
+	}
+	r.recruits, r.puppets = append(r.recruits, r.revocation), append(r.puppets, r.revocation)
+	r.wantOnlyTheRecruit(t)
+}

@@ -212,6 +212,9 @@ func (ns *Notices) review(p Pos, isNews bool) {
 	}
 	revocation := l.source.act(p)
 	about := op.Notice{Issuer: ns.signer.Key(), Group: group, Revocation: op.AliasOf(l.log.ID(p)), Stands: ns.view.stands(p)}
+	if about.Stands {
+		about.Kept = keptInNotice(revocation)
+	}
 	isCrowded := revocation.author != about.Issuer && ns.chainBytes(about) >= witnessBytes
 	drafts := make([]op.Notice, len(own))
 	for i := range drafts {
@@ -242,6 +245,13 @@ func (ns *Notices) review(p Pos, isNews bool) {
 			ns.add(ns.entryFor(draft, own[i]))
 		}
 	}
+}
+
+// keptInNotice is as much of a revocation's list as a notice repeats. With that, an outsider
+// can tell those whom the revoked key had enrolled from the puppets that it makes afterwards.
+func keptInNotice(revocation *act) []op.Alias {
+	r, _ := revocation.body.(op.Revocation)
+	return slices.Clone(r.Notices[:min(len(r.Notices), limit.Grants)])
 }
 
 // mayAnswer reports whether this device may override a notice, which can be nil. A liar could pick the last round

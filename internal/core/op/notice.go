@@ -32,6 +32,7 @@ type Notice struct {
 	Round      uint32 // A notice overrides those of earlier rounds about the same revocation and grant.
 	Stands     bool
 	Grants     []Alias // those of the revoked grants that it speaks of, ascending
+	Kept       []Alias // the operations that the revocation lists as kept, or the first limit.Grants of them, ascending
 	Sig        Signature
 }
 
@@ -69,7 +70,8 @@ func (n *Notice) appendSigned(b []byte) []byte {
 	if n.Stands {
 		stands = 1
 	}
-	return appendAliases(append(b, stands), n.Grants)
+	b = appendAliases(append(b, stands), n.Grants)
+	return appendAliases(b, n.Kept)
 }
 
 func appendAliases(b []byte, aliases []Alias) []byte {
@@ -103,6 +105,7 @@ func ReadNotice(r *codec.Reader) (n Notice) {
 	n.Round = uint32(r.AtMost(math.MaxUint32, "a notice's round"))
 	n.Stands = r.AtMost(1, "whether a revocation stands") == 1
 	n.Grants = readAliases(r, limit.Grants, "the number of grants")
+	n.Kept = readAliases(r, limit.Grants, "the number of kept operations")
 	r.Fill(n.Sig[:])
 	return n
 }
