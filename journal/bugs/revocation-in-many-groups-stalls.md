@@ -1,13 +1,19 @@
 # revocation-in-many-groups-stalls: revoking a key that has grants in thousands of groups holds up the revoker's writes for seconds
 
-**Status:** open. It is the older part of [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md).
+**Status:** fixed. It was the older part of [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md).
 
 **Found by.** A tester who attacked the second fixes to revocations, on real processes.
 
 **How it showed.** A stolen lead gave another stolen key a grant in each of 6,000 groups. That key's revocation succeeded, but took 12 s, and a write waited for 11 s, against P85. So did its dry run.
 
-**Cause.** The plan has a revocation for each group. To stage each, `Ledger.HeadsIn` filters the heads of all groups, and `Ledger.lastWritten` visits all the revoker's chains. So the work grows with the square of the groups.
+**Cause.** The plan has a revocation for each group. To stage each, the ledger settled its verdicts, which copies every group's authority sum, filtered the heads of all groups, and visited all the revoker's chains.
+So the work grew with the square of the groups.
 
-**What was tried.** It was profiled, and nothing was built. The heads would have to be kept by partition, and the key's last write remembered across aborts and drops. Every write depends on both.
+**Fix.** Revocations in different groups do not bear on each other, so `Ledger.WriteAll` settles and lists the heads once for a run of them. The ledger also remembers the last operation that it wrote.
+With 6,000 groups on real processes, the revocation then took 0.9 s, and a write waited for 0.6 s, in one run on a busy machine.
 
-**Test.** `TestBugEachRevocationOfAPlanCostsAsMuchAsAllItsGroups` in internal/core/ledger/bug_revocation_in_many_groups_stalls_test.go is expected to fail. Each revocation allocates 33 KB among 100 groups, and 650 KB among 4,000.
+**Test.** `TestEachRevocationOfAPlanCostsTheSameHoweverManyGroupsItHas` in internal/core/ledger/writeall_test.go counts the bytes allocated, and fails if each revocation is staged alone. `TestWriteAllSignsWhatWriteWould` holds that the operations are the same.
+
+**Cost.** The plan is still signed under the lock, in time that grows with the groups. If the key's cancelled work is the head of each group, `dropUnwanted` goes back through the log once for each, on every replica. That took 1.1 s more with 6,000.
+
+**Attempts to break it.** None yet.

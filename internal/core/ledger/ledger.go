@@ -59,6 +59,8 @@ type Ledger struct {
 
 	// lastLocalAct is the last operation, other than row changes and merges, that began on this device. Abort clears it.
 	lastLocalAct Pos
+	// lastLocalOp is the same for operations of any kind.
+	lastLocalOp Pos
 
 	// replayHeads stands in for the log's heads while the log is replayed, and is otherwise nil.
 	replayHeads map[Pos]struct{}
@@ -245,6 +247,9 @@ func (l *Ledger) Append(v Valid) Pos {
 	entry := l.log.Entry(p)
 	e.Chain, e.Prev = authority.Chain(entry.Author), entry.Prev
 	l.revising = l.revising || v.Revises()
+	if v.local {
+		l.lastLocalOp = p
+	}
 	if v.local && v.act != nil {
 		l.lastLocalAct = p
 	}
@@ -495,7 +500,7 @@ func (l *Ledger) Abort() {
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
-	l.cachedOps, l.ancestry, l.lastLocalAct = nil, nil, 0
+	l.cachedOps, l.ancestry, l.lastLocalAct, l.lastLocalOp = nil, nil, 0, 0
 }
 
 // Undoings counts the Aborts that forgot what would have begun a new Generation. Access heeds

@@ -105,6 +105,9 @@ func (l *Ledger) isDroppedLater(k op.Key, last Pos) bool {
 // by this device before it was restored, or else by a thief. They can be its own only if it has written
 // nothing since it started, and if they lead back to whatever it wrote last.
 func (l *Ledger) lastWritten(k op.Key) Pos {
+	if l.lastLocalOp != 0 && l.authorAt(l.lastLocalOp) == k {
+		return l.lastLocalOp
+	}
 	var everyTip, tips []Pos
 	for _, chain := range l.chainsOfKey(k) {
 		everyTip = append(everyTip, l.log.Tips(chain)...)

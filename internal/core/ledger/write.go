@@ -22,6 +22,56 @@ func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
 	return l.WriteAnswer(s, nowMs, body, op.Receipt{}, nil)
 }
 
+// WriteAll is Write for each of some bodies in turn. The last carries the receipt. If it fails, the earlier ones are still staged.
+//
+// A thief can make a plan have a revocation in each of thousands of groups, and to settle the verdicts and
+// list the heads takes time for each group. No such revocation bears on another, so that is done once for all.
+func (l *Ledger) WriteAll(s *op.Signer, nowMs int64, bodies []op.Body, receipt op.Receipt) ([]Pos, error) {
+	staged := make([]Pos, len(bodies))
+	var heads partitionedHeads
+	headsLastUntil := 0
+	for i, body := range bodies {
+		if i >= headsLastUntil {
+			heads = l.headsByPartition()
+			headsLastUntil = i + l.countIndependent(bodies[i:])
+		}
+		headsIn := l.HeadsIn
+		if i < headsLastUntil {
+			headsIn = heads.in
+		}
+		var carried op.Receipt
+		if i == len(bodies)-1 {
+			carried = receipt
+		}
+		var err error
+		if staged[i], err = l.writeAfter(headsIn, s, nowMs, body, carried, nil); err != nil {
+			return nil, err
+		}
+	}
+	return staged, nil
+}
+
+// countIndependent is how many of the first bodies are revocations in groups, no two in the same.
+func (l *Ledger) countIndependent(bodies []op.Body) int {
+	isTaken := map[string]bool{schema.Root: true}
+	for i, body := range bodies {
+		r, _ := body.(op.Revocation)
+		partition := l.partitionOfRevocation(r)
+		if isTaken[partition] {
+			return i
+		}
+		isTaken[partition] = true
+	}
+	return len(bodies)
+}
+
+func (l *Ledger) partitionOfRevocation(r op.Revocation) string {
+	if len(r.Grants) == 0 {
+		return schema.Root
+	}
+	return l.source.partitionAt(l.find(r.Grants[0].Op))
+}
+
 // Memo is what WriteAnswer was given for the operation at p, whose record is rec.
 func (l *Ledger) Memo(p Pos, rec oplog.Record) []byte {
 	if flags(rec.Mark.Flags)&flagLocal == 0 || l.log.Entry(p).Kind != op.KindRows {
@@ -61,7 +111,13 @@ func (l *Ledger) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op
 		}
 		return l.stage(s, op.Draft{Seq: 1, Time: max(nowMs, 0), Body: genesis}, nil, nil)
 	}
-	d, need, err := l.draft(nowMs, body)
+	l.settle()
+	return l.writeAfter(l.HeadsIn, s, nowMs, body, receipt, memo)
+}
+
+// writeAfter stages an operation that descends from the heads which headsIn gives for the root and its partition.
+func (l *Ledger) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt, memo []byte) (Pos, error) {
+	d, need, err := l.draftUnsettled(nowMs, body)
 	if err == nil {
 		err = cmp.Or(l.checkFollowed(d.Partition), l.checkOwnChain(d.Partition))
 	}
@@ -70,7 +126,7 @@ func (l *Ledger) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op
 	}
 	var heads []Pos
 	if err == nil {
-		heads = l.HeadsIn(schema.Root, d.Partition)
+		heads = headsIn(schema.Root, d.Partition)
 		d.Uses, err = l.cite(s.Key(), &d, need, len(l.withKeepers(heads)))
 	}
 	if err := cmp.Or(l.failure(), err); err != nil {
@@ -86,11 +142,16 @@ func (l *Ledger) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op
 
 // draft begins an operation that comes after all that is staged. It finds the body's partition,
 // and checks all of it that does not depend on its author.
-func (l *Ledger) draft(nowMs int64, body op.Body) (d op.Draft, n need, err error) {
+func (l *Ledger) draft(nowMs int64, body op.Body) (op.Draft, need, error) {
+	l.settle()
+	return l.draftUnsettled(nowMs, body)
+}
+
+// draftUnsettled is draft for a caller who has settled whatever bears on the body.
+func (l *Ledger) draftUnsettled(nowMs int64, body op.Body) (d op.Draft, n need, err error) {
 	if l.log.Len() == 0 {
 		return d, n, ErrNoDatabase
 	}
-	l.settle()
 	c := l.catalog()
 	d = op.Draft{DB: l.DB(), Time: max(nowMs, 0), Body: body}
 	switch body := body.(type) {
@@ -103,9 +164,7 @@ func (l *Ledger) draft(nowMs int64, body op.Body) (d op.Draft, n need, err error
 	case op.Grants:
 		d.Partition, err = l.partitionOfGrants(body)
 	case op.Revocation:
-		if len(body.Grants) > 0 {
-			d.Partition = l.source.partitionAt(l.find(body.Grants[0].Op))
-		}
+		d.Partition = l.partitionOfRevocation(body)
 	case op.Withdrawal:
 		d.Partition = l.source.partitionAt(l.log.Find(body.Revocation))
 	case op.Schema:

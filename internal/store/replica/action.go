@@ -324,21 +324,13 @@ func (r *Replica) postponePolicy(proposal op.Verified) error {
 	return nil
 }
 
-func (r *Replica) stageAll(now time.Time, p plan, requestID string) (staged []Pos, err error) {
+func (r *Replica) stageAll(now time.Time, p plan, requestID string) ([]Pos, error) {
 	bodies := p.inOrder(r.Ledger.Catalog().Names)
-	for i, body := range bodies {
-		var receipt op.Receipt
-		if i == len(bodies)-1 {
-			receipt = r.receiptFor(requestID, isAction|int64(len(bodies)))
-		}
-		at, err := r.Ledger.WriteAnswer(r.Signer, millis(now), body, receipt, nil)
-		if err != nil {
-			r.Ledger.Abort()
-			return nil, err
-		}
-		staged = append(staged, at)
+	staged, err := r.Ledger.WriteAll(r.Signer, millis(now), bodies, r.receiptFor(requestID, isAction|int64(len(bodies))))
+	if err != nil {
+		r.Ledger.Abort()
 	}
-	return staged, nil
+	return staged, err
 }
 
 // Try returns the error that StageAction would, and stages nothing. Nothing may be staged.
