@@ -305,14 +305,15 @@ func TestAnInsertAfterASchemaChangeAddsToARowThatArrivedMeanwhile(t *testing.T) 
 		SELECT n FROM t => [[3]]`)
 }
 
-func TestARowThatATransactionTookBackEndsNoCount(t *testing.T) {
+func TestARowThatAStatementTookBackEndsNoCount(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	mine, theirs := twoFounded(t, `CREATE TABLE t (item TEXT PRIMARY KEY, n COUNTER)`, `INSERT INTO t VALUES ('beds', 1)`)
+	const schema = `CREATE TABLE t (item TEXT PRIMARY KEY, n COUNTER);
+		CREATE TRIGGER back AFTER INSERT ON t WHEN new.n = 0 BEGIN DELETE FROM t; END;`
+	mine, theirs := twoFounded(t, schema, `INSERT INTO t VALUES ('beds', 1)`)
 	play(t, theirs, `INSERT INTO t VALUES ('cots', 4)`)
 	tx := must(mine.Begin(ctx))
-	must(tx.Exec(ctx, `INSERT INTO t VALUES ('cots', 1)`))
-	must(tx.Exec(ctx, `DELETE FROM t`))
+	must(tx.Exec(ctx, `INSERT INTO t VALUES ('cots', 0)`))
 	must(tx.Exec(ctx, `CREATE TABLE other (v TEXT)`))
 	must(tx.Exec(ctx, `INSERT INTO t VALUES ('cots', 3)`))
 	carry(t, theirs, mine)

@@ -3,6 +3,7 @@ package tidewatch_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -176,4 +177,60 @@ func TestWhatATriggerDoesToARowThatItsCascadeRemovesIsNotSaved(t *testing.T) {
 		_, member := twoFounded(t, fmt.Sprintf(schema, "")+`CREATE POLICY members ON boards FOR DELETE USING (has_role('member'));`, rows)
 		play(t, member, deleteBoard+noLists)
 	})
+}
+
+// The other device has given the task to Cy, so it outlasts Ann.
+func TestAnUpdateIsSavedThoughACascadeThenRemovesItsRow(t *testing.T) {
+	runRaces(t, ownedTasks, ownedTaskRows, giveTaskToCy, `SELECT helper, tag, n FROM t WHERE id = 1`, []race{
+		{`UPDATE t SET n = n + 1000; ` + deleteAnn, `[["cy" "a" 1010]]`},
+		{`UPDATE t SET helper = 'bob', tag = 'x' WHERE id = 1; ` + deleteAnn, `[["bob" "x" 10]]`},
+		{`UPDATE t SET owner = 'ann' WHERE id = 1; ` + deleteAnn, `[]`},
+	})
+}
+
+func TestAReferenceToAReplacedParentIsSavedThoughACascadeThenRemovesItsRow(t *testing.T) {
+	runRaces(t, ownedTasks, ownedTaskRows, giveTaskToCy, `SELECT helper FROM t WHERE id = 1`, []race{
+		{`REPLACE INTO people VALUES ('bob'); UPDATE t SET helper = 'bob' WHERE id = 1; ` + deleteAnn, `[["bob"]]`},
+	})
+}
+
+// The other device gives the task to Cy later by the clock, so it should outlast Ann.
+func TestACascadeAfterAReplaceOnlyHidesTheRow(t *testing.T) {
+	mine, theirs := twoFounded(t, ownedTasks, ownedTaskRows)
+	must(mine.Write(t.Context(), transactionOf(`REPLACE INTO t VALUES (1, 'ann', 'cy', 'a', 10); `+deleteAnn)))
+	time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+	play(t, theirs, giveTaskToCy)
+	carry(t, theirs, mine)
+	wantRows(t, `[[10]]`, must(mine.Query(t.Context(), `SELECT n FROM t WHERE id = 1`)))
+}
+
+// The other device's child names an insert of the old list that the writer has not seen.
+func TestADeletedKeyInheritsNoChildThoughEveryForeignKeyCascades(t *testing.T) {
+	const earlier = "REPLACE INTO lists VALUES ('current', 'older')\nINSERT INTO t VALUES (1, 'current')"
+	for _, action := range []string{"CASCADE", "SET NULL"} {
+		schema := `CREATE TABLE lists (id TEXT PRIMARY KEY, title TEXT); CREATE POLICY members ON lists USING (has_role('member'));
+			CREATE TABLE t (id INTEGER PRIMARY KEY, list TEXT REFERENCES lists ON DELETE ` + action + `);`
+		runRaces(t, schema, `INSERT INTO lists VALUES ('current', 'old')`, earlier, `SELECT t.id, title FROM t JOIN lists ON list = lists.id`, []race{
+			{`DELETE FROM lists; INSERT INTO lists VALUES ('current', 'new')`, `[]`},
+		})
+	}
+}
+
+func TestATriggersUpdateIsSavedThoughItsNextStatementCascadesOverTheRow(t *testing.T) {
+	const schema = ownedTasks + `CREATE VIEW leavers AS SELECT id FROM people;
+		CREATE TRIGGER leave INSTEAD OF DELETE ON leavers BEGIN
+			UPDATE t SET n = n + 1000 WHERE owner = old.id;
+			DELETE FROM people WHERE id = old.id;
+		END;`
+	runRaces(t, schema, ownedTaskRows, giveTaskToCy, `SELECT n FROM t WHERE id = 1`, []race{{`DELETE FROM leavers WHERE id = 'ann'`, `[[1010]]`}})
+}
+
+func TestATriggerMayGiveANewRowItsKeyWithoutTheRightToDelete(t *testing.T) {
+	const schema = `CREATE TABLE people (id TEXT PRIMARY KEY);
+		CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT REFERENCES people);
+		CREATE POLICY members ON people FOR INSERT USING (has_role('member'));
+		CREATE TRIGGER lowering AFTER INSERT ON people BEGIN UPDATE people SET id = lower(id) WHERE id = new.id; END;`
+	_, member := twoFounded(t, schema, `INSERT INTO people VALUES ('ann')`)
+	play(t, member, `INSERT INTO people VALUES ('Bob')
+		SELECT id FROM people ORDER BY id => [["ann"] ["bob"]]`)
 }

@@ -28,8 +28,7 @@ var All = slices.Concat(schemaStories, mergingStories, theftStories, authoritySt
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{
-	"two devices that were reinstated sync with each other":                     "both-seem-revoked",
-	"an addition counts though its transaction deletes the row's former parent": "netting-misses-two-cases",
+	"two devices that were reinstated sync with each other": "both-seem-revoked",
 }
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.

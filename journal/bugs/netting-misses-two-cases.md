@@ -1,6 +1,6 @@
 # netting-misses-two-cases: a row that moves onto a deleted key gets that row's additions, and an update is lost if a cascade then removes its row
 
-**Status:** open. The first case is fixed. The fix of the second caused worse bugs, and was taken out.
+**Status:** fixed.
 
 **Found by.** A tester of the fixes to rows, who raced random transactions on real processes, each whole and statement by statement.
 
@@ -10,19 +10,20 @@ And one transaction adds 1,000 to a row and deletes its parent. Another device h
 **Cause.** The writer knew of a row that had left a key, and not of one that had come to it, so it took that for the old row saved back. The fix of [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md) had widened this.
 The second case is older. The writer left out all that had been done to a row which a cascade removed, and not only the removal.
 
-**Fix of the first case.** A row that comes from another key recounts.
+**Fix.** For the first case, a row that comes from another key recounts. For the second, the netting was replaced. The writer used to infer one change from a row's first and last states and five flags.
+Now each row keeps the changes that separate transactions would have made, and two are joined, or one dropped, only where no concurrent write could tell. A cascade takes a row back to its state before the cascading statement, which may be a trigger's, and that is saved.
+A reference that was set before its parent's last insert does not name that insert. No format changes, since an operation could always have several changes to one row.
 
-**What was tried.** For the second case, a fix was built that recorded an update even if a cascade then removed its row. Such updates came first in the operation, so that they took no `UNIQUE` value from a row that shows.
-They left out a cell that pointed at a key which the transaction had freed and used again, since that would name the new parent, and bring the row back.
+An earlier fix saved the row's last state, and left out references to keys that were used again. It caused [cascade-saves-trigger-updates](cascade-saves-trigger-updates.md) and [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md), and was undone.
+Their tests pass: the first since a cascade's own triggers are taken back, and the second since the delete of a parent that the transaction made is now saved.
 
-That caused [cascade-saves-trigger-updates](cascade-saves-trigger-updates.md) and [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md). The first takes only one plain `DELETE`.
-The old bug loses an update, but only one to a row that the same transaction goes on to remove, and that shows only if a concurrent write or a revocation brings the row back. So the fix was undone.
+Three differences from separate transactions are meant. A child that is put back with its count after a `REPLACE` of its parent keeps other devices' additions, since ORMs save that way.
+A `UNIQUE` value that a row held only within the transaction may not be claimed. And a clash over such a value goes to the deeper operation, and one transaction is less deep than several.
 
-A repair was reasoned about, and not built. It would take the row as it was before the statement whose cascade removes it, and would have to say what becomes of a reference to a parent that is never saved.
+**Test.** `TestAnUpdateIsSavedThoughACascadeThenRemovesItsRow`, `TestATriggersUpdateIsSavedThoughItsNextStatementCascadesOverTheRow` and `TestARowThatMovesOntoAKeyGetsNoAdditionsOfTheOldRow` in netting_test.go.
+`TestStatementsMeanInOneTransactionWhatTheyDoInSeveral`, in internal/testing/differential, is a seeded search: it races random statements, together and singly, against earlier and later writes, and compares the rows that show and those that are hidden. It fails without the fix.
 
-**Test.** `TestARowThatMovesOntoAKeyGetsNoAdditionsOfTheOldRow` in netting_test.go, whose three races fail without the fix of the first case. `TestBugAnUpdateIsLostIfACascadeThenRemovesItsRow` shows the second, and is expected to fail.
-Another attempt must also pass the tests of cascades in netting_test.go, which hold what this one broke.
+**Cost.** What used to net to nothing is now saved, so the policies, the rule of one group and the limit of 10,000 changes apply to it, as in separate transactions. That is a write to a row which a later cascade removes,
+and the delete of a row that an earlier statement inserted. A row whose counters are written before its delete takes two changes. A counter that is saved back with another value, and then with the first, is recounted.
 
-**Cost.** None is known for the first case.
-
-**Attempts to break it.** A tester ran 5,100 random races whole and statement by statement, and tried savepoints, schema changes and interactive transactions; the 11 races that differ did so before. But the fix of the second case also saved what a trigger does during the cascade, which spoiled a surviving row's total and had a plain `DELETE` refused across groups or by a policy, and a saved update could point at a parent that was never saved, whose key then inherited the row.
+**Attempts to break it.** None yet.

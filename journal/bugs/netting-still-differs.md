@@ -1,6 +1,6 @@
 # netting-still-differs: a REPLACE before a cascade means something else in one transaction than in several
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester of the netting of row changes, on real processes.
 
@@ -13,7 +13,10 @@
 **Cause.** In the second case, the writer saves nothing of a row that a cascade removes, as in [netting-misses-two-cases](netting-misses-two-cases.md).
 In the third, it takes a removal for a cascade's only if the row has not been removed before, and a `REPLACE` removes it. So it signs a delete that no statement wrote.
 
-**What was tried.** The fix that was built for netting-misses-two-cases, and taken out, missed the second case: it left out a reference to a replaced parent even if that was set after the `REPLACE`.
-Nothing was built for the third. The writer would have to save the `REPLACE` of a row that no longer shows. Saving updates of such rows caused two new bugs, and there was no time to have another such change attacked.
+**Fix.** The netting was replaced: see [netting-misses-two-cases](netting-misses-two-cases.md). What a statement wrote is saved, and a later cascade only hides it.
 
-**Test.** `TestBugAReferenceToAReplacedParentIsLostIfACascadeThenRemovesItsRow` and `TestBugACascadeAfterAReplaceDeletesTheRowForGood`, which are expected to fail. The first case has its test under its own name.
+**Test.** `TestAReferenceToAReplacedParentIsSavedThoughACascadeThenRemovesItsRow` and `TestACascadeAfterAReplaceOnlyHidesTheRow` in netting_test.go, and the search that is described there.
+
+**Cost.** See there.
+
+**Attempts to break it.** None yet.

@@ -2,10 +2,9 @@ package merge
 
 import "tidewatch.example/tidewatch/internal/core/op"
 
-// An Edit is the net effect of a local transaction on one row, before it has been
-// given a time, an entry and references. Rows that a cascade removed, and columns that ON
-// DELETE SET NULL cleared, have no Edit: the fold does those by itself.
-// A key that is vacated and used again may have two: a delete and an insert.
+// An Edit is a local transaction's change to one row, before it has been given a time, an entry
+// and references. A cascade and ON DELETE SET NULL make no Edit: the fold does those by itself.
+// A row has several only where one would merge differently with a concurrent write.
 type Edit struct {
 	op.Change
 	// Prior says, for an insert, what became of the row that had its key.
@@ -15,6 +14,9 @@ type Edit struct {
 	// EndsReferences says, for an insert, that a cascade removed the row which had its key, and that no child
 	// has stayed behind to point at the new one. So the new row inherits none, under any kind of foreign key.
 	EndsReferences bool
+	// BeforeParents lists, by number, the foreign keys that were set before the transaction's last insert
+	// of their parents, and so must not name that.
+	BeforeParents []int
 	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
 	Unchanged []int
 }
@@ -25,8 +27,8 @@ type Prior uint8
 const (
 	// Absent means that no such row showed when the transaction began, or that an earlier edit deletes it.
 	Absent Prior = iota
-	// Replaced means that one showed and was deleted, by REPLACE, DELETE or a cascade.
-	// Its ON DELETE actions have taken effect.
+	// Replaced means that one showed, or an earlier edit inserts one, and it was deleted, by REPLACE,
+	// DELETE or a cascade. Its ON DELETE actions have taken effect.
 	Replaced
 	// Displaced means that one showed, and left only because an UPDATE changed its key.
 	// References to the key go on holding.

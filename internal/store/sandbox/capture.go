@@ -7,7 +7,6 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sqlvalue"
@@ -43,7 +42,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 	if d.Op == sqlite3.AUTH_DELETE {
 		s.noteDeleted(t, d.OldRowID)
 		frame := s.frames.top()
-		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, frame.removalOf(t, d.Depth())))
+		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, frame.removalOf(t, d.Depth()), frame.began))
 	}
 	if values, err = readRow(t, d.New, d.NewRowID); err != nil {
 		return err
@@ -55,7 +54,8 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		if direct {
 			s.conn.noteInsert(t.GeneratesKey)
 		}
-		return errors.Join(s.frames.top().checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, false))
+		frame := s.frames.top()
+		return errors.Join(frame.checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, false, frame.began))
 	}
 	return s.captureUpdate(t, old, values, named, direct)
 }
@@ -71,7 +71,8 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		if direct && !s.running.inserts && !t.GeneratesKey {
 			s.moved[idOf(t, values, t.Key)] = true
 		}
-		return errors.Join(s.changes.remove(t, old, byNewKey), s.changes.insert(t, values, true))
+		began := s.frames.top().began
+		return errors.Join(s.changes.remove(t, old, byNewKey, began), s.changes.insert(t, values, true, began))
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)
@@ -86,7 +87,10 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 			sets[n] = assigned
 		}
 	}
-	return s.changes.update(t, old, values, sets, named)
+	if named == nil {
+		return s.changes.act(t, old, values, sets)
+	}
+	return s.changes.update(t, old, values, sets)
 }
 
 func hasAction(fk schema.ForeignKey) bool {
@@ -133,33 +137,20 @@ func checkTypes(t *schema.Table, values []op.Value) error {
 	return nil
 }
 
-// checkParents refuses an edit that points its row at a parent that is not there. SQLite
+// checkParents refuses a change that leaves its row pointing at a parent that is not there. SQLite
 // has checked that, but it takes for the parent a key that only compares equal, as 'a'
 // may to 'A'. See also checkNullable.
-func (s *Scratch) checkParents(edit *merge.Edit) error {
-	t := s.catalog.Tables[edit.Table]
-	if edit.Verb == op.Delete || len(t.ForeignKeys) == 0 {
-		return nil
-	}
-	values := valuesOf(t, edit)
-	for i := range t.ForeignKeys {
-		if err := s.checkParent(t, &t.ForeignKeys[i], values); err != nil {
+func (s *Scratch) checkParents(c rowChange) error {
+	t := c.row.table
+	for i, ref := range c.references {
+		if !c.isCurrent(i) {
+			continue
+		}
+		if err := s.checkParent(t, &t.ForeignKeys[i], ref); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// valuesOf has an edit's key and what it sets, by column.
-func valuesOf(t *schema.Table, edit *merge.Edit) []op.Value {
-	values := make([]op.Value, len(t.Columns))
-	for i, n := range t.Key {
-		values[n] = edit.Key[i]
-	}
-	for _, set := range edit.Sets {
-		values[set.Column] = set.Value
-	}
-	return values
 }
 
 // checkChildren refuses to leave children under a row that has gone. SQLite is content with
@@ -168,8 +159,8 @@ func valuesOf(t *schema.Table, edit *merge.Edit) []op.Value {
 // broken keys, and can miscount when one statement moves rows that point at each other.
 func (s *Scratch) checkChildren() error {
 	for _, r := range s.changes.history {
-		hasLeft := r.verb == op.Delete && (!r.cascaded || r.table.HasCollatedKey())
-		isReplaced := r.verb == op.Insert && r.prior() == merge.Replaced && len(s.catalog.Triggers) > 0
+		hasLeft := !r.shows && (!r.isCascaded() || r.table.HasCollatedKey())
+		isReplaced := r.shows && r.existed && r.deletedAt != 0 && len(s.catalog.Triggers) > 0
 		if !hasLeft && !isReplaced || s.changes.latest[r.id] != r {
 			continue
 		}
@@ -178,7 +169,7 @@ func (s *Scratch) checkChildren() error {
 				if fk.Parent != r.table.ID || isReplaced && fk.OnDelete != schema.Cascade && !fk.Nulls() {
 					continue
 				}
-				if err := s.checkChildrenOf(r, child, &child.ForeignKeys[i]); err != nil {
+				if err := s.checkChildrenOf(r, child, i); err != nil {
 					return err
 				}
 			}
@@ -188,10 +179,10 @@ func (s *Scratch) checkChildren() error {
 }
 
 // checkChildrenOf refuses any child of a deleted row, and those of a new row that have not been pointed at it.
-func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk *schema.ForeignKey) error {
+func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk int) error {
 	hasAny, hasStayed, err := s.findChildren(parent, child, fk)
 	switch {
-	case parent.verb == op.Delete && hasAny:
+	case !parent.shows && hasAny:
 		return errInexactParent(child, parent.table, parent.id.key())
 	case hasStayed:
 		return fmt.Errorf("%w: %w: a trigger has kept a row of %s from following its deleted parent, %s %.100v; update the parent instead of replacing it",
@@ -200,33 +191,28 @@ func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk *schema.F
 	return err
 }
 
-// endsReferences reports whether an edit puts a new row in the place of one that has left, with no child
-// staying behind. A child can stay under a key that is checked only later, and SQLite then gives it to the new row.
-func (s *Scratch) endsReferences(edit *merge.Edit) (ends bool, err error) {
-	if edit.Verb != op.Insert || edit.Prior == merge.Absent {
-		return false, nil
-	}
-	r := s.changes.rowOf(edit)
-	if !s.changes.isAnother(r) {
+// hasStayedChild reports whether a change fills a vacancy, under which a child of the old row has stayed.
+func (s *Scratch) hasStayedChild(c rowChange) (bool, error) {
+	if !c.fillsVacancy() || !c.row.existed {
 		return false, nil
 	}
 	for _, child := range s.catalog.Tables {
 		for i := range child.ForeignKeys {
-			if child.ForeignKeys[i].Parent != r.table.ID {
+			if child.ForeignKeys[i].Parent != c.row.table.ID {
 				continue
 			}
-			_, hasStayed, err := s.findChildren(r, child, &child.ForeignKeys[i])
+			_, hasStayed, err := s.findChildren(c.row, child, i)
 			if err != nil || hasStayed {
-				return false, err
+				return hasStayed, err
 			}
-			ends = true
 		}
 	}
-	return ends, nil
+	return false, nil
 }
 
 // findChildren reports whether any row points at a key, and whether one does that the transaction has not pointed there.
-func (s *Scratch) findChildren(parent *row, child *schema.Table, fk *schema.ForeignKey) (hasAny, hasStayed bool, err error) {
+func (s *Scratch) findChildren(parent *row, child *schema.Table, number int) (hasAny, hasStayed bool, err error) {
+	fk := &child.ForeignKeys[number]
 	var found Result
 	// The first comparison can use the foreign key's index, and the second is exact.
 	query := fmt.Sprintf("SELECT %s FROM main.%s WHERE %s AND %s", joinColumns(child, child.Key, "", ", "), Quote(child.Name),
@@ -240,7 +226,7 @@ func (s *Scratch) findChildren(parent *row, child *schema.Table, fk *schema.Fore
 			values[n] = key[i]
 		}
 		r := s.changes.latest[idOf(child, values, child.Key)]
-		if r == nil || r.verb == op.Update && !slices.ContainsFunc(fk.Columns, func(n int) bool { return r.kinds[n] == assigned }) {
+		if r == nil || r.references[number].setAt == 0 {
 			return true, true, nil
 		}
 	}
@@ -255,10 +241,10 @@ func (s *Scratch) checkNullable(since mark) error {
 		for i := range r.table.ForeignKeys {
 			fk := &r.table.ForeignKeys[i]
 			isMissed := !fk.Deferred && (fk.Nulls() || fk.OnUpdate == schema.SetNull)
-			if !isMissed || r.values == nil || s.changes.latest[r.id] != r || s.defersKeys {
+			if !isMissed || !r.shows || s.changes.latest[r.id] != r || s.defersKeys {
 				continue
 			}
-			if err := s.checkParent(r.table, fk, r.values); err != nil {
+			if err := s.checkParent(r.table, fk, r.references[i]); err != nil {
 				s.spoiled = true
 				return err
 			}
@@ -267,15 +253,13 @@ func (s *Scratch) checkNullable(since mark) error {
 	return nil
 }
 
-// checkParent looks for the row that some values, by column, point at.
-func (s *Scratch) checkParent(t *schema.Table, fk *schema.ForeignKey, values []op.Value) error {
-	parent := s.catalog.TableByID(fk.Parent)
-	id := idOf(parent, values, fk.Columns)
-	if id == "" {
+// checkParent looks for the row that a reference points at, if the transaction has set that.
+func (s *Scratch) checkParent(t *schema.Table, fk *schema.ForeignKey, ref reference) error {
+	if ref.parent == "" || ref.setAt == 0 {
 		return nil
 	}
 	var found Result
-	key := id.key()
+	parent, key := s.catalog.TableByID(fk.Parent), ref.parent.key()
 	query := "SELECT " + joinColumns(parent, parent.Key, "", ", ") + " FROM main." + Quote(parent.Name) + " WHERE " + joinColumns(parent, parent.Key, " = ?", " AND ")
 	if err := s.conn.runOwn(&found, query, key...); err != nil {
 		return err

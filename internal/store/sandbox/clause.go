@@ -47,6 +47,7 @@ type frame struct {
 	trigger string // "" for the client's
 	update  update
 	clause  int
+	began   moment
 	// depth is how deep SQLite says that the statement's own changes are, or -1 before the
 	// first. Deeper ones are the actions of foreign keys.
 	depth int
@@ -78,7 +79,7 @@ func (s callStack) top() *frame {
 
 // step notes that a trigger has come to one of its statements. No trigger fires itself,
 // so a frame of the same trigger is that of the statement before.
-func (s *callStack) step(p *plan, trigger string, statement int) {
+func (s *callStack) step(p *plan, trigger string, statement int, now moment) {
 	if p == nil || p.inTriggers[trigger] == nil {
 		return
 	}
@@ -87,7 +88,7 @@ func (s *callStack) step(p *plan, trigger string, statement int) {
 	}
 	if body := p.inTriggers[trigger]; statement >= 0 && statement < len(body) {
 		followsWrite := slices.ContainsFunc(body[:statement], func(u update) bool { return u.writes })
-		*s = append(*s, frame{trigger: trigger, update: body[statement], depth: -1, followsWrite: followsWrite})
+		*s = append(*s, frame{trigger: trigger, update: body[statement], began: now, depth: -1, followsWrite: followsWrite})
 	}
 }
 
@@ -106,9 +107,12 @@ func (s callStack) setsOf(t *schema.Table, depth int) []setKind {
 
 // removalOf says, after setsOf, why a row is being deleted.
 func (f *frame) removalOf(t *schema.Table, depth int) removal {
+	isOwn := f.depth == depth && f.update.table == t
 	switch {
-	case f.depth != depth || f.update.table != t:
+	case !isOwn && f.update.deletes:
 		return byCascade
+	case !isOwn:
+		return byCascadeOfReplace
 	case f.update.deletes:
 		return byDelete
 	}
@@ -139,7 +143,7 @@ func (f *frame) checkReplacement(t *schema.Table, depth int, deleted, inserted [
 
 func (c *conn) noteStep(args []op.Value) (op.Value, error) {
 	if s := c.scratch; s != nil {
-		s.frames.step(s.running, args[0].Text(), int(args[1].Int()))
+		s.frames.step(s.running, args[0].Text(), int(args[1].Int()), s.changes.now)
 	}
 	return op.Int(1), nil
 }

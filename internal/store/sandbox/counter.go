@@ -21,8 +21,7 @@ const (
 	// unclear is for a counter that is set from a view's reading of it, or from an upsert's.
 	// Unless that changes nothing, it may be meant as an addition or as a recount.
 	unclear
-	// carried is for a column that is written only because another of its cell is, and for
-	// a counter that has been restated with the value that it had.
+	// carried is for a counter that has been restated with the value that it had.
 	carried
 )
 

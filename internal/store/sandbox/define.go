@@ -94,7 +94,7 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 		}
 	}
 	s.done = append(steps, Step{Schema: text, Catalog: next})
-	s.catalog, s.changes = next, &changeSet{catalog: next}
+	s.catalog, s.changes = next, newChangeSet(next)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -98,7 +99,7 @@ func (s *Scratch) Begin() error {
 	}
 	s.catalog, s.shaped, s.done, s.copies = s.version.Catalog, s.version.Catalog, nil, nil
 	s.ranUnder = nil
-	s.changes, s.savepoints = &changeSet{catalog: s.catalog}, s.savepoints[:0]
+	s.changes, s.savepoints = newChangeSet(s.catalog), s.savepoints[:0]
 	s.aborted = s.mend()
 	if s.aborted == nil {
 		s.aborted = s.control("BEGIN", enlistSavepoints)
@@ -197,6 +198,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 		}
 	}
 	before := s.changes.mark()
+	s.changes.began = s.changes.now
 	err = s.conn.guarded(ctx, func() (err error) {
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
@@ -205,7 +207,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 			s.noteRun()
 		}
 		s.noteCopies(s.running)
-		s.frames = append(s.frames, frame{update: s.running.own})
+		s.frames = append(s.frames, frame{update: s.running.own, began: s.changes.began})
 		if err := s.conn.runClients(s.running, st, result); err != nil || s.running.kind != Write {
 			return err
 		}
@@ -334,8 +336,8 @@ func (s *Scratch) SavesCounterBack() bool {
 }
 
 // Steps is the net effect of the open transaction. Unless it has changed the schema, that
-// is at most one step. Its edits have been checked by the catalog's Validate: one a row, in
-// the order that rows were first written.
+// is at most one step. Its edits have been checked by the catalog's Validate. Most rows have one, and
+// those are in the order that rows were first written.
 //
 // An update sets whole cells: those that a SET named, in a trigger too, whether or not
 // their values changed, and those that a foreign key changed. A counter that is only
@@ -344,37 +346,45 @@ func (s *Scratch) Steps() ([]Step, error) {
 	if err := s.CheckDeferred(); err != nil {
 		return nil, err
 	}
-	edits := s.changes.edits()
-	if len(edits) == 0 {
+	if len(s.changes.history) == 0 {
 		return slices.Clip(s.done), nil
 	}
-	err := s.own(context.Background(), func() error {
-		for i := range edits {
-			if err := s.catalog.Validate(&edits[i].Change); err != nil {
-				return err
-			}
-			if err := s.checkParents(&edits[i]); err != nil {
-				return err
-			}
-			ends, err := s.endsReferences(&edits[i])
-			if err != nil {
-				return err
-			}
-			edits[i].EndsReferences = ends
-		}
-		return s.checkChildren()
+	var edits []merge.Edit
+	err := s.own(context.Background(), func() (err error) {
+		edits, err = s.edits()
+		return err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	edits = s.changes.withDeletes(edits)
-	if len(edits) > limit.Changes {
-		return nil, errTooManyChanges
-	}
-	for i := range edits {
-		edits[i].RemovedEarlier = edits[i].Verb == op.Insert && s.wasRemovedEarlier(&edits[i].Change)
+	case len(edits) == 0:
+		return slices.Clip(s.done), nil
 	}
 	return append(slices.Clip(s.done), Step{Edits: edits, Catalog: s.catalog, changes: s.changes}), nil
+}
+
+// edits spells out and checks what has changed since the last schema change.
+func (s *Scratch) edits() (edits []merge.Edit, err error) {
+	for _, c := range s.changes.changes() {
+		if err := s.checkParents(c); err != nil {
+			return nil, err
+		}
+		hasStayed, err := s.hasStayedChild(c)
+		if err != nil {
+			return nil, err
+		}
+		edits = s.changes.appendEdits(edits, c, hasStayed)
+		if len(edits) > limit.Changes {
+			return nil, errTooManyChanges
+		}
+	}
+	for i := range edits {
+		if err := s.catalog.Validate(&edits[i].Change); err != nil {
+			return nil, err
+		}
+		edits[i].RemovedEarlier = edits[i].Verb == op.Insert && s.wasRemovedEarlier(&edits[i].Change)
+	}
+	return edits, s.checkChildren()
 }
 
 // wasRemovedEarlier reports whether a step before the last schema change removed a change's row, as by a cascade.
@@ -389,7 +399,7 @@ func (s *Scratch) wasRemovedEarlier(c *op.Change) bool {
 		for i, n := range t.Key {
 			values[n] = c.Key[i]
 		}
-		if r := step.changes.latest[idOf(t, values, t.Key)]; r != nil && r.existed && r.verb == op.Delete {
+		if r := step.changes.latest[idOf(t, values, t.Key)]; r != nil && r.existed && !r.shows {
 			return true
 		}
 	}

@@ -132,7 +132,7 @@ func (s *stamper) stampAll() op.Rows {
 		rows[i] = s.stamp(i, e)
 	}
 	for i := range rows { // last, as a parent may come after its child
-		s.name(&rows[i])
+		s.name(&rows[i], s.tx.Edits[i].BeforeParents)
 	}
 	s.shortenCauses()
 	for i, cause := range s.causes {
@@ -326,8 +326,9 @@ func hasCascadingChildren(c *schema.Catalog, t *schema.Table) bool {
 
 func inGroups(t *schema.Table) bool { return t.PartitionColumn() >= 0 }
 
-// name gives a change the inserts of each parent that it points at.
-func (s *stamper) name(c *op.Change) {
+// name gives a change the inserts of each parent that it points at. Under the foreign keys
+// in before, those leave out its own operation's.
+func (s *stamper) name(c *op.Change, before []int) {
 	table := s.tx.Catalog.TableByNumber(c.Table)
 	for i := range table.ForeignKeys {
 		fk := &table.ForeignKeys[i]
@@ -336,7 +337,11 @@ func (s *stamper) name(c *op.Change) {
 			continue
 		}
 		k := stampKeyOf(fk.Parent, key)
-		if seen := s.withOwn(s.insertsSeen(k), s.known(k).insertDepth); seen != "" {
+		own := s.known(k)
+		if slices.Contains(before, i) {
+			own = s.tables.stamped[k]
+		}
+		if seen := s.withOwn(s.insertsSeen(k), own.insertDepth); seen != "" {
 			c.References = append(c.References, make([]op.Seen, i-len(c.References))...)
 			c.References = append(c.References, seen)
 		}

@@ -13,7 +13,9 @@
 // A second test compares two devices with SQLite, after a concurrent write. That shows which
 // columns an operation writes, and whether it adds to a counter or recounts it.
 //
+// A third compares statements in one transaction with the same in several, against concurrent writes.
+//
 // For a long run:
 //
-//	go test ./internal/testing/differential -transactions 100000 -v
+//	go test ./internal/testing/differential -transactions 100000 -netting-seeds 500 -v
 package differential
