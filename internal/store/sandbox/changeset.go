@@ -78,6 +78,7 @@ type row struct {
 
 	removal  removal    // the last one
 	counters []op.Value // what the row held at the last removal, by column
+	moved    bool       // a statement has changed the row's key
 	vacated  bool       // a statement has deleted the row or changed its key
 
 	// Each of these is 0 until the thing has happened.
@@ -298,7 +299,9 @@ func (cs *changeSet) remove(t *schema.Table, old []op.Value, why removal, began 
 	}
 	r.shows, r.isOpen = false, false
 	r.removal, r.counters = why, countersOf(t, old)
-	if why != byNewKey {
+	if why == byNewKey {
+		r.moved = true
+	} else {
 		r.deletedAt = r.at
 	}
 	if why != byReplace {

@@ -202,7 +202,7 @@ func (s *Scratch) withDependents(ctx context.Context, alter string) (string, err
 	return alter + clause, err
 }
 
-// ErrUnseenRows marks the refusal of a schema change that depends on rows which the device lacks.
+// ErrUnseenRows marks the refusal of a change that depends on rows which the device lacks.
 var ErrUnseenRows = errors.New("this change depends on the rows of every group, and this device follows only some")
 
 // refuseUnseenRows refuses a change that depends on a table's rows, if the device lacks some groups' rows.

@@ -384,7 +384,7 @@ func (s *Scratch) edits() (edits []merge.Edit, err error) {
 		}
 		edits[i].RemovedEarlier = edits[i].Verb == op.Insert && s.wasRemovedEarlier(&edits[i].Change)
 	}
-	return edits, s.checkChildren()
+	return edits, cmp.Or(s.checkChildren(), s.refuseUnseenChildren())
 }
 
 // wasRemovedEarlier reports whether a step before the last schema change removed a change's row, as by a cascade.
