@@ -238,6 +238,37 @@ func TestATransactionIsRefusedIfWhatArrivesClashesWithIt(t *testing.T) {
 	}
 }
 
+func TestATransactionIsRefusedIfACascadeThatArrivesRemovesItsRow(t *testing.T) {
+	const schema = `CREATE TABLE t (id INTEGER PRIMARY KEY);
+		CREATE TABLE cards (id INTEGER PRIMARY KEY, board INTEGER REFERENCES t ON DELETE CASCADE, title TEXT);
+		CREATE TABLE notes (id INTEGER PRIMARY KEY, card INTEGER REFERENCES cards ON DELETE CASCADE);`
+	const newCard = `INSERT INTO cards VALUES (3, 2, ''); `
+	for sql, isRefused := range map[string]bool{
+		`UPDATE cards SET title = 'new' WHERE id = 1`: true,
+		`INSERT INTO notes VALUES (1, 1)`:             true,
+		`UPDATE cards SET title = 'new' WHERE id = 2`: false,
+		newCard + `INSERT INTO notes VALUES (1, 3)`:   false,
+		newCard + `CREATE TABLE other (v TEXT); UPDATE cards SET title = 'new' WHERE id = 3; INSERT INTO notes VALUES (1, 3)`: false,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			mine, theirs := twoFounded(t, schema, "INSERT INTO t VALUES (1), (2)\nINSERT INTO cards VALUES (1, 1, ''), (2, 2, '')")
+			play(t, theirs, `DELETE FROM t WHERE id = 1`)
+			tx := must(mine.Begin(t.Context()))
+			for _, statement := range transactionOf(sql).Statements {
+				must(tx.Exec(t.Context(), statement.SQL))
+			}
+			carry(t, theirs, mine)
+			_, err := tx.Commit()
+			if isRefused {
+				wantCode(t, tidewatch.ErrOverloaded, err)
+			} else {
+				must(0, err)
+			}
+		})
+	}
+}
+
 func TestATransactionIsRefusedIfAWriteThatItBeatsIsRevived(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

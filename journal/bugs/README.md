@@ -301,6 +301,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [command-forks-half-filled-folder](command-forks-half-filled-folder.md): a half-restored folder answered and wrote at once, in a command without `serve` or a start without `--peer`
 - [command-view-hides-counter-intent](command-view-hides-counter-intent.md): through a view that does not show the counter, an addition was still saved as a recount
 - [command-writes-on-cut-log](command-writes-on-cut-log.md): without serve, commands answered from a log that was known to be cut, and forked the key
+- [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md): a transaction commits though a cascade that arrived has removed its row †
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
 - [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3 †
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between

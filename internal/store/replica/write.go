@@ -464,11 +464,12 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	if len(steps) > 0 && d.base.view.Catalog.Hash() != r.Ledger.Catalog().Hash() {
 		return Result{}, ErrSchemaChanged
 	}
+	var parts []tables.Transaction
 	for _, step := range steps {
-		tx := tables.Transaction{Catalog: step.Catalog, Edits: step.Edits, Basis: d.Position()}
-		if err := r.tables.CheckOvertaken(tx, d.base.view.Cancelled); err != nil {
-			return Result{}, err
-		}
+		parts = append(parts, tables.Transaction{Catalog: step.Catalog, Edits: step.Edits, Basis: d.Position()})
+	}
+	if err := r.tables.CheckOvertaken(parts, d.base.view.Cancelled); err != nil {
+		return Result{}, err
 	}
 	r.tables.Forget()
 	return r.stageSteps(now, d, steps, requestID)

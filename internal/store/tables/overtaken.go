@@ -15,18 +15,19 @@ import (
 // ErrOvertaken marks a transaction that cannot be saved as it ran, because of what arrived meanwhile.
 var ErrOvertaken = errors.New("database is locked")
 
-// CheckOvertaken fails if a transaction's operation would not mean what its SQL did.
-// Cancelled is what was cancelled at its Basis.
+// CheckOvertaken fails if the operations of a transaction's steps would not mean what its SQL did.
+// Those have one Basis, and cancelled is what was cancelled at that.
 //
 // The operation descends from all that has arrived since, as if its author had seen that.
 // Mostly it merges with that just as a concurrent write would. It does not if it would
 // replace a value, for then neither writer would be told, or if it would name another
-// row under a parent's key than the one that it read.
-func (t *Tables) CheckOvertaken(tx Transaction, cancelled bitmap.Set) error {
-	if tx.Basis == t.Position() {
+// row under a parent's key than the one that it read, or rest on a row that no longer shows.
+func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set) error {
+	if len(steps) == 0 || steps[0].Basis == t.Position() {
 		return nil
 	}
-	m := meanwhile{fold: t.fold, basis: tx.Basis, cancelled: cancelled, from: tx.Basis}
+	basis := steps[0].Basis
+	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, from: basis, own: insertedOrDeletedBy(steps)}
 	if !bitmap.Same(cancelled, t.fold.cancelled) {
 		added, removed := bitmap.Diff(cancelled, t.fold.cancelled)
 		for _, p := range slices.Concat(added, removed) {
@@ -34,13 +35,27 @@ func (t *Tables) CheckOvertaken(tx Transaction, cancelled bitmap.Set) error {
 		}
 	}
 	var overtaken error
-	for i := 0; i < len(tx.Edits) && overtaken == nil; i++ {
-		overtaken = m.check(tx.Catalog, &tx.Edits[i])
+	for _, tx := range steps {
+		for i := 0; i < len(tx.Edits) && overtaken == nil; i++ {
+			overtaken = m.check(tx.Catalog, &tx.Edits[i])
+		}
 	}
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return fmt.Errorf("read the tables: %w", err)
 	}
 	return overtaken
+}
+
+func insertedOrDeletedBy(steps []Transaction) map[stampKey]bool {
+	rows := map[stampKey]bool{}
+	for _, tx := range steps {
+		for _, e := range tx.Edits {
+			if table := tx.Catalog.TableByNumber(e.Table); table != nil && e.Verb != op.Update {
+				rows[stampKeyOf(table.ID, e.Key)] = true
+			}
+		}
+	}
+	return rows
 }
 
 // A meanwhile is what has happened to the rows since a transaction began.
@@ -49,6 +64,8 @@ type meanwhile struct {
 	basis     Pos
 	cancelled bitmap.Set // as of basis
 	from      Pos        // no operation up to here has another verdict now
+
+	own map[stampKey]bool // the rows that the transaction inserts or deletes, and so may not have read
 }
 
 func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
@@ -57,7 +74,8 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 		return nil // Stamp refuses it.
 	}
 	if l := m.fold.layoutOf(table.ID); l != nil {
-		if m.touched(string(l.appendKey(nil, e.Key)), func(it merge.Item) bool { return clashes(e, table, l, it) }) {
+		hasClash := m.touched(string(l.appendKey(nil, e.Key)), func(it merge.Item) bool { return clashes(e, table, l, it) })
+		if hasClash || e.Verb == op.Update && m.isGone(table.ID, e.Key) {
 			return errOvertaken("%s %.100v", table.Name, e.Key)
 		}
 	}
@@ -65,7 +83,10 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 		fk := &table.ForeignKeys[i]
 		key, sets := parentSetBy(&e.Change, table, fk)
 		l := m.fold.layoutOf(fk.Parent)
-		if sets && l != nil && m.touched(string(l.appendKey(nil, key)), merge.Item.StartsAfresh) {
+		if !sets || l == nil {
+			continue
+		}
+		if m.touched(string(l.appendKey(nil, key)), merge.Item.StartsAfresh) || m.isGone(fk.Parent, key) {
 			return errOvertaken("%s %.100v", c.TableByID(fk.Parent).Name, key)
 		}
 	}
@@ -75,6 +96,15 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 		}
 	}
 	return nil
+}
+
+// isGone reports whether a row that the transaction has read no longer shows. A cascade does that without writing to it.
+func (m *meanwhile) isGone(table schema.TableID, key []op.Value) bool {
+	if m.own[stampKeyOf(table, key)] {
+		return false
+	}
+	f := m.fold
+	return !f.own.decode(f.rows.peek(string(f.layoutOf(table).appendKey(nil, key)))).Shown
 }
 
 func errOvertaken(format string, args ...any) error {
