@@ -162,6 +162,26 @@ func TestTheTableOfGrantsShowsWhichARaiseHasReached(t *testing.T) {
 }
 
 // A lost device owns notes, with lines under them and marks on those. Another member has pinned one note.
+func TestAReplacementHandsOverColumnsThatAPolicyComparesThroughAFunction(t *testing.T) {
+	t.Parallel()
+	const text = `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE tasks (id INTEGER PRIMARY KEY, assignee TEXT, creator TEXT);
+		CREATE TABLE people (key TEXT PRIMARY KEY);
+		CREATE POLICY own ON tasks WITH CHECK (coalesce(assignee, creator) = author());
+		CREATE POLICY own ON people USING (lower(key) = author());`
+	ctx, dir, lost := t.Context(), t.TempDir(), must(tidewatch.DeviceKey(t.TempDir()))
+	c := &county{t: t, id: must(tidewatch.Init(dir, text))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	c.grant(lost, "member", "*")
+	must(c.hub.Exec(ctx, `INSERT INTO tasks VALUES (1, ?1, NULL), (2, NULL, ?1)`, lost))
+	must(c.hub.Exec(ctx, `INSERT INTO people VALUES (?)`, lost))
+	_, ticket, err := c.hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	phone := c.open(t.TempDir(), tidewatch.Options{})
+	must(phone.Join(ctx, must(ticket, err)))
+	const owned = `SELECT count(*) FROM tasks, people WHERE coalesce(assignee, creator) = ?1 AND key = ?1`
+	wantRows(t, `[[2]]`, must(c.hub.Query(ctx, owned, phone.Key())))
+}
+
 func TestAReplacementHandsOverRowsThatPointAtOneAnother(t *testing.T) {
 	const text = `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE notes (org TEXT, owner TEXT, id TEXT, editor TEXT, PRIMARY KEY (org, owner, id)) %[1]s;

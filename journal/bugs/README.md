@@ -374,6 +374,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
 - [half-filled-pair-says-synced](half-filled-pair-says-synced.md): two empty disks of a group end each other's wait, and answer from a part of it as `synced` †
+- [handover-skips-wrapped-owner](handover-skips-wrapped-owner.md): a replacement skips a column that a policy compares with author() through a function †
 - [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed

@@ -2,7 +2,7 @@ package schema
 
 import "slices"
 
-// OwnerColumns lists the columns that a policy compares with author(). They hold
+// OwnerColumns lists the columns that a policy compares with author(), also within an expression. They hold
 // the key of the device that a row belongs to.
 func (t *Table) OwnerColumns() []int {
 	var columns []int
@@ -11,9 +11,14 @@ func (t *Table) OwnerColumns() []int {
 			return
 		}
 		r.root.walk(func(n *node) {
-			if n.op == opIsAuthor && n.args[0].op == opColumn {
-				columns = append(columns, r.places[n.args[0].slot].column)
+			if n.op != opIsAuthor {
+				return
 			}
+			n.walk(func(operand *node) {
+				if operand.op == opColumn {
+					columns = append(columns, r.places[operand.slot].column)
+				}
+			})
 		})
 	}
 	for _, p := range t.Policies {
