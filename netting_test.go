@@ -228,7 +228,7 @@ func TestATriggersUpdateIsSavedThoughItsNextStatementCascadesOverTheRow(t *testi
 func TestATriggerMayGiveANewRowItsKeyWithoutTheRightToDelete(t *testing.T) {
 	const schema = `CREATE TABLE people (id TEXT PRIMARY KEY);
 		CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT REFERENCES people);
-		CREATE POLICY members ON people FOR INSERT USING (has_role('member'));
+		CREATE POLICY members ON people FOR INSERT, UPDATE USING (has_role('member'));
 		CREATE TRIGGER lowering AFTER INSERT ON people BEGIN UPDATE people SET id = lower(id) WHERE id = new.id; END;`
 	_, member := twoFounded(t, schema, `INSERT INTO people VALUES ('ann')`)
 	play(t, member, `INSERT INTO people VALUES ('Bob')
