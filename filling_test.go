@@ -3,6 +3,7 @@ package tidewatch_test
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -213,5 +214,137 @@ func TestTwoHalfFilledDisksOfAGroupDoNotCallItSynced(t *testing.T) {
 	}
 	if answer := must(second.Query(t.Context(), `SELECT count(*) FROM tasks`)); len(answer.UnsyncedGroups) == 0 {
 		wantRows(t, `[[200]]`, answer)
+	}
+}
+
+const clerksTasks = `CREATE ROLE clerk GRANTED BY founder;
+	CREATE TABLE tasks (org TEXT, id INTEGER, body TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
+	CREATE POLICY own ON tasks USING (has_role('clerk', org));`
+
+// newClerk returns an empty folder whose key has a grant in each of some groups.
+func (c *county) newClerk(groups ...string) (dir string) {
+	dir = c.t.TempDir()
+	for _, group := range groups {
+		c.grant(must(tidewatch.DeviceKey(dir)), "clerk", group)
+	}
+	return dir
+}
+
+func (c *county) addNorthernBulk() {
+	for i := range bulkNotes {
+		must(c.hub.Exec(c.t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, strings.Repeat("x", bulkNoteBytes)))
+	}
+}
+
+// wantAllOrNoAnswer fails if a replica becomes ready within some time with only a part of the northern bulk.
+func wantAllOrNoAnswer(t *testing.T, db *tidewatch.DB, wait time.Duration) {
+	t.Helper()
+	brief, cancel := context.WithTimeout(t.Context(), wait)
+	defer cancel()
+	if db.Ready(brief) == nil {
+		wantRows(t, `[[200]]`, must(db.Query(t.Context(), `SELECT count(*) FROM tasks WHERE org = 'north'`)))
+	}
+}
+
+// A new device has given up on the north, and then fetches the half of it that another has.
+func TestAHalfFilledDiskIsNotFilledByItsOwnHalf(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	halfDir, newDir := c.newClerk("north"), c.newClerk("north")
+	outsider, _ := c.enrol("clerk", "south")
+	c.addNorthernBulk()
+	must(0, c.halfFill(halfDir).Close())
+	must(0, c.hub.Close())
+	south := must(outsider.Status()).Addrs[0]
+	newcomer := c.open(newDir, tidewatch.Options{Peers: []string{south}})
+	wantAnswer(t, newcomer)
+
+	phone := c.open(halfDir, tidewatch.Options{Peers: []string{south, must(newcomer.Status()).Addrs[0]}})
+	wantAllOrNoAnswer(t, phone, 6*limit.CatchUpPatience)
+}
+
+// The folder is filled in the south, and its download of the north is cut off.
+func TestAnOfflineFolderDoesNotAnswerFromAPartOfItsSecondGroup(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north", "south")
+	c.addNorthernBulk()
+	phone := c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{"south"}})
+	wantAnswer(t, phone)
+	must(0, phone.Close())
+	must(0, c.halfFill(dir).Close())
+	wantAllOrNoAnswer(t, c.open(dir, tidewatch.Options{Offline: true}), time.Second)
+}
+
+// The new device's only peer has left the north, and hands all of it over.
+func TestAnEmptyDiskThatIsHandedAGroupAnswers(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	newDir, leaverDir := c.newClerk("north"), c.newClerk("north", "south")
+	written := must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 1, '')`))
+	leaver := c.open(leaverDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, leaver)
+	await(t, leaver, written)
+	must(0, leaver.Close())
+	must(0, c.hub.Close())
+	leaver = c.open(leaverDir, tidewatch.Options{Follow: []string{"south"}})
+	wantAnswer(t, leaver)
+
+	phone := c.open(newDir, tidewatch.Options{Peers: must(leaver.Status()).Addrs})
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 1]]`, tasksOf(t, phone))
+}
+
+func TestAHalfFilledFolderGivesNoBackup(t *testing.T) {
+	c, dir := newHub(t, clerksNotes), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "*")
+	c.addBulk()
+	must(0, c.halfFill(dir).Close())
+	phone := c.open(dir, tidewatch.Options{Offline: true})
+	if err := phone.Export(t.Context(), io.Discard, tidewatch.Holdings{}); !errors.Is(err, tidewatch.ErrCatchingUp) {
+		t.Fatalf("the export of a part ends with %v", err)
+	}
+	must(0, phone.Close())
+	phone = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	must(0, phone.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
+}
+
+// No device that has had the north is ever met, so its members have only each other.
+func TestTheMembersOfAGroupWithNoKnownSourceFillEachOther(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	firstDir, secondDir := c.newClerk("north"), c.newClerk("north")
+	outsider, _ := c.enrol("clerk", "south")
+	must(0, c.hub.Close())
+	c.hub = c.open(firstDir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	wantAnswer(t, c.hub)
+	c.addNorthernBulk()
+	must(0, c.halfFill(secondDir).Close())
+
+	second := c.open(secondDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, second)
+	wantRows(t, `[["north" 200]]`, tasksOf(t, second))
+}
+
+// Each has the whole of one group and a part of the other, and there is nobody else.
+func TestTwoHalfFilledDisksCompleteEachOther(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dirs := map[string]string{"north": c.newClerk("north", "south"), "south": c.newClerk("north", "south")}
+	for group := range dirs {
+		for i := range bulkNotes {
+			must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES (?, ?, ?)`, group, i, strings.Repeat("x", bulkNoteBytes)))
+		}
+	}
+	for group, dir := range dirs {
+		phone := c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{group}})
+		wantAnswer(t, phone)
+		must(0, phone.Close())
+		phone = c.halfFill(dir)
+		eventually(t, "some of the other group has come", func() bool { return len(tasksOf(t, phone).Rows) == 2 })
+		must(0, phone.Close())
+	}
+	must(0, c.hub.Close())
+	first := c.open(dirs["north"], tidewatch.Options{})
+	second := c.open(dirs["south"], tidewatch.Options{Peers: must(first.Status()).Addrs})
+	for _, db := range []*tidewatch.DB{first, second} {
+		wantAnswer(t, db)
+		wantRows(t, `[["north" 200] ["south" 200]]`, tasksOf(t, db))
 	}
 }

@@ -31,9 +31,13 @@ var errNoBackup = fmt.Errorf("%w: this would be no whole backup, so keep the las
 // errNoBackupOfCopy does the same for a restored folder that is still waiting for what it wrote later.
 var errNoBackupOfCopy = fmt.Errorf("this would be no whole backup, so keep the last one, and import it if it is newer than this folder; %w", errCopied)
 
+// errNoBackupOfPart does the same for a folder that began empty, and has yet to be filled.
+var errNoBackupOfPart = fmt.Errorf("%w: this would be no whole backup, so keep the last one; the folder has only a part of the database, "+
+	"so sync it first, or start it with --accept-old-disk", ErrCatchingUp)
+
 // Export writes the operations that a replica with these holdings lacks. With no holdings
 // that is a backup, which it refuses while operations that were cut from the log are missing,
-// and while a restored folder waits for its peers.
+// and while a restored or half-filled folder waits for its peers.
 func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings) error {
 	// A write to w may never return, and so must not be made while the node's files are held.
 	from, to := io.Pipe()
@@ -65,6 +69,9 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if except.IsZero() && errors.Is(n.CatchingUp(), errCopied) {
 		return errNoBackupOfCopy
 	}
+	if except.IsZero() && n.isHalfFilled() {
+		return errNoBackupOfPart
+	}
 	credentials, err := except.VerifyCredentials()
 	if err != nil {
 		return err
@@ -92,10 +99,14 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
+		wasEmpty := n.shown.position() == 0
 		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress))
 		report, _ := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		if wasEmpty && !n.peers.isFilling {
+			n.noteImportedFill()
+		}
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
 		return report, err
 	})

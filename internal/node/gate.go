@@ -16,6 +16,10 @@ import (
 // for its peers. It cannot tell an old or empty disk from a good one, so it
 // waits for every peer that is delivering. It reads no clock.
 //
+// The gate stays shut while the replica has evidence that it lacks something, and otherwise gives up in time.
+// There are three kinds of evidence, each with one judge. A doubt judges what absent peers may have of an
+// old disk, a fill whether a first download is complete, and the proofs whether a write of its own is missing.
+//
 // A peer that is itself catching up vouches for nothing, so the gate also waits for such a peer to
 // finish, unless another has vouched. Replicas that start together would then wait for each other.
 // They find that out as in Szymanski, Shy and Prywes's detection of termination: one that is still
@@ -39,8 +43,9 @@ type gate struct {
 	// isFilling is set while the disk began empty, and has only what peers have brought so far. The
 	// gate then stays shut until it has had the whole of the root, and of each group that a peer has begun to bring.
 	isFilling bool
-	// begun is the unsynced groups of which such a disk holds something.
-	begun []string
+	// holds is the followed groups of which such a disk holds something, and fill says how far each has come.
+	holds []string
+	fill  fill
 
 	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
 	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
@@ -114,6 +119,8 @@ type peerWait struct {
 	// That goes for the root, and for the groups in filled.
 	hasFilled bool
 	filled    wire.Scope
+	// source is what it did for the fill when it was last linked.
+	source source
 	// expected is set if it was a peer in an earlier run.
 	expected bool
 	// provedOwn is set if it has proved that it holds an operation of this device that the replica lacks.
@@ -178,7 +185,7 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 	isFetching := !again.IsZero() || held.ops == 0
 	missesPeer := unreached > 0 || len(g.expected) > 0 || g.hasUnfinishedPeer(peers, unfed)
 	isVouchedFor := g.synced && (len(unfed) == 0 || g.followsAll && !missesPeer)
-	mayLackOwn := g.isInDoubt || g.lacksProvedWrite()
+	mayLackOwn := g.mayLackOwn()
 	mustWait := g.isOld && !isVouchedFor || mayLackOwn || g.holdsOnlyPart()
 	if g.synced && !mustWait && g.vouchedAt.IsZero() {
 		g.vouchedAt = now
@@ -215,24 +222,39 @@ func (g *gate) noteProofs(peers []engine.PeerStatus) {
 // lacksProvedWrite reports whether the replica must wait for a write that a member has proved.
 func (g *gate) lacksProvedWrite() bool { return (g.isOld || g.isWary) && len(g.proofs) > 0 }
 
+// mayLackOwn reports whether the replica has reason to wait for writes of its own.
+func (g *gate) mayLackOwn() bool { return g.isInDoubt || g.lacksProvedWrite() }
+
+// canComplete reports whether a replica that is still waiting may complete a peer's download of a group that is whole here.
+// It may while it waits for the rest of another group, since that may be with the same peer.
+func (g *gate) canComplete() bool {
+	return g.rounds < wire.MaxRounds || g.holdsOnlyPart() && !g.mayLackOwn()
+}
+
 // holdsOnlyPart reports whether a disk that began empty must wait for the rest of the database.
 func (g *gate) holdsOnlyPart() bool {
 	isPart := func(group string) bool { return !g.hasHadAllOf(group) }
-	return g.isFilling && (isPart(schema.Root) || slices.ContainsFunc(g.begun, isPart))
+	return g.isFilling && (isPart(schema.Root) || slices.ContainsFunc(g.holds, isPart))
 }
 
-// hasHadAllOf reports whether some peer has filled a partition.
+// hasHadAllOf reports whether some peer has filled a partition. Any will do for a group of which no source is known.
 func (g *gate) hasHadAllOf(partition string) bool {
-	return g.isFilledBy(func(filled wire.Scope) bool { return partition == schema.Root || filled.Has(partition) })
+	isLevel := g.isFilledBy(func(filled wire.Scope) bool { return filled.Has(partition) })
+	if partition == schema.Root {
+		return isLevel
+	}
+	return g.fill.Whole.Has(partition) || isLevel && !g.fill.hasBegun(partition)
 }
 
 // hasHadAll reports whether peers have filled all that the replica follows. One that follows nothing has yet to learn of its grant.
 func (g *gate) hasHadAll(f *following) bool {
 	switch {
+	case !g.hasHadAllOf(schema.Root):
+		return false
 	case !f.Partitioned:
-		return g.hasHadAllOf(schema.Root)
+		return true
 	case f.All:
-		return g.isFilledBy(func(filled wire.Scope) bool { return filled.All })
+		return len(g.fill.Begun) == 0 && g.isFilledBy(func(filled wire.Scope) bool { return filled.All })
 	}
 	return len(f.groups) > 0 && !slices.ContainsFunc(f.groups, func(group string) bool { return !g.hasHadAllOf(group) })
 }
@@ -362,7 +384,7 @@ func (g *gate) holdsOwnChain(now time.Time, peers []engine.PeerStatus, unreached
 	if g.isReaching(unreached) && now.Before(g.reachBy) {
 		return false
 	}
-	if g.lacksCarrier && !g.soughtCarrier || g.isInDoubt || g.lacksProvedWrite() {
+	if g.lacksCarrier && !g.soughtCarrier || g.mayLackOwn() {
 		return false
 	}
 	for _, p := range peers {
@@ -429,14 +451,16 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 		w.until, w.behind, w.fetched, w.held = now.Add(g.patience), p.Behind, p.Fetched, held
 	}
 	w.behind, w.fetched = max(w.behind, p.Behind), min(w.fetched, p.Fetched)
-	w.refused = p.Refusal != ""
+	w.refused, w.source = p.Refusal != "", sourceOf(p)
 	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
 		w.done, w.vouched = true, isCaughtUp(p)
 		g.synced = g.synced || w.vouched
 		// A peer that holds only a part states MaxRounds. Zero would be too much to ask, since the peer may be waiting for this replica.
 		if p.Rounds < wire.MaxRounds {
-			w.hasFilled, w.filled = true, p.CaughtUpIn
+			w.hasFilled, w.filled = true, levelIn(p)
 		}
+		// Nobody completes a group without the root.
+		w.hasFilled = w.hasFilled || !w.source.completes.IsRoot()
 	}
 	// The peer may have been caught up with before its list covered the group, or on an earlier link.
 	if w.done && g.awaitsGroupFrom(p) {

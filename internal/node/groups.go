@@ -93,7 +93,8 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	isFed := func(group string) bool {
-		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) })
+		isVoucher := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) }
+		return slices.ContainsFunc(peers, isVoucher) && !n.isPart(group)
 	}
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })

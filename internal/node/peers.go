@@ -43,6 +43,7 @@ type savedPeers struct {
 	Restored   bool                 `json:"restored,omitempty"`    // see peerWatch
 	Vouched    []string             `json:"vouched,omitempty"`     // see peerWatch
 	Filling    bool                 `json:"filling,omitempty"`     // see peerWatch
+	Fill       *fill                `json:"fill,omitempty"`        // see peerWatch
 	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
@@ -74,6 +75,8 @@ type peerWatch struct {
 	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until they have filled all its groups.
 	// A run that isFilling has to see to that before its gate opens, for the groups that it follows.
 	filling, wasEmpty, isFilling bool
+	// fill has how far the first download of each group has come. It outlasts the filling.
+	fill fillWatch
 	// joinedBy is the operation that made the grant which a ticket has given in this run, or zero.
 	joinedBy op.ID
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
@@ -135,9 +138,10 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
 	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0 && !damaged
 	isCopy := n.recallRestore(saved)
+	n.recallFill(saved)
 	// An empty folder has yet to meet whoever has the database.
 	// One whose first download was cut off has nothing to answer from, however it is started.
-	isPart := saved.Filling && len(saved.Vouched) == 0
+	isPart := saved.Filling && (len(saved.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
 	alone := !knowsPeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience
@@ -157,6 +161,7 @@ func (n *Node) watchPeers(damaged bool) {
 	})
 	n.engine.SetRounds(n.peers.gate.rounds)
 	n.engine.SetDoubt(n.peers.doubt.level)
+	n.stateFill(false)
 	n.peers.dropped = saved.Dropped
 	n.engine.SetDropped(now, saved.Dropped)
 	n.peers.ownDropped = map[string]uint32{}
@@ -224,6 +229,7 @@ func (w *peerWatch) toSave() savedPeers {
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
 		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, DroppedAt: maps.Clone(w.droppedAt), LastWrite: w.lastWrite, Vouched: w.vouched, Filling: w.filling,
+		Fill: new(w.fill.saved),
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {
@@ -250,11 +256,13 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	next := was
 	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)
 	hasNewDoubt := n.reviewDoubt(now, peers, was)
+	n.reviewFill(peers)
 	if w.gate != nil {
 		again = n.reviewGate(now, peers, &next)
 	}
 	again = earlier(again, w.doubt.due)
-	if hasNewDoubt {
+	hasNewFill := n.stateFill(next.waited || w.gate == nil || w.gate.canComplete())
+	if hasNewDoubt || hasNewFill {
 		again = now
 	}
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
@@ -397,7 +405,8 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	g.isInDoubt = g.isOld && n.peers.doubt.level > 0
 	g.isFilling = g.isWary && n.noteFilling(peers)
 	if g.isFilling {
-		g.begun = slices.DeleteFunc(slices.Clone(g.unsynced), func(group string) bool { return !n.replica.Ledger.Log().Holds(group) })
+		g.fill = n.peers.fill.fill
+		g.holds = slices.DeleteFunc(slices.Clone(following.groups), func(group string) bool { return !n.replica.Ledger.Log().Holds(group) })
 	}
 	n.reviewProofs(peers)
 	again = g.review(now, peers, unreached, held)
@@ -556,6 +565,7 @@ func (n *Node) savePeers(again bool) error {
 		w.addrs, w.lost = addrs, lost
 	}
 	n.noteAdded()
+	n.reviewFill(nil)
 	n.reviewFilling()
 	now := time.Now()
 	n.noteAcks(now, n.engine.Peers())

@@ -66,6 +66,13 @@ func (n *Node) noteFilling(peers []engine.PeerStatus) bool {
 	return w.isFilling && !n.isRevoked(n.key)
 }
 
+// isHalfFilled reports whether the replica is waiting for the rest of its first download.
+func (n *Node) isHalfFilled() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.peers.isFilling && n.peers.filling && n.readiness.get().wary && !n.isRevoked(n.key)
+}
+
 // reviewFilling ends the filling once the log has all that it follows, even if the gate has yet to open.
 // It begins again if the replica then learns of another group of its own.
 func (n *Node) reviewFilling() {
@@ -126,16 +133,21 @@ func (n *Node) noteNarrowedRepair() error {
 type restoreState struct {
 	restored, filling bool
 	vouched           int
+	fill              fill
 }
 
 func (w *peerWatch) restoreState() restoreState {
-	return restoreState{w.restored, w.filling, len(w.vouched)}
+	return restoreState{w.restored, w.filling, len(w.vouched), w.fill.saved}
+}
+
+func (s restoreState) equal(other restoreState) bool {
+	return s.restored == other.restored && s.filling == other.filling && s.vouched == other.vouched && s.fill.equal(other.fill)
 }
 
 // saveIfChanged has that saved at once, since rememberPeers may rest for a second, and a crash meanwhile
 // would have the next run answer too soon, or wait for no reason. The caller holds the step's lock.
 func (n *Node) saveIfChanged(before restoreState) {
-	if n.peers.restoreState() == before {
+	if n.peers.restoreState().equal(before) {
 		return
 	}
 	n.busy.Go(func() {

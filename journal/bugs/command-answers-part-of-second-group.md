@@ -1,6 +1,6 @@
 # command-answers-part-of-second-group: a command without `serve` answers from a part of a group, if the folder was first filled with `--follow`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to catching up, on real processes. No fix caused it. It is a gap in that of [command-forks-half-filled-folder](command-forks-half-filled-folder.md).
 
@@ -8,6 +8,11 @@
 
 **Cause.** `watchPeers` in internal/node/peers.go has an offline run wait only if the folder has been filled in no group at all.
 
-**What was tried.** No fix has been tried, for lack of time. It could also wait if the log holds something of a followed group that is not among those filled.
+**Fix.** It also waits if it holds a part of a group that it follows, by the record that [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) brought.
+That the log holds something of the group would not do, since that may be the device's own writes.
 
-**Test.** `TestBugAnOfflineFolderAnswersFromAPartOfItsSecondGroup` in bug_filling_test.go is expected to fail.
+**Test.** `TestAnOfflineFolderDoesNotAnswerFromAPartOfItsSecondGroup` in filling_test.go is the reproduction, which failed before.
+
+**Cost.** Availability: until `sync` has run, such a folder gives only `stale` reads, unless `--follow` leaves that group out.
+
+**Attempts to break it.** None yet.

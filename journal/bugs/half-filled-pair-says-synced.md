@@ -13,6 +13,6 @@ Without the link between them, both name the north as unsynced. Before the undoi
 
 **Test.** `TestTwoHalfFilledDisksOfAGroupDoNotCallItSynced` in filling_test.go is the reproduction, which failed before.
 
-**Cost.** [handed-group-never-fills](handed-group-never-fills.md) is open again.
+**Cost.** [handed-group-never-fills](handed-group-never-fills.md) was open again, and has since been fixed.
 
 **Attempts to break it.** None yet.

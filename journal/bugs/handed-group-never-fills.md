@@ -1,6 +1,6 @@
 # handed-group-never-fills: an empty disk that gets a group from a device which has left it never answers, and its `join` fails
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it.
 
@@ -9,7 +9,12 @@ If that peer follows the group, all is well. Before the fix the join ended at on
 
 **Cause.** A narrowed device hands a group over, but is never caught up with in it. `holdsOnlyPart` in internal/node/gate.go waits for any group of which the log holds something, until a peer has been caught up with there.
 
-**What was tried.** In a trial build whose `holdsOnlyPart` looks only at the root, the join ends and the device answers after 5 s. That undoes the fix which caused this. It was tried in 1b73ec77, and taken back, since it let in a wrong answer: [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
-A cure has to tell a peer that has stalled half way from one that has sent all it holds, but cannot vouch for the group. Until then, `--accept-old-disk` or a peer that follows the group ends the wait.
+**Fix.** The narrowed device already asks each follower whether it has saved its heads in a group that it has left. It now states in `Standing` the groups in which the answer was yes.
+That completes the download as being caught up with does, by the rules of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md). It is said on every link, so a restart after the last operation changes nothing.
+The group stays unsynced until a follower is met. A first attempt, in 1b73ec77, stopped waiting for groups altogether, and caused [half-filled-pair-says-synced](half-filled-pair-says-synced.md).
 
-**Test.** `TestBugAnEmptyDiskThatIsHandedAGroupNeverAnswers` in bug_filling_test.go is expected to fail.
+**Test.** `TestAnEmptyDiskThatIsHandedAGroupAnswers` in filling_test.go is the reproduction, which failed before. So did 8 of 60 seeds of `TestRandomStarts`.
+
+**Cost.** Protocol: a field in `Standing`.
+
+**Attempts to break it.** None yet.

@@ -50,6 +50,7 @@ type handing struct {
 
 	lackedOnce map[string]bool // the groups that the peer lacked in the last pass
 	lacked     []string        // those of them that it also lacked in the one before
+	handed     wire.Scope      // the groups in which it had saved all our heads by the end of the last pass
 
 	progress map[string]*progress // for each group in lackedOnce
 	// seeks is what we want of this peer. It is the Engine's sought, and the groups that have stalled here.
@@ -232,6 +233,13 @@ func (l *link) endPass(now time.Time) {
 	lacked := slices.DeleteFunc(slices.Sorted(maps.Keys(missed)), isNew)
 	l.engine.news = l.engine.news || !slices.Equal(lacked, l.lacked)
 	l.lackedOnce, l.lacked = missed, lacked
+	var handed []string
+	for head := range l.heads {
+		if group := l.engine.groupOf(head); !missed[group] {
+			handed = append(handed, group)
+		}
+	}
+	l.handed = scopeOf(handed, false)
 	l.reviewProgress()
 	l.reviewSeeking()
 	if len(missed) > 0 {

@@ -16,7 +16,8 @@ import (
 // just started from an old disk, or if it was an hour ago. So the sender also states its standing:
 // whether it has itself caught up, and the latest of the reader's probes that it has seen. It does so
 // after the entries for all that it had by then, and the reader believes it once it holds those.
-// Only word that the sender is further from having caught up counts at once.
+// Only word that the sender is further from having caught up counts at once, and so does which groups
+// it has begun, since the reader needs that most if the list is cut off.
 
 // stating is a sender's part.
 type stating struct {
@@ -64,6 +65,14 @@ func (e *Engine) SetDoubt(doubt int) (changed bool) {
 	return changed
 }
 
+// SetFill says in which groups this replica's first download has begun, and in which of those it has been
+// completed. An Engine starts with none. It reports whether that is a change, which the next Flush sends.
+func (e *Engine) SetFill(begun, whole wire.Scope) (changed bool) {
+	changed = !e.begun.Equal(begun) || !e.whole.Equal(whole)
+	e.begun, e.whole = begun, whole
+	return changed
+}
+
 // Probe asks every peer, and all that link later, to list what it has now. It returns a number,
 // which a peer's Probed reaches once all that is held here.
 func (e *Engine) Probe() uint64 {
@@ -71,29 +80,47 @@ func (e *Engine) Probe() uint64 {
 	return e.probes
 }
 
-// warn tells the reader at once if this replica is further from having caught up than it has said.
+// warn tells the reader at once if this replica is further from having caught up than it has said, or has begun other groups.
 func (l *link) warn() {
-	if e := l.engine; e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt {
+	e, begun := l.engine, l.begun()
+	if e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt || !begun.Equal(l.stated.Begun) {
+		l.stated.Begun = begun
 		l.stated.Rounds = max(l.stated.Rounds, e.rounds)
 		l.stated.Doubt = max(l.stated.Doubt, e.doubt)
 		l.out.add(new(l.stated))
 	}
 }
 
-// standing is this replica's at present.
+// begun is the groups that this replica has begun, of those that it lists for the reader.
+func (l *link) begun() wire.Scope {
+	if l.permit.until != 0 {
+		return wire.Scope{}
+	}
+	return bounded(l.permit.scope.Intersect(l.wants.Intersect(l.engine.begun)))
+}
+
+// standing is this replica's at present. It names no group that the reader may not read.
 func (l *link) standing() wire.Standing {
-	return wire.Standing{Probe: l.probe, Rounds: l.engine.rounds, Doubt: l.engine.doubt}
+	e := l.engine
+	whole := bounded(l.permit.scope.Union(l.handed).Intersect(e.whole))
+	return wire.Standing{Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Begun: l.begun(), Whole: whole, Handed: l.handed}
+}
+
+// bounded cuts a scope down to what a message may name.
+func bounded(s wire.Scope) wire.Scope {
+	s.Groups = s.Groups[:min(len(s.Groups), wire.MaxGroups)]
+	return s
 }
 
 // owesStanding reports whether the reader has yet to be told of this replica's present standing.
 func (l *link) owesStanding() bool {
-	return l.feed.Open() && l.permit.until == 0 && l.stated != l.standing()
+	return l.feed.Open() && l.permit.until == 0 && !l.stated.Equal(l.standing())
 }
 
 // sendStanding states this replica's standing, once the list has all that goes with it.
 func (l *link) sendStanding() {
 	e := l.engine
-	if present := l.standing(); present != l.next {
+	if present := l.standing(); !present.Equal(l.next) {
 		l.next, l.nextAfter = present, e.history.Len()
 	}
 	if l.owesStanding() && l.feed.HasListed(l.nextAfter) {
@@ -119,6 +146,7 @@ func (l *link) onStanding(m *wire.Standing) error {
 	l.claimed, l.claimedAfter = *m, l.list.End()
 	l.believed.Rounds = max(l.believed.Rounds, m.Rounds)
 	l.believed.Doubt = max(l.believed.Doubt, m.Doubt)
+	l.believed.Begun = m.Begun
 	l.engine.news = true
 	return nil
 }
@@ -130,7 +158,7 @@ func (l *link) reviewStanding() {
 	}
 	l.caughtUp = true
 	isWhole := l.refusal == "" && !l.outgrown && l.inquiry != inquiryOpen && l.inquiry != inquiryOver
-	if isWhole && l.claimed != l.believed && l.list.Checked() >= l.claimedAfter {
+	if isWhole && !l.claimed.Equal(l.believed) && l.list.Checked() >= l.claimedAfter {
 		l.believed = l.claimed
 		l.engine.news = true
 	}
@@ -153,7 +181,7 @@ const retryAfter = 500 * time.Millisecond
 
 // retryAt is when a stranded list is opened again for that reason, or zero.
 func (l *link) retryAt(now time.Time) time.Time {
-	isAwaited := !l.caughtUp || l.claimed != l.believed
+	isAwaited := !l.caughtUp || !l.claimed.Equal(l.believed)
 	if !isAwaited || !l.list.CaughtUp() || l.engine.history.Generation() == l.judgedIn {
 		return time.Time{}
 	}

@@ -40,6 +40,10 @@ type PeerStatus struct {
 	Lists wire.Scope
 	// CaughtUpIn is the groups for which CaughtUp holds, of those that the peer follows.
 	CaughtUpIn wire.Scope
+	// Handed is the groups that it has left, and in which it has found that we have all that it holds.
+	Handed wire.Scope
+	// Begun is the groups that it has begun to fetch, and Whole those that it had completed by the time that CaughtUp speaks of. See SetFill.
+	Begun, Whole wire.Scope
 
 	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
 	Acked dag.Index
@@ -73,6 +77,7 @@ func (l *link) status() PeerStatus {
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
+		Handed: l.permit.scope.Intersect(l.believed.Handed), Begun: l.believed.Begun, Whole: l.believed.Whole,
 	}
 	if l.permit.member {
 		status.Reads = l.permit.scope.Intersect(l.wants)

@@ -472,17 +472,31 @@ type Standing struct {
 	Probe  uint64 // they have all that the sender had when the Probe with this number came
 	Rounds uint64 // zero if it has caught up, and otherwise how far it is from that
 	Doubt  uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
+
+	Begun  Scope // the groups that are whole at the sender, or of which it holds a part
+	Whole  Scope // the groups in which its first download has been completed
+	Handed Scope // the groups that it has left, and in which the reader has saved all that it holds
+}
+
+// Equal reports whether the two say the same.
+func (m Standing) Equal(other Standing) bool {
+	return m.Probe == other.Probe && m.Rounds == other.Rounds && m.Doubt == other.Doubt &&
+		m.Begun.Equal(other.Begun) && m.Whole.Equal(other.Whole) && m.Handed.Equal(other.Handed)
 }
 
 func (m *Standing) Append(b []byte) []byte {
 	b = codec.AppendInt(append(b, tagStanding), m.Probe)
-	return codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
+	b = codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
+	return m.Handed.append(m.Whole.append(m.Begun.append(b)))
 }
 
 func (m *Standing) read(r *codec.Reader) {
 	m.Probe = readNumber(r)
 	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
 	m.Doubt = r.AtMost(MaxDoubt, "a doubt")
+	m.Begun = readScope(r)
+	m.Whole = readScope(r)
+	m.Handed = readScope(r)
 }
 
 // Signed has the signed header of an operation of the reader's own that the sender holds.

@@ -34,6 +34,22 @@ func (s Scope) Intersect(other Scope) Scope {
 	return Scope{Groups: slices.DeleteFunc(slices.Clone(s.Groups), outside)}
 }
 
+// Union is the partitions that are in either scope.
+func (s Scope) Union(other Scope) Scope {
+	switch {
+	case s.All || other.IsRoot():
+		return s
+	case other.All:
+		return other
+	}
+	groups := slices.Concat(s.Groups, other.Groups)
+	slices.Sort(groups)
+	return Scope{Groups: slices.Compact(groups)}
+}
+
+// IsRoot reports whether the scope has no group.
+func (s Scope) IsRoot() bool { return !s.All && len(s.Groups) == 0 }
+
 // Equal reports whether the two scopes are the same.
 func (s Scope) Equal(other Scope) bool {
 	return s.All == other.All && slices.Equal(s.Groups, other.Groups)

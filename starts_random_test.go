@@ -1,0 +1,210 @@
+package tidewatch_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+var (
+	firstStart = flag.Uint64("first-start", 0, "the first seed of TestRandomStarts")
+	starts     = flag.Uint64("starts", 4, "how many seeds TestRandomStarts tries")
+)
+
+// A diskKind is the state of the folder from which a device starts.
+type diskKind string
+
+const (
+	wholeDisk    diskKind = "whole"
+	narrowedDisk diskKind = "whole, and narrowed to the south"
+	newDisk      diskKind = "new"
+	halfDisk     diskKind = "half filled"
+	copiedDisk   diskKind = "an old copy"
+	keyOnlyDisk  diskKind = "the key alone"
+)
+
+// A starter is one device of a random start.
+type starter struct {
+	id     int // also of its own row, beyond the bulk
+	kind   diskKind
+	groups []string
+	dir    string
+	db     *tidewatch.DB
+	peers  []*starter
+}
+
+func (s *starter) String() string {
+	return fmt.Sprintf("device %d (%s, in %v)", s.id, s.kind, s.groups)
+}
+
+func (s *starter) isWhole() bool    { return s.kind == wholeDisk || s.kind == narrowedDisk }
+func (s *starter) isRestored() bool { return s.kind == copiedDisk || s.kind == keyOnlyDisk }
+
+func (s *starter) follows(group string) bool {
+	return s.hasGrant(group) && (s.kind != narrowedDisk || group == "south")
+}
+
+func (s *starter) hasGrant(group string) bool {
+	return slices.Contains(s.groups, group) || s.groups[0] == "*"
+}
+
+// ownGroup is where a restored device has written.
+func (s *starter) ownGroup() string {
+	if s.hasGrant("north") {
+		return "north"
+	}
+	return "south"
+}
+
+// keeps reports whether a device has the write that a restored one has lost, and says so.
+func (s *starter) keeps(restored *starter) bool { return s.isWhole() && s.follows(restored.ownGroup()) }
+
+// Devices start from folders of every kind while the hub is away, and link at random. None may answer from a part of
+// the north as if that were all, or without a write of its own that a peer has. One that is linked to a whole
+// disk must answer, unless it has reason to wait for the hub, and all must once the hub is back.
+func TestRandomStarts(t *testing.T) {
+	t.Parallel()
+	for seed := *firstStart; seed < *firstStart+*starts; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c, random := newHub(t, clerksTasks), rand.New(rand.NewPCG(seed, 0))
+			devices := c.prepareStarters(random)
+			must(0, c.hub.Pause())
+			for i, s := range devices {
+				c.launch(s, devices[:i], random)
+				time.Sleep(time.Duration(random.IntN(2)*random.IntN(3000)) * time.Millisecond)
+			}
+			for until := time.Now().Add(3*limit.CatchUpPatience + 2*time.Second); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+				for _, s := range devices {
+					s.wantNoWrongAnswer(t, s.kind != halfDisk)
+				}
+			}
+			for _, s := range devices {
+				s.wantNoWrongAnswer(t, false)
+				hasAll := func(peer *starter) bool { return peer.isWhole() && peer.hasGrant("north") }
+				if s.isWhole() || !s.isRestored() && s.groups[0] == "north" && slices.ContainsFunc(s.peers, hasAll) {
+					t.Logf("%v must answer without the hub", s)
+					wantAnswer(t, s.db)
+				}
+			}
+
+			must(0, c.hub.Resume())
+			for _, s := range devices {
+				must(0, s.db.AddPeer(must(c.hub.Status()).Addrs[0]))
+			}
+			for _, s := range devices {
+				t.Logf("%v must answer with the hub", s)
+				wantAnswer(t, s.db)
+				s.wantNoWrongAnswer(t, s.kind != halfDisk)
+				eventually(t, "it has everything, and says so", func() bool {
+					bulk, own, unsynced, _ := s.count(t)
+					return len(unsynced) == 0 && (bulk == bulkNotes) == s.follows("north") && (own == 1) == s.isRestored()
+				})
+			}
+		})
+	}
+}
+
+// prepareStarters makes the folders of five devices, with the whole ones first.
+func (c *county) prepareStarters(random *rand.Rand) (devices []*starter) {
+	t := c.t
+	kinds := []diskKind{wholeDisk, narrowedDisk, newDisk, newDisk, halfDisk, halfDisk, copiedDisk, keyOnlyDisk}
+	grants := [][]string{{"north"}, {"north"}, {"north", "south"}, {"*"}, {"south"}}
+	c.newClerk("north", "south")
+	for id := range 5 {
+		s := &starter{id: id, kind: kinds[random.IntN(len(kinds))], groups: grants[random.IntN(len(grants))]}
+		switch {
+		case id == 0: // Somebody has the root.
+			s.kind, s.groups = wholeDisk, []string{"south"}
+		case s.kind == narrowedDisk:
+			s.groups = []string{"north", "south"}
+		case s.kind == halfDisk && !s.hasGrant("north"):
+			s.kind = newDisk
+		}
+		s.dir = c.newClerk(s.groups...)
+		devices = append(devices, s)
+	}
+	c.addNorthernBulk()
+	visit := func(s *starter, write bool) {
+		db := c.open(s.dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+		wantAnswer(t, db)
+		if write {
+			await(t, c.hub, must(db.Exec(t.Context(), `INSERT INTO tasks VALUES (?, ?, '')`, s.ownGroup(), bulkNotes+s.id)))
+		}
+		must(0, db.Close())
+	}
+	for _, s := range devices {
+		switch s.kind {
+		case halfDisk:
+			must(0, c.halfFill(s.dir).Close())
+		case copiedDisk:
+			visit(s, false)
+			backup := backUp(t, s.dir)
+			visit(s, true)
+			s.dir = backup
+		case keyOnlyDisk:
+			visit(s, true)
+			s.dir = keyOnly(t, s.dir)
+		}
+	}
+	var whole, others []*starter
+	for _, s := range devices {
+		if s.isWhole() {
+			visit(s, false)
+			whole = append(whole, s)
+		} else {
+			others = append(others, s)
+		}
+	}
+	return append(whole, others...)
+}
+
+// launch starts a device, which dials some of those that have started.
+func (c *county) launch(s *starter, started []*starter, random *rand.Rand) {
+	options := tidewatch.Options{Copied: s.kind == copiedDisk}
+	if s.kind == narrowedDisk {
+		options.Follow = []string{"south"}
+	}
+	surely := random.IntN(max(len(started), 1))
+	for i, peer := range started {
+		if i == surely || random.IntN(2) == 0 {
+			s.peers = append(s.peers, peer)
+			options.Peers = append(options.Peers, must(peer.db.Status()).Addrs[0])
+		}
+	}
+	c.t.Logf("%v dials %v", s, s.peers)
+	s.db = c.open(s.dir, options)
+}
+
+// count asks a device how much it has of the bulk, and of its own rows.
+func (s *starter) count(t *testing.T) (bulk, own int64, unsynced []string, answers bool) {
+	const sql = `SELECT count(*) FILTER (WHERE org = 'north' AND id < ?), count(*) FILTER (WHERE id = ?) FROM tasks`
+	answer, err := s.db.Query(t.Context(), sql, bulkNotes, bulkNotes+s.id)
+	if errors.Is(err, tidewatch.ErrCatchingUp) {
+		return 0, 0, nil, false
+	}
+	must(0, err)
+	return answer.Rows[0][0].Int(), answer.Rows[0][1].Int(), answer.UnsyncedGroups, true
+}
+
+// wantNoWrongAnswer lets a device that had given up on the north answer while that is arriving, and from a part of it if it says so.
+func (s *starter) wantNoWrongAnswer(t *testing.T, mayBeArriving bool) {
+	t.Helper()
+	bulk, own, unsynced, answers := s.count(t)
+	if !answers {
+		return
+	}
+	isExcused := mayBeArriving || s.kind != halfDisk && slices.Contains(unsynced, "north")
+	if 0 < bulk && bulk < bulkNotes && !isExcused {
+		t.Fatalf("%v answers with %d of the north's rows, and names %v as unsynced", s, bulk, unsynced)
+	}
+	if s.isRestored() && own == 0 && slices.ContainsFunc(s.peers, func(peer *starter) bool { return peer.keeps(s) }) {
+		t.Fatalf("%v answers without its own write", s)
+	}
+}
