@@ -155,3 +155,39 @@ func TestAHandoverFetchesNothingOfTheGroupThatWasLeft(t *testing.T) {
 		t.Fatal("the laptop has fetched the south's backlog")
 	}
 }
+
+// The hub's write in the north comes after its backlog in the south, where the laptop has yet to send a write.
+// There are several rounds, since the hub could acknowledge that write before the laptop has pulled anything.
+func TestAnUnsentWriteFetchesNothingOfTheGroupThatWasLeft(t *testing.T) {
+	c := newCounty(t)
+	for round := range 5 {
+		laptop, dir := c.enrol("lead", "*")
+		must(0, laptop.Pause())
+		must(addTask(t, laptop, "south", fmt.Sprint("unsent", round)))
+		backlog := *must(addTask(t, c.hub, "south", fmt.Sprint("backlog", round))).Op
+		urgent := *must(addTask(t, c.hub, "north", fmt.Sprint("urgent", round))).Op
+
+		laptop = c.onlyNorth(laptop, dir, c.hub)
+		awaitOp(t, laptop, urgent)
+		if second(laptop.Op(t.Context(), backlog)) == nil {
+			t.Fatal("the north's write has waited behind the south's backlog")
+		}
+	}
+}
+
+// Only the south's own operations can tell the phone that its write counts again.
+func TestACancelledWriteInAGroupThatWasLeftIsSentOnceItIsRevived(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("volunteer", "south")
+	c.grant(phone.Key(), "volunteer", "north")
+	coordinator, _ := c.enrol("coordinator", "south")
+	must(0, phone.Pause())
+	write := *must(phone.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
+	revocation := *must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()})).Op
+
+	phone = c.onlyNorth(phone, dir, c.hub)
+	awaitOpWithin(t, 30*time.Second, phone, revocation)
+	awaitHandover(t, phone)
+	must(coordinator.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	awaitOpWithin(t, 30*time.Second, c.hub, write)
+}

@@ -257,6 +257,17 @@ func (b *ackBook) unacknowledgedByPartition() map[string]int {
 	return counts
 }
 
+// partitionsWithLeftovers is those in which one of the device's chains ends in a leftover.
+func (b *ackBook) partitionsWithLeftovers() map[string]bool {
+	partitions := map[string]bool{}
+	for tip := range b.ownTips {
+		if entry := b.history.Entry(tip); entry.Leftover {
+			partitions[b.history.PartitionOf(entry.Author)] = true
+		}
+	}
+	return partitions
+}
+
 // awaitsAck reports whether a peer may yet acknowledge more of the device's operations. None takes a leftover.
 //
 // Whoever gave an earlier ack may have lost its disk since. So those count only where no linked member reads.

@@ -173,12 +173,18 @@ func (n *Node) reviewLingering() {
 		return
 	}
 	isKept := func(group string) bool { return group == schema.Root || slices.Contains(only, group) }
-	needed := slices.AppendSeq(slices.Clone(n.groups.stranded), maps.Keys(n.peers.acks.unacknowledgedByPartition()))
-	lingering := slices.DeleteFunc(slices.Concat(needed, n.engine.Lacked()), isKept)
+	unsent := slices.Collect(maps.Keys(n.peers.acks.unacknowledgedByPartition()))
+	lingering := slices.DeleteFunc(slices.Concat(n.groups.stranded, unsent, n.engine.Lacked()), isKept)
 	slices.Sort(lingering)
 	lingering = slices.Compact(lingering)
 	n.history.Linger(lingering)
-	isNeeded := func(group string) bool { return slices.Contains(needed, group) }
+
+	// To send a write the device need not read its group, and its own groups would wait behind that one's backlog.
+	// But no peer takes a write that is cancelled, and only its group can tell the device that it counts again.
+	cancelled := n.peers.acks.partitionsWithLeftovers()
+	isNeeded := func(group string) bool {
+		return slices.Contains(n.groups.stranded, group) || cancelled[group] && slices.Contains(unsent, group)
+	}
 	n.engine.SetHandedOver(time.Now(), slices.DeleteFunc(slices.Clone(lingering), isNeeded))
 }
 

@@ -51,6 +51,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
+- [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
+- [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation, or falls with its granter
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacks a column that is added later
 
 ## Fixed: saved writes, repair and backups
@@ -585,6 +587,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it †
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away †
+- [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged †
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export †
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest †

@@ -12,6 +12,6 @@
 
 **Test.** `TestAHandoverFetchesNothingOfTheGroupThatWasLeft` in linger_test.go. Without the fix it fails with "the laptop has fetched the south's backlog". `TestAHandoverEndsThoughWhatWasHeldIsCancelled` holds that a stalled handover still ends.
 
-**Cost.** A handover of something that has been cancelled ends about five seconds later. While a handover is stalled, what that one peer has of the followed groups still waits behind its backlog in the other, as it does on every link while a write of the device's own there is unacknowledged.
+**Cost.** A handover of something that has been cancelled ends about five seconds later. While a handover is stalled, what that one peer has of the followed groups still waits behind its backlog in the other.
 
 **Attempts to break it.** A tester reran the first case, in which the north's write now takes 0.1 s, and tried handovers to restored hubs, with kills, in 600 groups, in a busy group, and with a revoked giver, taker or author. Those held. The wait behind an unacknowledged write is real, and is [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md).

@@ -76,7 +76,7 @@ func (l *link) noteProgress(i dag.Index) {
 	}
 }
 
-// SetHandedOver names the groups in which the replica lingers only because they are lacked.
+// SetHandedOver names the groups in which the replica lingers only to send what it holds there.
 func (e *Engine) SetHandedOver(now time.Time, groups []string) {
 	if slices.Equal(groups, e.handedOver) {
 		return
