@@ -302,3 +302,28 @@ func TestARestoredInviterListsAUseThatOnlyTheHistoryShows(t *testing.T) {
 		t.Errorf("the list is %+v", tickets)
 	}
 }
+
+// Only the first device has its grant, and the copy has never heard of that device.
+func TestAKnownCopyLetsInNobodyByATicketThatItHasInherited(t *testing.T) {
+	backup, old, _ := restoredInviter(t)
+	must(0, onLoopback(t, backup, tidewatch.Options{Copied: true}).Close())
+	inviter := onLoopback(t, backup, tidewatch.Options{}) // Only the first run is told that it is a copy.
+	old.Addrs = addrsOf(t, inviter)
+	second := onLoopback(t, t.TempDir(), tidewatch.Options{DB: old.DB})
+	if _, err := second.Join(t.Context(), old); !errors.Is(err, tidewatch.ErrTicketVoid) {
+		t.Errorf("a second device: %v", err)
+	}
+	if tickets := must(inviter.Tickets()); len(tickets) != 1 || tickets[0].Status != "void" {
+		t.Errorf("the list is %+v", tickets)
+	}
+}
+
+func TestAKnownCopyHonoursARepeatedJoinAndNewTickets(t *testing.T) {
+	backup, old, first := restoredInviter(t)
+	inviter := onLoopback(t, backup, tidewatch.Options{Copied: true, Peers: addrsOf(t, first)})
+	must(0, inviter.Ready(t.Context()))
+	old.Addrs = addrsOf(t, inviter)
+	must(first.Join(t.Context(), old))
+	ticket := must(inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	must(onLoopback(t, t.TempDir(), tidewatch.Options{DB: old.DB}).Join(t.Context(), ticket))
+}

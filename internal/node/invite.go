@@ -179,6 +179,9 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		if c.Inherited && !n.holdsEarlierGrants(c.Offer, c.Key) {
 			return invite.ErrCutOff
 		}
+		if c.Restored {
+			return invite.ErrVoid
+		}
 		result, err := n.stageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
 		if err == nil {
 			made, to = *result.Op, c.Key

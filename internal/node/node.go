@@ -175,6 +175,11 @@ func Start(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := newNode(c, r, snapshot)
+	if c.Copied {
+		if err := n.invites.NoteRestore(); err != nil {
+			n.logger.Warn("cannot note that the tickets are from a backup; delete invites.json, or a later run may honour a used one", "error", err)
+		}
+	}
 	if err := n.begin(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}

@@ -38,6 +38,8 @@ type Book struct {
 	// the file lets nobody in. It may be ahead of the file, and is never behind it.
 	entries map[op.ID]*entry
 	filed   bool // the file has been read or written, so if it is missing it was deleted
+
+	isRestored bool // the file is known to be from a backup
 }
 
 // A Right is a role within a scope.
@@ -94,6 +96,8 @@ type entry struct {
 	FirstDate int64   `json:"first_date"`
 	Places    []place `json:"places"` // those that have been claimed
 	Void      bool    `json:"void,omitempty"`
+	// Restored means that the entry has come back from a backup, so any of its places may have been used since.
+	Restored bool `json:"restored,omitempty"`
 
 	inherited bool // it was read from the file
 }
@@ -140,6 +144,18 @@ type Enrolment struct {
 
 // NewBook returns the book in a folder, which it reads at first use.
 func NewBook(folder disk.FS) *Book { return &Book{folder: folder} }
+
+// NoteRestore says that the folder is from a backup, and must come before any other call. The tickets
+// that are in it let in nobody new, since the grants that they have made may be with no known peer.
+func (b *Book) NoteRestore() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.isRestored = true
+	if err := b.load(); err != nil || len(b.entries) == 0 {
+		return err
+	}
+	return b.save()
+}
 
 // ID names a secret's ticket, and gives nothing away.
 func (s Secret) ID() op.ID { return sha256.Sum256(s[:]) }
@@ -205,7 +221,7 @@ func (b *Book) prune(now time.Time) {
 		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return now.After(e.Expires) })
 	}
 	if len(b.entries) >= limit.Tickets {
-		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return e.Void || len(e.joined()) == e.Uses })
+		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return e.Void || e.Restored || len(e.joined()) == e.Uses })
 	}
 }
 
@@ -252,6 +268,8 @@ func (b *Book) List(now time.Time, granted ...Granted) ([]Listing, error) {
 			l.Status = "void"
 		case now.After(e.Expires):
 			l.Status = "expired"
+		case e.Restored:
+			l.Status = "void"
 		}
 		all = append(all, l)
 	}
@@ -288,6 +306,9 @@ type Claim struct {
 	// Inherited means that the ticket was issued before the book was opened. If the
 	// folder is an old copy, the ticket may have been used since.
 	Inherited bool
+	// Restored means that the folder is known to have been such a copy.
+	// The claim may then only be settled by a grant that was made already.
+	Restored bool
 	// Lapsed is set if the ticket has expired or been voided since the key took its place.
 	// The claim may then only be settled by a grant that was made already.
 	Lapsed error
@@ -314,7 +335,7 @@ func (b *Book) Redeem(now time.Time, s Secret, key op.Key, name string, grant Gr
 		}
 		p := e.Places[i]
 		if !p.settled() {
-			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited, e.lapse(now)}
+			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited, e.Restored, e.lapse(now)}
 			c.Name, c.NameAsked = p.Name, e.NameAsked || p.Name != e.Name
 			if p.Op, p.Key, err = grant(c); err != nil {
 				return Enrolment{}, err
@@ -419,6 +440,7 @@ func (b *Book) load() error {
 	for id, e := range entries {
 		if len(e.Rights) > 0 {
 			e.inherited = true
+			e.Restored = e.Restored || b.isRestored
 			b.entries[id] = &e
 		}
 	}
