@@ -159,6 +159,12 @@ func stalledAt(s tidewatch.Status, state tidewatch.SyncState, patience time.Dura
 		message := fmt.Sprintf("no peer has answered at %s for %s; see that one is serving", state.Unreached[0], patience)
 		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
 	}
+	for _, key := range state.Awaited {
+		if !slices.ContainsFunc(s.Peers, func(p tidewatch.Peer) bool { return p.Key == key }) {
+			message := fmt.Sprintf("the peer %s left before this device had all that it had; to sync with the others alone, run this again", key.Short())
+			return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
+		}
+	}
 	if s.Synced && s.Reason != "" {
 		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: "this device is not in sync: " + s.Reason}
 	}

@@ -124,6 +124,36 @@ func TestSyncWaitsForEveryPeer(t *testing.T) {
 	}
 }
 
+// The neighbour has nothing new, and the office leaves in the middle of its backlog.
+func TestSyncDoesNotForgetAPeerWhoseLinkBreaks(t *testing.T) {
+	f := newField(t)
+	f.check(f.sync(time.Minute, f.addr(f.neighbour), f.slowLine(f.office, 20_000)))
+	f.write(f.office, 4, 400_000)
+	state, err := f.phone.CheckSync(t.Context(), 0)
+	f.check(err)
+	f.check(f.office.Pause())
+	f.check(f.phone.DropPeer(f.office.Key()))
+	for range 40 {
+		time.Sleep(pollGap)
+		state, err = f.phone.CheckSync(t.Context(), state.Since)
+		if err != nil || state.Done || !slices.Contains(state.Awaited, f.office.Key()) {
+			t.Fatalf("without the office's writes, the state is %+v (%v)", state, err)
+		}
+	}
+	f.check(f.sync(time.Minute)) // A later sync does not wait for a peer that had left before.
+
+	f.check(f.office.Resume())
+	f.check(f.phone.AddPeer(f.addr(f.office)))
+	for deadline := time.Now().Add(time.Minute); !state.Done && time.Now().Before(deadline); time.Sleep(pollGap) {
+		state, err = f.phone.CheckSync(t.Context(), state.Since)
+		f.check(err)
+	}
+	if !state.Done {
+		t.Fatalf("the office is back, and the state is %+v", state)
+	}
+	f.wantNotes(f.phone, 4)
+}
+
 func TestSyncGoesOnWhileItsWritesAreGoingOut(t *testing.T) {
 	f := newField(t)
 	f.write(f.phone, 100, 10_000)

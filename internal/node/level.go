@@ -22,7 +22,7 @@ type SyncState struct {
 	// must have come on a present link, if any linked member reads the write's partition. If a group that
 	// the replica has left has linked followers, one of them has also saved all that is held here.
 	Done bool `json:"done"`
-	// Awaited is the peers that it has yet to catch up with.
+	// Awaited is the peers that it has yet to catch up with, also if their links have ended since.
 	Awaited []op.Key `json:"awaited"`
 	// Unreached is the named addresses at which no peer is linked.
 	Unreached []string `json:"unreached"`
@@ -47,7 +47,8 @@ func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (Syn
 func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads []op.ID, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if since <= n.peers.probeBase || since > n.peers.probeBase+n.peers.probes { // It may be of an earlier run.
+	isFirstCall := since <= n.peers.probeBase || since > n.peers.probeBase+n.peers.probes // It may be of an earlier run.
+	if isFirstCall {
 		n.peers.probes = n.engine.Probe()
 		since = n.peers.probeBase + n.peers.probes
 		n.inbox.wake()
@@ -76,6 +77,16 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 		if isNamed && !(hasAnswered && p.Rounds == 0) || isSource && !hasAnswered {
 			state.Awaited = append(state.Awaited, p.Key)
 		}
+		// A member that has linked since may leave again, unless it has said that it has more.
+		if isSource && !hasAnswered && (isFirstCall || p.Behind > 0) {
+			n.peers.unanswered.add(p.Key, since)
+		}
+	}
+	n.peers.unanswered.noteAnswers(peers, n.peers.probeBase)
+	for _, key := range n.peers.unanswered.owing(since) {
+		if !slices.Contains(state.Awaited, key) && !n.isRevoked(key) {
+			state.Awaited = append(state.Awaited, key)
+		}
 	}
 	n.noteAcks(time.Now(), peers)
 	isLevel := len(state.Awaited)+len(state.Unreached) == 0
@@ -86,4 +97,44 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 		heads = n.history.AppendIDs(nil, n.history.Heads())
 	}
 	return state, heads, n.history.Err()
+}
+
+// unansweredProbes has the members for which CheckSync has waited, until they answer. It outlasts their links.
+type unansweredProbes map[op.Key]probeSpan
+
+// A probeSpan is the moments after answered, up to asked. Both are values of SyncState.Since.
+type probeSpan struct{ answered, asked uint64 }
+
+func (u unansweredProbes) add(member op.Key, since uint64) {
+	span, found := u[member]
+	if !found {
+		span.answered = since - 1
+	}
+	u[member] = probeSpan{min(span.answered, since-1), max(span.asked, since)}
+}
+
+// noteAnswers forgets a member that has answered, or that will not let this device read.
+func (u unansweredProbes) noteAnswers(peers []engine.PeerStatus, probeBase uint64) {
+	for _, p := range peers {
+		span, found := u[p.Key]
+		if !found {
+			continue
+		}
+		span.answered = max(span.answered, probeBase+p.Probed)
+		u[p.Key] = span
+		if span.answered >= span.asked || p.Refusal != "" {
+			delete(u, p.Key)
+		}
+	}
+}
+
+// owing lists the members that have yet to answer for a moment, ascending.
+func (u unansweredProbes) owing(since uint64) (members []op.Key) {
+	for member, span := range u {
+		if span.answered < since && since <= span.asked {
+			members = append(members, member)
+		}
+	}
+	slices.SortFunc(members, op.Key.Compare)
+	return members
 }

@@ -97,6 +97,7 @@ type peerWatch struct {
 
 	// probes is the number of the engine's latest Probe. CheckSync adds probeBase, which differs in each run.
 	probes, probeBase uint64
+	unanswered        unansweredProbes
 
 	acks       *ackBook
 	lastSyncMs int64     // when the replica was last seen to be synced, or 0
@@ -118,7 +119,7 @@ func (n *Node) watchPeers(damaged bool) {
 	}
 	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, lost: saved.Lost, saving: make(chan struct{}, 1)}
 	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.history, n.key, saved.Acks), saved.LastSyncMs
-	n.peers.probeBase = uint64(now.UnixMicro())
+	n.peers.probeBase, n.peers.unanswered = uint64(now.UnixMicro()), unansweredProbes{}
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
@@ -252,6 +253,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	n.noteAcks(now, peers)
 	n.notePeers(now, peers)
 	n.reviewLingering()
+	w.unanswered.noteAnswers(peers, w.probeBase)
 
 	next := was
 	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)
