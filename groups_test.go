@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -444,4 +445,40 @@ func TestTheDefaultCutIsRefusedWhereItWouldKeepNothingOfAGroup(t *testing.T) {
 	if result := must(founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})); result.Warning == "" {
 		t.Error("the chosen cut does not warn")
 	}
+}
+
+func TestALivePastViewFollowsTheDevicesGroups(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "north")
+	c.grant(phone.Key(), "volunteer", "south")
+	last := *must(addTask(t, c.hub, "north", "second")).Op
+	eventually(t, "the phone has both groups", func() bool {
+		return len(tasksOf(t, phone).Rows) == 2 && must(phone.Status()).Position == must(c.hub.Status()).Position
+	})
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	c.grant(phone.Key(), "volunteer", "south")
+	eventually(t, "the phone has left the north", func() bool { return slices.Equal(tasksOf(t, phone).Groups, []string{"south"}) })
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	past := tidewatch.Query{SQL: `SELECT id FROM tasks WHERE org = 'north'`, At: []tidewatch.ID{last}, From: []tidewatch.ID{last}, Stale: true}
+	for update, err := range phone.Subscribe(ctx, past) {
+		switch {
+		case err != nil:
+			t.Fatal(err)
+		case update.Reset:
+			wantRows(t, `[]`, update.Answer)
+			c.grant(phone.Key(), "volunteer", "north")
+		default:
+			wantRows(t, `[["first"] ["second"]]`, update.Answer)
+			return
+		}
+	}
+}
+
+func TestAnEmptyListOfOperationsToKeepIsNotTheDefaultCut(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "north")
+	_, err := c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepThrough: []tidewatch.ID{}})
+	wantCode(t, tidewatch.ErrBadRequest, err)
 }

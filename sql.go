@@ -282,7 +282,7 @@ func (db *DB) Begin(ctx context.Context) (*Tx, error) {
 	if err != nil {
 		return nil, db.wrap(err)
 	}
-	return &Tx{db: db, tx: tx}, nil
+	return &Tx{db: db, tx: tx, tally: sandbox.UnknownTally()}, nil
 }
 
 // Exec runs one statement, and says how many rows it affected.

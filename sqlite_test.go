@@ -531,3 +531,30 @@ func TestAStatementAfterAPragmaIsRefusedAndNotDropped(t *testing.T) {
 		wantCode(t, tidewatch.ErrSyntax, err)
 	}
 }
+
+func TestATransactionDoesNotGuessAnEarlierRequestsRowID(t *testing.T) {
+	t.Parallel()
+	db, _ := twoFounded(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, earlier INTEGER)`, `INSERT INTO t (id) VALUES (7)`)
+	tx := must(db.Begin(t.Context()))
+	defer tx.Rollback()
+	if _, err := tx.Exec(t.Context(), `INSERT INTO t VALUES (8, last_insert_rowid())`); err == nil {
+		t.Error("the transaction took a row id of which it knows nothing")
+	}
+	must(tx.Exec(t.Context(), `INSERT INTO t (id) VALUES (9)`))
+	if got := must(tx.Query(t.Context(), `SELECT last_insert_rowid()`)).Rows[0][0].Int(); got != 9 {
+		t.Errorf("its own last row id is %d", got)
+	}
+}
+
+func TestForeignKeyCheckDoesNotPassABrokenKey(t *testing.T) {
+	t.Parallel()
+	db, _ := twoFounded(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t DEFERRABLE INITIALLY DEFERRED)`, `INSERT INTO t (id) VALUES (1)`)
+	tx := must(db.Begin(t.Context()))
+	defer tx.Rollback()
+	must(tx.Exec(t.Context(), `INSERT INTO t VALUES (2, 3)`))
+	_, err := tx.Query(t.Context(), `PRAGMA foreign_key_check`)
+	wantCode(t, tidewatch.ErrConstraint, err)
+	must(tx.Exec(t.Context(), `INSERT INTO t VALUES (3, 1)`))
+	must(tx.Query(t.Context(), `PRAGMA foreign_key_check`))
+	must(tx.Commit())
+}

@@ -108,13 +108,24 @@ type JobLine[Report any] struct {
 func runJob[Report any](out *stream, job func(func(tidewatch.Progress)) (Report, error)) error {
 	report, err := job(func(p tidewatch.Progress) { out.line(JobLine[Report]{Progress: &p}) })
 	last := JobLine[Report]{Result: &report}
-	if err != nil && !out.begun {
+	// An error's own status would say that nothing was saved.
+	if err != nil && !out.begun && !hasSaved(report) {
 		return err
 	} else if err != nil {
 		last.Error = failure(err).Error
 	}
 	out.line(last)
 	return nil
+}
+
+func hasSaved(report any) bool {
+	switch r := report.(type) {
+	case tidewatch.CSVReport:
+		return r.Saved > 0
+	case tidewatch.ImportReport:
+		return r.Imported > 0
+	}
+	return false
 }
 
 func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {

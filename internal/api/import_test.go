@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
 
@@ -25,5 +26,16 @@ func TestARefusedImportLeavesItsConnectionUsable(t *testing.T) {
 			t.Fatalf("%d bytes: %v, %v", size, answer, err)
 		}
 		must(io.Copy(io.Discard, answer.Body))
+	}
+}
+
+func TestAnImportThatHasSavedAPartHasNoErrorStatus(t *testing.T) {
+	a := apitest.Found(t)
+	a.AddShelter("gym")
+	_, file := apitest.Send(a.Request("POST /v1/export", ""))
+	b := apitest.NewDevice(t).Start(tidewatch.Options{DB: must(tidewatch.ParseID(a.OK("GET /v1/status", "").At("db"))), Offline: true})
+	status, answer := apitest.Send(b.Request("POST /v1/import", string(file[:len(file)-20])))
+	if status != http.StatusOK || !strings.Contains(string(answer), `"imported":1`) || !strings.Contains(string(answer), `"error"`) {
+		t.Errorf("the import of a cut file got %d: %s", status, answer)
 	}
 }

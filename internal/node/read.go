@@ -87,12 +87,15 @@ func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapsh
 		return Rows{}, nil, err
 	}
 	position, generation := snapshot.Position(), snapshot.View().Generation
-	covered = covered.of(snapshot.View().Following)
+	following := snapshot.View().Following
+	covered = covered.of(following)
 	covered.Synced = covered.Synced && !reads.Unsynced
 	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
 		switch {
 		case s.Position() <= position:
 			return false
+		case len(q.At) > 0 && !s.View().Following.HasSameGroups(following):
+			return true
 		case len(q.At) > 0:
 			return len(q.From) == 0 && s.View().Generation != generation
 		}

@@ -8,7 +8,7 @@
 
 **Cause.** Only the replica's own error told how far it had come, and an interruption or a killed replica never delivers that.
 
-**Fix.** The command then says that the first rows may be saved, and how to find the line at which to carry on. It cannot name that line, since the last operation may be saved after the answer has broken off.
+**Fix.** The command then says that the first rows may be saved, and how to find the line at which to carry on. It cannot name that line, since the last operation may be saved after the answer has broken off. The tester's script asks for the line, and so still objects.
 
 **Test.** `TestAnInterruptedImportSaysThatRowsMayBeSaved`, in internal/cli.
 

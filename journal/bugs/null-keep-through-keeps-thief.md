@@ -8,9 +8,9 @@
 
 **Cause.** The fix of [null-since-keeps-thiefs-work](null-since-keeps-thiefs-work.md) mended only `since`.
 
-**Fix.** It is refused with `bad_request`.
+**Fix.** It is refused with `bad_request`, and so is an empty list in Go.
 
-**Test.** A line of `TestARefusedWriteSavesNothing`, in internal/api.
+**Test.** A line of `TestARefusedWriteSavesNothing`, in internal/api, and `TestAnEmptyListOfOperationsToKeepIsNotTheDefaultCut`.
 
 **Cost.** A client that sends null for a field that it means to leave out is refused.
 

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // Attach returns a client of the serve that holds dir. If none does, it opens the
@@ -26,7 +27,9 @@ func Attach(ctx context.Context, dir string, o tidewatch.Options, patience time.
 			var db *tidewatch.DB
 			if db, err = tidewatch.Open(dir, o); err == nil {
 				if folder, err := disk.Dir(dir); err == nil {
+					// A later serve needs both, and the disk may be full by then. It reports any failure itself.
 					keepSpare(folder)
+					_, _ = replica.EnsureToken(folder)
 				}
 				return local(db), nil
 			}

@@ -41,6 +41,11 @@ type Following struct {
 	HeldElsewhere []schema.Held
 }
 
+// HasSameGroups reports whether two sets are equal.
+func (f Following) HasSameGroups(other Following) bool {
+	return f.Limited == other.Limited && slices.Equal(f.Groups, other.Groups)
+}
+
 // Has reports whether a partition is in the set.
 func (f Following) Has(partition string) bool {
 	_, found := slices.BinarySearch(f.Groups, partition)

@@ -209,6 +209,10 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ pla
 	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepLive, rev.KeepCancelled) > 1 {
 		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none, keep_live, keep_cancelled and since", ErrBadRequest)
 	}
+	// A list that has come out empty is a slip, and the default cut would keep all that a thief has written.
+	if rev.KeepThrough != nil && len(rev.KeepThrough) == 0 && !rev.KeepNone {
+		return plan{}, fmt.Errorf(`%w: "keep_through" names no operation; to keep nothing, give "keep_none": true`, ErrBadRequest)
+	}
 	if rev.CancelUnordered && len(rev.KeepThrough) == 0 {
 		return plan{}, fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
 	}

@@ -190,6 +190,12 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	case kind == Pragma && parsePragma(st.SQL).name == "defer_foreign_keys":
 		return s.deferForeignKeys(ctx, st, result)
 	case asksForOutline(s.catalog, st.SQL):
+		// The outline has no rows, so its answer would be that no key is broken.
+		if containsFold(st.SQL, "foreign_key_check") {
+			if err := s.CheckDeferred(); err != nil {
+				return fmt.Errorf("%w, and foreign_key_check cannot list such rows; look for them with a query", err)
+			}
+		}
 		return s.box.describeSchema(ctx, Version{s.version.Pages, s.catalog, s.version.Device}, st, result)
 	}
 	if s.shaped != s.catalog {

@@ -1,0 +1,17 @@
+# first-serve-on-full-disk-fails: `serve` did not start on a full disk if it had never run there
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A device joined, and its disk filled. `serve` ended with "saving the API's token: no space left on device".
+
+**Cause.** The token was first written by `serve`.
+
+**Fix.** Every command that opens the folder writes it, as it does the spare block for the API's address.
+
+**Test.** The script output.txtar, in internal/cli, sees that both are there. The tester's script, which needs root, fills a real disk.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# live-past-view-misses-group: a live query of a past view missed a change of the device's groups
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** A subscription with `at` and `from` stayed empty after its device had regained the group with the rows. The same query gave them.
+
+**Cause.** Such a view was taken for constant, but it shows only the groups that are followed now.
+
+**Fix.** It runs again when those change.
+
+**Test.** `TestALivePastViewFollowsTheDevicesGroups`.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
