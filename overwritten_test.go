@@ -114,6 +114,22 @@ func TestAWriterHearsThatItWasOverwritten(t *testing.T) {
 	}
 }
 
+// pastsIn returns a function that gives an operation and all that it descends from.
+func pastsIn(t *testing.T, db *tidewatch.DB) func(tidewatch.ID) map[tidewatch.ID]bool {
+	pasts := map[tidewatch.ID]map[tidewatch.ID]bool{}
+	var pastOf func(tidewatch.ID) map[tidewatch.ID]bool
+	pastOf = func(op tidewatch.ID) map[tidewatch.ID]bool {
+		if pasts[op] == nil {
+			pasts[op] = map[tidewatch.ID]bool{op: true}
+			for _, parent := range must(db.Op(t.Context(), op)).Parents {
+				maps.Copy(pasts[op], pastOf(parent))
+			}
+		}
+		return pasts[op]
+	}
+	return pastOf
+}
+
 // Three devices write to a few rows, and trade at random. The first must be told of just what
 // a plain reading of each row's history, and of the whole graph, says.
 func TestOverwritesMatchTheHistory(t *testing.T) {
@@ -144,17 +160,7 @@ func TestOverwritesMatchTheHistory(t *testing.T) {
 		}
 	}
 
-	pasts := map[tidewatch.ID]map[tidewatch.ID]bool{}
-	var pastOf func(tidewatch.ID) map[tidewatch.ID]bool
-	pastOf = func(op tidewatch.ID) map[tidewatch.ID]bool {
-		if pasts[op] == nil {
-			pasts[op] = map[tidewatch.ID]bool{op: true}
-			for _, parent := range must(me.Op(ctx, op)).Parents {
-				maps.Copy(pasts[op], pastOf(parent))
-			}
-		}
-		return pasts[op]
-	}
+	pastOf := pastsIn(t, me)
 	want, got := map[[2]tidewatch.ID]bool{}, map[[2]tidewatch.ID]bool{}
 	for row := range 4 {
 		writes := must(me.History(ctx, "t", row)) // the winner first
@@ -507,5 +513,62 @@ func TestAWriterHearsThatAnOlderSchemasInsertHasResetANewColumn(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The reader takes nothing from before the revocation until after its withdrawal.
+func TestASlowReaderHearsOfAnOverwriteByAWriteThatItNeverSawCancelled(t *testing.T) {
+	ctx := t.Context()
+	me, other := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	stream := newOpenStream(t, me)
+	winner := must(other.Exec(ctx, `DELETE FROM t`)).Op
+	carry(t, other, me)
+	revocation := must(me.Revoke(ctx, tidewatch.Revocation{Key: other.Key(), KeepNone: true})).Op
+	mine := must(me.Exec(ctx, `UPDATE t SET a = 'x'`)).Op
+	must(me.Do(ctx, tidewatch.Action{Withdraw: revocation}))
+	stream.catchUp()
+	if want := [][2]tidewatch.ID{{*mine, *winner}}; !slices.Equal(stream.heard, want) {
+		t.Errorf("heard of %v, want %v as in a replay, which tells of %v", stream.heard, want, overwrites(t, me, 0))
+	}
+}
+
+// The restored folder gets both writes in the hub's order, which has the winner first.
+func TestARestoredDeviceHearsOfAnOverwriteWhoseWinnerItFetchedFirst(t *testing.T) {
+	hub, device, restore := aDeviceWithABackup(t)
+	mine := must(device.Exec(t.Context(), `UPDATE t SET a = 'mine'`)).Op
+	time.Sleep(5 * time.Millisecond) // so that the clocks tell the writes apart
+	winner := must(hub.Exec(t.Context(), `UPDATE t SET a = 'theirs'`)).Op
+	carry(t, device, hub)
+	want := [][2]tidewatch.ID{{*mine, *winner}}
+	if heard := overwrites(t, restore(), 0); !slices.Equal(heard, want) {
+		t.Errorf("heard of %v, want %v", heard, want)
+	}
+}
+
+// A hub and a device enter, change and delete rows, and trade at random. The device then gets its writes back in the hub's order.
+func TestARestoredDeviceHearsOnlyOfConcurrentWrites(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	hub, device, restore := aDeviceWithABackup(t)
+	random := rand.New(rand.NewPCG(5, 6))
+	statements := []string{`INSERT OR IGNORE INTO t VALUES (?2, ?1)`, `UPDATE t SET a = ? WHERE id = ?`, `UPDATE t SET a = ? WHERE id = ?`, `DELETE FROM t WHERE ? AND id = ?`}
+	pair := []*tidewatch.DB{hub, device}
+	for i := range 600 {
+		from := random.IntN(2)
+		must(pair[from].Exec(ctx, statements[random.IntN(len(statements))], i+1, random.IntN(60)))
+		if random.IntN(80) == 0 {
+			carry(t, pair[from], pair[1-from])
+		}
+	}
+	carry(t, device, hub)
+	restored := restore()
+	pastOf, heard := pastsIn(t, restored), overwrites(t, restored, 0)
+	for _, o := range heard {
+		if pastOf(o[0])[o[1]] || pastOf(o[1])[o[0]] {
+			t.Errorf("%s is said to overwrite %s, though one had seen the other", o[1].Short(), o[0].Short())
+		}
+	}
+	if len(heard) == 0 {
+		t.Error("heard of no overwrite")
 	}
 }

@@ -42,10 +42,11 @@ type Cursor struct {
 	news     []Change
 	newsAt   replica.Pos
 	// revivals is those that lie between told and the goal, in order.
-	revivals  []revival
-	batch     []Change
-	watch     *overwriteWatch
-	cancelled bitmap.Set // as the reader will have it, on reaching to
+	revivals   []revival
+	batch      []Change
+	watch      *overwriteWatch
+	cancelled  bitmap.Set // as the reader will have it, on reaching to
+	generation uint64     // of the verdicts, when turning points were last looked for
 }
 
 // A revival is a place in the log at which some operations that had been cancelled became live. What they
@@ -98,6 +99,7 @@ func (c *Cursor) begin(ctx context.Context) error {
 	c.told, c.cancelled = replica.Pos(c.after.Position), c.to.View().Cancelled
 	var rejudged []replica.Pos
 	rejudged, c.revivals, err = c.rejudgedSince(ctx)
+	c.noteFetched()
 	if err != nil || c.told == 0 {
 		return err
 	}
@@ -196,12 +198,61 @@ func (c *Cursor) aim(ctx context.Context) (err error) {
 	before := c.cancelled
 	c.cancelled = c.to.View().Cancelled
 	rejudged := differing(before, c.cancelled, c.told)
-	if slices.ContainsFunc(rejudged, before.Has) {
+	if slices.ContainsFunc(rejudged, before.Has) || c.wroteBeforeTurningPoint() {
 		if _, c.revivals, err = c.rejudgedSince(ctx); err != nil {
 			return err
 		}
 	}
+	c.noteFetched()
 	return c.noteRejudged(rejudged)
+}
+
+// wroteBeforeTurningPoint reports whether, between told and the goal, a turning point follows one of this device's
+// operations. That may have been made while another was cancelled, though both ends show the other as live.
+func (c *Cursor) wroteBeforeTurningPoint() bool {
+	if c.to.View().Generation == c.generation {
+		return false
+	}
+	c.generation = c.to.View().Generation
+	points := c.turningPoints()
+	if len(points) == 0 {
+		return false
+	}
+	own := latestOwn(c.to.Log(), c.ownTips(), points[len(points)-1])
+	return len(own) > 0 && own[len(own)-1] > c.told
+}
+
+// turningPoints lists those that lie between told and the goal.
+func (c *Cursor) turningPoints() []replica.Pos {
+	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
+	return slices.DeleteFunc(points, func(p replica.Pos) bool { return p > c.to.Position() })
+}
+
+// noteFetched is for this device's writes between told and the goal that were fetched, as after a restore. Unlike a write
+// that was made here, such a one need not have seen what precedes it in the log. So all of that counts as revived after the last.
+func (c *Cursor) noteFetched() {
+	log := c.to.Log()
+	fetched, partitions := revival{}, map[string]bool{}
+	for p, e := range log.Entries(c.told+1, c.to.Position()) {
+		isFetched := !ledger.IsWrittenHere(e.Mark) && log.KeyOf(e.Author) == c.node.key
+		if isFetched && e.Kind == op.KindRows && !c.cancelled.Has(p) {
+			fetched.at, partitions[log.PartitionOf(e.Author)] = p, true
+		}
+	}
+	if fetched.at == 0 {
+		return
+	}
+	for p, e := range log.Entries(1, fetched.at) {
+		if e.Kind == op.KindRows && partitions[log.PartitionOf(e.Author)] {
+			fetched.ops = append(fetched.ops, p)
+		}
+	}
+	place, isTaken := slices.BinarySearchFunc(c.revivals, fetched.at, func(r revival, at replica.Pos) int { return cmp.Compare(r.at, at) })
+	if isTaken {
+		c.revivals[place].ops = append(c.revivals[place].ops, fetched.ops...)
+	} else {
+		c.revivals = slices.Insert(c.revivals, place, fetched)
+	}
 }
 
 // isAtRevival reports whether the reader has been told of the place of the next revival.
@@ -242,8 +293,7 @@ func (c *Cursor) fill() {
 // It also gives the revivals of the operations that are live in the goal. A replay from the start has no earlier
 // operations to tell of. It needs only the states in which this device wrote, and the revivals of what was then cancelled.
 func (c *Cursor) rejudgedSince(ctx context.Context) (rejudged []replica.Pos, revivals []revival, err error) {
-	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
-	points = slices.DeleteFunc(points, func(p replica.Pos) bool { return p > c.to.Position() })
+	points := c.turningPoints()
 	if len(points) == 0 {
 		return nil, nil, nil
 	}

@@ -1,6 +1,6 @@
 # restored-replay-lacks-overwrite: a restored device is not told of an overwrite whose winner it fetched first
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to the clients, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A stream sets against the device's write only what follows it in the log, and what has been revived. That is enough only for a write that was made on this log.
 
-**What was tried.** Only reasoned. The log does not say which of the device's operations were fetched, or what each has not seen. Asking each row's history takes a flush for every write, and misses `UNIQUE` values. The operations that were received after the write's own time are the right candidates, but after a restore from the key alone that is the whole log for each write, so it needs a bounded index of them by row and value.
+**Fix.** If a stream passes writes of the device's own that were fetched, it sets all earlier row changes of their groups against them, as it does revived ones. The line comes after the last such write.
 
-**Test.** `TestBugARestoredDeviceIsNotToldOfAnOverwrite`.
+**Test.** `TestARestoredDeviceHearsOfAnOverwriteWhoseWinnerItFetchedFirst`, and `TestARestoredDeviceHearsOnlyOfConcurrentWrites` against false news.
+
+**Cost.** Such a stream reads those groups' logs once more. A write that the device itself has since replaced gets no line, where the lost folder may have given one.
+
+**Attempts to break it.** None yet.

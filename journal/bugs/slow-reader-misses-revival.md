@@ -1,6 +1,6 @@
 # slow-reader-misses-revival: a stream that fell behind was never told of an overwrite by a revived write
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md), on real processes. That fix missed this case, and did not cause it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `Cursor.aim` looks for revivals only if an operation that was cancelled at its last goal is live at the next. One that is cancelled and revived between two goals shows no difference.
 
-**What was tried.** Nothing yet. `aim` could look whenever there is a turning point between the goals, at the cost of working out the verdicts there for each open stream.
+**Fix.** It also looks if the device has written before a turning point that lies between the two goals.
 
-**Test.** `TestBugASlowReaderMissesAnOverwriteByAWriteThatItNeverSawCancelled`.
+**Test.** `TestASlowReaderHearsOfAnOverwriteByAWriteThatItNeverSawCancelled`.
+
+**Cost.** Each stream for which that holds works out the verdicts at those points.
+
+**Attempts to break it.** None yet.

@@ -24,6 +24,9 @@ const (
 // IsOnOwnBranch reports whether an operation with that mark was written or recalled in its log.
 func IsOnOwnBranch(m oplog.Mark) bool { return flags(m.Flags)&flagsKnown != 0 }
 
+// IsWrittenHere reports whether an operation with that mark was written or submitted in its log, and not received.
+func IsWrittenHere(m oplog.Mark) bool { return flags(m.Flags)&flagLocal != 0 }
+
 // recalls reports whether an arriving operation was on the device's own branch before a repair or a drop.
 func (l *Ledger) recalls(o *op.Op) bool {
 	wasDropped := l.dropped != nil && l.dropped.Key == o.Author && l.dropped.Own[o.Partition] == o.ID
