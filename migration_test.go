@@ -800,8 +800,105 @@ func TestATriggerThatARenameHasMissedDoesNotFallSilent(t *testing.T) {
 	inEitherOrder(t, twoColumns, guard, rename, check)
 
 	db := found(t, twoColumns+";"+guard)
-	must(db.Do(t.Context(), tidewatch.Action{Schema: rename})) // A migration rewrites no text.
-	play(t, db, check)
+	wantRefusedMigration(t, db, rename, "the trigger g would change its meaning") // A migration rewrites no text.
+	play(t, db, "INSERT INTO t VALUES (1, 'aa', 'bb')\nUPDATE t SET a = 'changed' => !frozen")
+}
+
+func wantRefusedMigration(t *testing.T, db *tidewatch.DB, migration, reason string) {
+	t.Helper()
+	if _, err := db.Do(t.Context(), tidewatch.Action{Schema: migration}); err == nil || !strings.Contains(err.Error(), reason) {
+		t.Fatalf("%s gives %v", migration, err)
+	}
+}
+
+func TestAMigrationThatSwapsNamesChangesNoView(t *testing.T) {
+	const (
+		columns = `ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b;`
+		tables  = `ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u;`
+	)
+	db := found(t, twoColumns+`; CREATE TABLE u (a TEXT); CREATE VIEW v AS SELECT a FROM t; CREATE VIEW seeming AS SELECT id, 'a' FROM t`)
+	play(t, db, `INSERT INTO t VALUES (1, 'aa', 'bb')`)
+	for _, swap := range []string{columns, tables} {
+		wantRefusedMigration(t, db, swap, "the view v would change its meaning")
+	}
+	must(db.Do(t.Context(), tidewatch.Action{Schema: columns + `DROP VIEW v; CREATE VIEW v AS SELECT b FROM t`}))
+	play(t, db, `SELECT * FROM v, seeming => [["aa" 1 "a"]]`)
+
+	// A view follows its name to what the migration itself makes.
+	must(db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE t RENAME b TO old; ALTER TABLE t ADD b TEXT DEFAULT 'new'`}))
+	play(t, db, `SELECT * FROM v => [["new"]]`)
+}
+
+func TestAViewFailsIfWhatItNamesIsDroppedConcurrently(t *testing.T) {
+	for _, c := range []struct{ query, change string }{
+		{`SELECT a FROM t`, "ALTER TABLE t DROP COLUMN a\nALTER TABLE t ADD a TEXT DEFAULT 'new'"},
+		{`SELECT a FROM t`, "ALTER TABLE t DROP COLUMN a\nALTER TABLE t RENAME b TO a"},
+		{`SELECT m FROM log`, "DROP TABLE log\nCREATE TABLE log (m TEXT)"},
+		{`SELECT (SELECT a FROM t) FROM (SELECT 1 a)`, "ALTER TABLE t DROP COLUMN a"},
+		{`SELECT id FROM t NATURAL JOIN (SELECT 1 a)`, "ALTER TABLE t DROP COLUMN a"},
+	} {
+		t.Run(c.query, func(t *testing.T) {
+			inEitherOrder(t, twoColumns, `CREATE VIEW v AS `+c.query, c.change,
+				"INSERT INTO t (id) VALUES (1)\nSELECT * FROM v => !could not be respelt\nCREATE TABLE other (n)\nSELECT * FROM v => !could not be respelt")
+		})
+	}
+}
+
+func TestAConcurrentDropSparesTextsThatDoNotDependOnIt(t *testing.T) {
+	inEitherOrder(t, twoColumns, `CREATE VIEW v AS SELECT b AS a, 'log' FROM (SELECT * FROM t)
+		CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET b = 'a'; END`, "ALTER TABLE t DROP COLUMN a\nDROP TABLE log",
+		"INSERT INTO t (id) VALUES (1)\nSELECT * FROM v => [[\"a\" \"log\"]]")
+
+	// The founder who replaces the table knows of the trigger.
+	inEitherOrder(t, twoColumns+`; CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.a); END`,
+		`ALTER TABLE t RENAME a TO x`, "DROP TABLE log\nCREATE TABLE log (m TEXT)",
+		"INSERT INTO t (x) VALUES ('x')\nSELECT m FROM log => [[\"x\"]]")
+}
+
+func TestAConcurrentChangeCapturesNoNameInASubquery(t *testing.T) {
+	for _, change := range []string{`ALTER TABLE log RENAME m TO a`, `ALTER TABLE log ADD a TEXT`} {
+		inEitherOrder(t, twoColumns, "CREATE VIEW v AS SELECT (SELECT a FROM log) FROM t\nCREATE VIEW sound AS SELECT t.a FROM t, log", change,
+			"SELECT * FROM v => !could not be respelt\nSELECT * FROM sound => []")
+	}
+}
+
+func TestAJoinByNameFollowsLaterChangesToItsTable(t *testing.T) {
+	const join = "ALTER TABLE t ADD m TEXT\nCREATE VIEW v AS SELECT * FROM t JOIN log USING (m)"
+	inEitherOrder(t, twoColumns, `ALTER TABLE t ADD m TEXT`, join+"\nALTER TABLE t ADD y TEXT", `ALTER TABLE t ADD z TEXT
+		SELECT y, z FROM v => []
+		ALTER TABLE t DROP COLUMN b
+		SELECT b FROM v => !no such column
+		SELECT a, z FROM v => []`)
+}
+
+// Both renames follow the merge, and the view does not name the column.
+func TestRenamingAColumnKeepsEarlierRenamesInAJoinByName(t *testing.T) {
+	inEitherOrder(t, twoColumns, `ALTER TABLE t ADD m TEXT`,
+		"ALTER TABLE t ADD m TEXT\nCREATE VIEW v AS SELECT t.id FROM t JOIN log USING (m)",
+		`ALTER TABLE log RENAME TO audit
+		SELECT * FROM v => []
+		ALTER TABLE t RENAME a TO x
+		SELECT * FROM v => []`)
+}
+
+func TestATriggerOutlivesATableThatIsRenamedAndThenMadeAnew(t *testing.T) {
+	inEitherOrder(t, twoColumns, `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.b); END`,
+		`ALTER TABLE t RENAME TO u`,
+		`ALTER TABLE log RENAME TO audit
+		DROP TABLE audit
+		CREATE TABLE audit (m TEXT)
+		INSERT INTO u (id, b) VALUES (1, 'b')
+		SELECT m FROM audit => [["b"]]`)
+}
+
+func TestARespeltTriggerReadsALaterViewThatSelectsAll(t *testing.T) {
+	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
+		CREATE TRIGGER on_@ AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT new.line || k FROM n; END`
+	inEitherOrder(t, twoColumns+"; CREATE VIEW n AS SELECT count(*) k FROM t", strings.ReplaceAll(clash, "@", "a"), strings.ReplaceAll(clash, "@", "b"),
+		`DROP VIEW n
+		CREATE VIEW n AS SELECT * FROM (SELECT count(line) k FROM t)
+		INSERT INTO t (id) VALUES (1)
+		SELECT m FROM log ORDER BY m => [["a1"] ["b1"]]`)
 }
 
 func TestAViewThatARenameHasMissedReadsNoOtherColumn(t *testing.T) {

@@ -1,13 +1,17 @@
-# later-star-view-fails-trial: a sound trigger refuses every write once a view that it reads is replaced with one that selects `*`
+# later-star-view-fails-trial: a sound trigger refused every write once a view that it reads was replaced with one that selects `*`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [replaced-view-fails-trial](replaced-view-fails-trial.md) named it, and a tester confirmed it on real processes. That fix left it, and did not cause it.
 
 **How it showed.** Two founders each added `t.line`, and a trigger that reads it and the view `n`. After the merge `n` was replaced with `SELECT * FROM (SELECT count(line) k FROM t)`. Inserts then failed with "could not be respelt". With `k` in place of `*` they work.
 
-**Cause.** `passes` in internal/store/sandbox/respelt.go keeps a later view that selects `*`, if it compiles on both sides. Its `line` is another column on the author's side, so the programs differ.
+**Cause.** The check kept a later view that selects `*`, if that compiled on both sides. Its `line` is another column on the author's side, so the programs differed.
 
-**What was tried.** Only reasoned. A table cannot always stand in for such a view, since a respelt name may reach its column through the `*`. The view's own text would have to be respelt for the author's names.
+**Fix.** A change that follows the merge no longer takes part in the check: see [remade-table-fails-trial](remade-table-fails-trial.md). For a concurrent one, a table always stands in for the view, with the columns that the view has on that side.
 
-**Test.** `TestBugARespeltTriggerFailsOnceItsViewSelectsAll` in bug_later_star_view_fails_trial_test.go.
+**Test.** `TestARespeltTriggerReadsALaterViewThatSelectsAll` in migration_test.go.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

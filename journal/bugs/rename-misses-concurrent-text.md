@@ -8,7 +8,7 @@
 
 **Cause.** A rename changes only the texts that its author has seen. The others were left to fail by themselves, but SQLite does not check the names in `UPDATE OF`, and cannot know that a name has changed hands.
 
-**Fix.** Each view and trigger keeps what its names meant to its last author. If a rename misses one of those, in either order, the text is checked against its author's as a respelt one is, and fails with "could not be respelt" unless it means the same (`doubtMissed` in internal/core/schema/original.go). That also holds for an `UPDATE OF` whose column a migration renames.
+**Fix.** Each view and trigger keeps what its names meant to its last author. If a rename misses one of those, in either order, the text is checked against its author's as a respelt one is, and fails with "could not be respelt" unless it means the same (`isInDoubt` in internal/core/schema/original.go). That also holds for an `UPDATE OF` whose column a migration renames.
 
 **Test.** `TestATriggerThatARenameHasMissedDoesNotFallSilent` and `TestAViewThatARenameHasMissedReadsNoOtherColumn` in migration_test.go. `TestAConcurrentRenameSparesTextsThatOnlySeemToNameTheColumn` guards against refusing too much.
 

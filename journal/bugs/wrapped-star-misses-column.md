@@ -1,13 +1,17 @@
-# wrapped-star-misses-column: a respelt view that selects `*` from a join by name lacks a column that is added later
+# wrapped-star-misses-column: a respelt view that selects `*` from a join by name lacked a column that was added later
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to schema changes, on real processes. It is older than the fix of [wrapped-join-misses-rename](wrapped-join-misses-rename.md), and comes with the subquery of [using-join-not-respelt](using-join-not-respelt.md).
 
 **How it showed.** Two founders each added `t.m`, and one made `v AS SELECT * FROM t JOIN log USING (m)`. After the merge and `ALTER TABLE t ADD z`, the view had no `z` if its author's `m` had the suffix. It gained `z` when another column was renamed. With no clash it has `z` at once.
 
-**Cause.** The merge puts the table in a subquery that lists its columns (`wrapSource` in internal/core/schema/join.go). A rename or a drop renews the list, and an addition does not.
+**Cause.** The merge puts the table in a subquery that lists its columns. The list was renewed by respelling the whole text afresh, and only after a rename or a drop.
 
-**What was tried.** Only reasoned. An addition could call `relist` too, but would then bring on [relist-forgets-renames](relist-forgets-renames.md).
+**Fix.** A comment marks the subquery, and its list is renewed in place from the table's present columns, after any change and at the end of each merge (`relist` in internal/core/schema/join.go).
 
-**Test.** `TestBugAJoinByNameLacksAColumnThatIsAddedLater` in bug_wrapped_star_misses_column_test.go.
+**Test.** `TestAJoinByNameFollowsLaterChangesToItsTable` in migration_test.go.
+
+**Cost.** The comment shows in the text.
+
+**Attempts to break it.** None yet.

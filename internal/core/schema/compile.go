@@ -77,6 +77,7 @@ func compileLeniently(text string) *compiler {
 func (c *compiler) read(text string) {
 	c.parser = parser{text: text, tokens: lex(text)}
 	c.referents = c.catalog.allReferents()
+	c.noteDoubts()
 	for c.peek().kind != tokenEnd {
 		if c.accept(";") {
 			continue
@@ -87,7 +88,7 @@ func (c *compiler) read(text string) {
 		}
 	}
 	c.flush()
-	c.respellOlder()
+	c.keepOriginals()
 	if !c.catalog.lenient {
 		c.requireWholeCells()
 	}

@@ -16,7 +16,6 @@ type View struct {
 	Name string
 	Rest string // what follows the name in CREATE VIEW
 
-	late lateReferents
 	provenance
 }
 
@@ -29,7 +28,6 @@ type Trigger struct {
 	Body  []string // its statements
 
 	target [16]byte // a table or a view
-	late   lateReferents
 	provenance
 }
 
@@ -118,9 +116,9 @@ func (c *compiler) view(d viewDecl) {
 // respellView comes after all the views of a run are declared, since one may read another that is further down.
 func (c *compiler) respellView(d viewDecl) {
 	declared := c.catalog.View(d.name.text)
-	id, seen := declared.ID, c.sight(declared)
-	c.referents[id] = seen.referents
-	c.edit(func(c *Catalog) { seen.respell(c.dependent(id), c.respelling(seen.referents)) })
+	id, referents := declared.ID, declared.referentsIn(c.catalog)
+	c.referents[id] = referents
+	c.edit(func(c *Catalog) { c.respelling(referents).applyTo(c.dependent(id)) })
 }
 
 type triggerDecl struct {
@@ -151,11 +149,11 @@ func (c *compiler) trigger(d triggerDecl) {
 	}
 	checkNewName(d.name)
 	trigger.ID = c.declare(d.name, "trigger", c.catalog.hasTrigger(d.name.text), len(c.catalog.Triggers), limit.SchemaTables)
-	seen := c.sight(&trigger)
-	c.referents[trigger.ID] = seen.referents
+	referents := trigger.referentsIn(c.catalog)
+	c.referents[trigger.ID] = referents
 	c.edit(func(c *Catalog) {
 		added := trigger
-		seen.respell(&added, c.respelling(seen.referents))
+		c.respelling(referents).applyTo(&added)
 		added.Name = freeName(d.name.text, added.ID, c.hasTrigger)
 		if c.Target(&added) != "" {
 			c.Triggers = append(c.Triggers, &added)

@@ -3,10 +3,14 @@ package schema
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A NATURAL or USING join needs one name on both sides. So a source whose column has gained a suffix
 // is put in a subquery that gives the column its old name, and the join itself stays as it was written.
+
+// listMark follows the SELECT of such a subquery. Where that lists a table's columns, relist keeps the list up to date.
+const listMark = " /* tidewatch: every column */ "
 
 // isJoinedBy reports whether a source may be joined to another by the name that is searched for.
 func (c *columnSearch) isJoinedBy(o *outlinedText, from source) bool {
@@ -79,27 +83,20 @@ func (w *rewriting) wrapSource(from source, oldNames map[string]string) {
 	if _, isCommon := o.commonTable(from.at); from.name != "" && !isCommon {
 		t = w.catalog.Table(name)
 	}
-	var columns []template
+	columns := w.underOldNames(oldNames)
 	if t == nil {
 		if o.selectsAll(s, from) {
 			return
 		}
-		columns = w.columnsOfQuery(oldNames)
+		columns = append(columns, "*") // SQLite finds the first of two columns that have one name.
 	} else {
 		rowIDs := o.rowIDsOf(t)
 		if len(rowIDs) > 0 && (s.isNatural || o.selectsAll(s, from)) {
 			return
 		}
-		columns = append(w.columnsOfTable(t, oldNames), rowIDs...)
+		columns = append(columns, rowIDs...) // The others are left to relist.
 	}
-	opening := plain("(SELECT ")
-	for i, column := range columns {
-		if i > 0 {
-			opening = append(opening, piece{text: ", "})
-		}
-		opening = append(opening, column...)
-	}
-	w.before[o.startOf(from)] = append(opening, piece{text: " FROM "})
+	w.before[o.startOf(from)] = "(SELECT" + listMark + strings.Join(columns, ", ") + " FROM "
 	closing := ")"
 	if w.keepsNames {
 		name = from.name
@@ -107,7 +104,7 @@ func (w *rewriting) wrapSource(from source, oldNames map[string]string) {
 	if from.name != "" && !from.isAliased {
 		closing += " AS " + quote(name, `"`)
 	}
-	w.after[from.end] = plain(closing)
+	w.after[from.end] = closing
 	w.dropTableOnlyWords(from)
 }
 
@@ -119,12 +116,12 @@ func (o *outlinedText) selectsAll(s *scope, from source) bool {
 }
 
 // rowIDsOf lists the names for a table's rowid that the text uses, which a subquery has only if it selects them.
-func (o *outlinedText) rowIDsOf(t *Table) (columns []template) {
+func (o *outlinedText) rowIDsOf(t *Table) (columns []string) {
 	for _, name := range []string{"rowid", "oid", "_rowid_"} {
 		isUsed := slices.ContainsFunc(o.tokens, func(each token) bool { return sameName(each.text, name) })
 		isListed := slices.ContainsFunc(t.listed(), func(c *Column) bool { return sameName(c.Name, name) })
 		if isUsed && !isListed && t.hasRowID() {
-			columns = append(columns, plain(name+" AS "+name))
+			columns = append(columns, alias{name, name}.String())
 		}
 	}
 	return columns
@@ -155,29 +152,113 @@ func (w *rewriting) dropTableOnlyWords(from source) {
 	}
 }
 
-func (w *rewriting) underOldName(now, old string) template {
-	if w.keepsNames {
-		now = old
-	}
-	return plain(quote(now, `"`) + " AS " + quote(old, `"`))
-}
-
-// columnsOfQuery relies on SQLite to find the first of two columns that have one name.
-func (w *rewriting) columnsOfQuery(oldNames map[string]string) (columns []template) {
+func (w *rewriting) underOldNames(oldNames map[string]string) (columns []string) {
 	for _, now := range slices.Sorted(maps.Keys(oldNames)) {
-		columns = append(columns, w.underOldName(now, oldNames[now]))
-	}
-	return append(columns, plain("*"))
-}
-
-func (w *rewriting) columnsOfTable(t *Table, oldNames map[string]string) (columns []template) {
-	taken := slices.Collect(maps.Values(oldNames))
-	for _, column := range t.listed() {
-		if old := oldNames[column.Name]; old != "" {
-			columns = append(columns, w.underOldName(column.Name, old))
-		} else if !slices.Contains(taken, fold(column.Name)) {
-			columns = append(columns, template{{column: referent{object: t.ID, column: column.ID}}})
+		old := oldNames[now]
+		if w.keepsNames {
+			now = old
 		}
+		columns = append(columns, alias{now, old}.String())
 	}
 	return columns
+}
+
+// A columnList is the results of a subquery that has listMark.
+type columnList struct {
+	at, end int // in bytes
+	aliases []alias
+	table   string // whose columns it lists, or "" if it selects *
+}
+
+// An alias gives a column another name.
+type alias struct{ column, name string }
+
+func (a alias) String() string { return quote(a.column, `"`) + " AS " + quote(a.name, `"`) }
+
+func (l columnList) gives(name string) bool {
+	return slices.ContainsFunc(l.aliases, func(a alias) bool { return sameName(a.name, name) })
+}
+
+// columnListsOf finds the subqueries that the respelling has added to a text.
+func columnListsOf(text string) (lists []columnList) {
+	if !strings.Contains(text, listMark) {
+		return nil
+	}
+	o := &outlinedText{tokens: tokenize(text)}
+	for i, t := range o.tokens {
+		if t.is("SELECT") && strings.HasPrefix(text[t.end:], listMark) {
+			if list, isWellFormed := o.columnListAt(i + 1); isWellFormed {
+				lists = append(lists, list)
+			}
+		}
+	}
+	return lists
+}
+
+// columnListAt reads the results that begin at the token i. The respelling puts all their names in quotes.
+func (o *outlinedText) columnListAt(i int) (list columnList, isWellFormed bool) {
+	list.at = o.at(i).at
+	for ; o.at(i).kind == tokenQuoted; i += 2 {
+		if o.at(i + 1).is("AS") {
+			list.aliases = append(list.aliases, alias{o.at(i).text, o.at(i + 2).text})
+			i += 2
+		}
+		if o.at(i + 1).is(",") {
+			continue
+		}
+		list.end = o.at(i).end
+		table := i + 2
+		if o.at(table + 1).is(".") {
+			table += 2
+		}
+		list.table = o.at(table).text
+		return list, o.at(i).kind == tokenQuoted && o.at(i+1).is("FROM") && o.at(table+1).is(")")
+	}
+	return list, o.at(i).is("*")
+}
+
+// relist has the subqueries that the respelling has added to d list the columns that their tables have now.
+func (c *Catalog) relist(d dependent) { d.setTexts(c.relisted(d.texts(), c)) }
+
+// relisted does that for some texts, in place. A column is left out if an alias has the name that it has in present,
+// which is c or the same catalog under other names.
+func (c *Catalog) relisted(texts []string, present *Catalog) []string {
+	for i := range texts {
+		for _, list := range slices.Backward(columnListsOf(texts[i])) {
+			if t := find(c.Tables, func(t *Table) bool { return sameName(t.Name, list.table) }); t != nil {
+				texts[i] = texts[i][:list.at] + list.of(t, present) + texts[i][list.end:]
+			}
+		}
+	}
+	return texts
+}
+
+func (l columnList) of(t *Table, present *Catalog) string {
+	var results []string
+	unused := slices.Clone(l.aliases)
+	for _, col := range t.listed() {
+		if i := slices.IndexFunc(unused, func(a alias) bool { return sameName(a.column, col.Name) }); i >= 0 {
+			results = append(results, unused[i].String())
+			unused = slices.Delete(unused, i, i+1)
+		} else if !l.gives(present.nameOf(referent{object: t.ID, column: col.ID})) {
+			results = append(results, quote(col.Name, `"`))
+		}
+	}
+	for _, a := range unused { // It is a rowid, or its column has gone and the text must fail.
+		results = append(results, a.String())
+	}
+	return strings.Join(results, ", ")
+}
+
+// wrappedAs gives what d must be equivalent to, under the names that an author knew. That is the texts which
+// the author saw, with the subqueries that the respelling has added to d since, in a form that changes no name.
+func (c *Catalog) wrappedAs(d dependent, texts []string, referents []referent) (wrapped []string) {
+	lists := columnListsOf(strings.Join(d.texts(), "\n"))
+	r := c.respellingOf(referents, func(r referent) bool {
+		return r.column == (ColumnID{}) || slices.ContainsFunc(lists, func(l columnList) bool { return l.gives(r.name) })
+	})
+	for _, text := range texts {
+		wrapped = append(wrapped, r.rewrite(text, d.targetIn(c), true))
+	}
+	return wrapped
 }

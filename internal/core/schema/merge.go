@@ -25,6 +25,8 @@ type Version struct {
 	wordings   map[policyID]*wording // of each policy that it makes, replaces or drops
 	allowances map[RoleID]allowance  // of each role that it alters
 	joined     joinCache
+	// pastTrials gives the trials that were open in the catalog of past. It is nil if there were none.
+	pastTrials func() []Trial
 }
 
 // An edit is one checked declaration. It names things only by id, and cannot
@@ -66,6 +68,9 @@ func merge(versions []*Version, keepsDropped bool) *Catalog {
 	c.hash = HashOfVersions(ids...)
 	for _, t := range c.Tables {
 		t.lay()
+	}
+	for _, d := range c.dependents() {
+		c.relist(d)
 	}
 	c.markReferenced()
 	return c

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"strings"
 )
 
 // A view or a trigger is kept as text. If a concurrent version takes a name that the text uses, the thing that its
@@ -94,35 +95,20 @@ func (c *Catalog) allReferents() map[[16]byte][]referent {
 
 // respellOlder is for the end of a text, which may have given a meaning to a name in an older view
 // or trigger. The name keeps that meaning, just as if the view had been declared afterwards.
-func (c *compiler) respellOlder() {
-	now := c.catalog.allReferents()
-	gainedBy := func(id [16]byte) []referent {
-		had := map[referent]bool{}
-		for _, r := range c.referents[id] {
-			had[r] = true
-		}
-		return slices.DeleteFunc(now[id], func(r referent) bool { return had[r] })
+func (c *compiler) respellOlder(d dependent, referents []referent) {
+	id, had := d.id(), map[referent]bool{}
+	for _, r := range c.referents[id] {
+		had[r] = true
 	}
-	for _, v := range c.catalog.Views {
-		if id, gained := v.ID, gainedBy(v.ID); len(gained) > 0 {
-			seen := c.sight(v)
-			c.edit(func(c *Catalog) {
-				if view := find(c.Views, func(v *View) bool { return v.ID == id }); view != nil {
-					seen.respell(view, view.late.add(c, gained))
-				}
-			})
-		}
+	gained := slices.DeleteFunc(slices.Clone(referents), func(r referent) bool { return had[r] })
+	if len(gained) == 0 {
+		return
 	}
-	for _, t := range c.catalog.Triggers {
-		if id, gained := t.ID, gainedBy(t.ID); len(gained) > 0 {
-			seen := c.sight(t)
-			c.edit(func(c *Catalog) {
-				if trigger := find(c.Triggers, func(t *Trigger) bool { return t.ID == id }); trigger != nil {
-					seen.respell(trigger, trigger.late.add(c, gained))
-				}
-			})
+	c.edit(func(c *Catalog) {
+		if d := c.dependent(id); d != nil {
+			d.provenanceOf().late.add(c, gained).applyTo(d)
 		}
-	}
+	})
 }
 
 // lateReferents are those that a view or a trigger has gained since it was declared.
@@ -156,9 +142,9 @@ func (c *Catalog) nameOf(r referent) string {
 func (r respelling) applyTo(d dependent) {
 	texts := d.texts()
 	for i, text := range texts {
-		texts[i] = r.apply(text, d.targetIn(r.catalog))
+		texts[i] = r.rewrite(text, d.targetIn(r.catalog), false)
 	}
-	d.setTexts(texts)
+	d.setTexts(r.catalog.relisted(texts, r.catalog))
 }
 
 func isName(t token) bool { return t.kind == tokenWord || t.kind == tokenQuoted }
@@ -171,19 +157,26 @@ type respelling struct {
 }
 
 func (c *Catalog) respelling(referents []referent) respelling {
+	return c.respellingOf(referents, func(r referent) bool {
+		if t := c.tableIDs[r.table()]; t != nil {
+			return t.HasColumn(r.name)
+		}
+		return c.hasObject(r.name)
+	})
+}
+
+// respellingOf is for those of some referents that have other names by now, and match.
+func (c *Catalog) respellingOf(referents []referent, matches func(referent) bool) respelling {
 	r := respelling{c, map[string]string{}, map[string]map[TableID]string{}}
 	for _, each := range referents {
-		if each.column == (ColumnID{}) {
-			if now := c.objectName(each.object); now != "" && !sameName(now, each.name) && c.hasObject(each.name) {
-				r.objects[each.name] = now
-			}
-		} else if t := c.tableIDs[each.object]; t != nil {
-			if col := t.anyColumnByID(each.column); col != nil && !sameName(col.Name, each.name) && t.HasColumn(each.name) {
-				if r.columns[each.name] == nil {
-					r.columns[each.name] = map[TableID]string{}
-				}
-				r.columns[each.name][t.ID] = col.Name
-			}
+		switch {
+		case !c.hasRenamed(each) || !matches(each):
+		case each.column == (ColumnID{}):
+			r.objects[each.name] = c.nameOf(each)
+		case r.columns[each.name] == nil:
+			r.columns[each.name] = map[TableID]string{each.object: c.nameOf(each)}
+		default:
+			r.columns[each.name][each.object] = c.nameOf(each)
 		}
 	}
 	return r
@@ -198,44 +191,37 @@ type rewriting struct {
 	// keepsNames asks for only the subqueries of join.go, in a form that changes no name.
 	keepsNames bool
 
-	views         map[*View]*outlinedText
-	searches      map[string]*columnSearch
-	before, after map[int]template
-	instead       map[int]string
+	views                  map[*View]*outlinedText
+	searches               map[string]*columnSearch
+	before, instead, after map[int]string
 }
 
-// apply respells one text. Target is the present name of a trigger's table or view, or "".
-func (r respelling) apply(text, target string) string {
-	return r.rewrite(text, target, false).spell(r.catalog)
-}
-
-// wrap gives what apply's text must be equivalent to, under the names that its author knew.
-func (r respelling) wrap(text, target string) template { return r.rewrite(text, target, true) }
-
-func (r respelling) rewrite(text, target string, keepsNames bool) (result template) {
+// rewrite respells one text. Target is the present name of a trigger's table or view, or "".
+func (r respelling) rewrite(text, target string, keepsNames bool) string {
 	if r.isEmpty() {
-		return plain(text)
+		return text
 	}
 	w := &rewriting{respelling: r, text: outline(text, target), keepsNames: keepsNames, views: map[*View]*outlinedText{},
-		searches: map[string]*columnSearch{}, before: map[int]template{}, after: map[int]template{}, instead: map[int]string{}}
+		searches: map[string]*columnSearch{}, before: map[int]string{}, after: map[int]string{}, instead: map[int]string{}}
 	w.renameArguments()
 	if !keepsNames {
 		w.renameTokens()
 	}
 	w.wrapJoins()
+	var b strings.Builder
 	copied := 0
 	for i, t := range w.text.tokens {
 		spelt, isReplaced := w.instead[i]
-		if !isReplaced && w.before[i] == nil && w.after[i] == nil {
+		if !isReplaced && w.before[i] == "" && w.after[i] == "" {
 			continue
 		}
 		if !isReplaced {
 			spelt = text[t.at:t.end]
 		}
-		result = append(result, slices.Concat(plain(text[copied:t.at]), w.before[i], plain(spelt), w.after[i])...)
+		b.WriteString(text[copied:t.at] + w.before[i] + spelt + w.after[i])
 		copied = t.end
 	}
-	return append(result, piece{text: text[copied:]})
+	return b.String() + text[copied:]
 }
 
 func (w *rewriting) search(name string) *columnSearch {
@@ -261,7 +247,7 @@ func (w *rewriting) renameTokens() {
 		}
 		w.instead[i] = quote(now, `"`)
 		if _, last := o.termAround(i); o.wholeResults[last] == i && i > 0 {
-			w.after[last] = plain(" AS " + quote(t.text, `"`))
+			w.after[last] = " AS " + quote(t.text, `"`)
 		}
 	}
 }

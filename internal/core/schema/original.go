@@ -3,120 +3,90 @@ package schema
 import (
 	"encoding/hex"
 	"maps"
-	"math"
+	"reflect"
 	"slices"
-	"strings"
+	"sync"
 )
 
-// The respelling reads SQL with a parser of its own, which can be wrong. So a respelt view or trigger keeps
-// the text that its author saw, and each replica has SQLite compare the two: see Trial.
+// Concurrent versions can change what the names in a view or a trigger mean, and the respelling reads SQL with a parser
+// of its own, which can be wrong. So each keeps the text that its last author saw, and each replica has SQLite compare the two.
+// That Trial is held in the catalog where the versions meet. The next version's author sees the outcome, and its verdict stands.
 
-// An original is the text of a view or a trigger, as the author of a version saw it.
+// An original is a view or a trigger, as the author of a version left it.
 type original struct {
 	version   *Version
 	texts     []string
 	referents []referent
-	// wrapped is texts with the subqueries that the respelling adds for joins by name, where they change no name.
-	wrapped []template
 }
 
-// A provenance is what a view or a trigger keeps of the texts that its authors saw.
+// A provenance is what a view or a trigger keeps of what its authors saw.
 type provenance struct {
-	// latest is from the last version that wrote the text or gave one of its names a meaning.
-	latest original
-	// originals are those that the present text must be shown to be equivalent to.
-	originals []original
+	// original is from the last version whose author saw the text or its referents change.
+	original original
+	late     lateReferents
+	// released are the referents that were dropped by an author who knew of the text.
+	// As in SQLite, their names are free to mean whatever takes them next.
+	released []referent
 }
 
-// A template is a text in which some columns are given by id.
-type template []piece
-
-// A piece is a text, and then the name of a column, unless that is zero.
-type piece struct {
-	text   string
-	column referent
+// isInDoubt reports whether d, with its present referents, differs from its original.
+func isInDoubt(d dependent, referents []referent) bool {
+	o := d.provenanceOf().original
+	return !slices.Equal(d.texts(), o.texts) || !slices.Equal(referents, o.referents)
 }
 
-func plain(text string) template { return template{{text: text}} }
-
-func (t template) spell(c *Catalog) string {
-	var b strings.Builder
-	for _, p := range t {
-		b.WriteString(p.text)
-		if p.column != (referent{}) {
-			b.WriteString(quote(c.nameOf(p.column), `"`))
-		}
-	}
-	return b.String()
-}
-
-// A sighting is a view or a trigger in the catalog of a version that is being compiled.
-type sighting struct {
-	original
-	originals []original
-}
-
-func (c *compiler) sight(d dependent) sighting {
-	seen := original{version: c.version, texts: d.texts(), referents: d.referentsIn(c.catalog)}
-	return sighting{seen, slices.Clip(d.provenanceOf().originals)}
-}
-
-// respell applies a respelling to d, which is the same view or trigger in any catalog.
-func (s sighting) respell(d dependent, r respelling) {
-	r.applyTo(d)
-	s.keepOriginal(r.catalog, d, !r.isEmpty())
-}
-
-// keepOriginal is for the end of an edit of d, in any catalog. IsRespelt says that the text there is not
-// the author's, or may mean something else. The new original stands in for those that the author had not seen.
-func (s sighting) keepOriginal(c *Catalog, d dependent, isRespelt bool) {
-	p := d.provenanceOf()
-	p.latest = s.original
-	missesRename := slices.ContainsFunc(s.referents, c.hasRenamed)
-	if isRespelt || missesRename || len(p.originals) > len(s.originals) {
-		p.originals = append(s.originals, s.wrappedIn(c, d))
+// noteDoubts is for the start of a text. It has the version inherit the trials of its past.
+func (c *compiler) noteDoubts() {
+	if slices.ContainsFunc(c.catalog.dependents(), func(d dependent) bool { return isInDoubt(d, c.referents[d.id()]) }) {
+		v := c.version
+		v.pastTrials = sync.OnceValue(func() []Trial { return Merge(v.past).openTrials() })
 	}
 }
 
-// wrappedIn fills in the field wrapped, for the respelling that a catalog needs at present.
-func (o original) wrappedIn(c *Catalog, d dependent) original {
-	r := c.respelling(o.referents)
-	o.wrapped = nil
-	for _, text := range o.texts {
-		o.wrapped = append(o.wrapped, r.wrap(text, d.targetIn(c)))
+// keepOriginals is for the end of a text. It records how that has left each view and trigger.
+func (c *compiler) keepOriginals() {
+	if c.version.IsEmpty() {
+		return
 	}
-	return o
-}
-
-// hasRenamed reports whether a referent still exists, and has another name by now.
-func (c *Catalog) hasRenamed(r referent) bool {
-	now := c.nameOf(r)
-	return now != "" && !sameName(now, r.name)
-}
-
-// doubtMissed is for the end of a RENAME in version v. A text that the RENAME has missed may still compile,
-// since another thing may take the old name, and SQLite does not check those in UPDATE OF. So it gets a Trial.
-func (c *Catalog) doubtMissed(v *Version, renamed referent) {
-	for _, d := range c.dependents() {
-		p := d.provenanceOf()
-		i := slices.IndexFunc(p.latest.referents, renamed.isSameThing)
-		if len(p.originals) > 0 || i < 0 || !c.hasRenamed(p.latest.referents[i]) {
+	for _, d := range c.catalog.dependents() {
+		c.catalog.relist(d)
+		referents := d.referentsIn(c.catalog)
+		c.respellOlder(d, referents)
+		if !isInDoubt(d, referents) {
 			continue
 		}
-		if !v.knows(p.latest.version) || firesOn(d, p.latest.referents[i]) {
-			asWritten := p.latest
-			for _, text := range asWritten.texts {
-				asWritten.wrapped = append(asWritten.wrapped, plain(text))
+		id, seen := d.id(), original{c.version, d.texts(), referents}
+		dropped := slices.DeleteFunc(slices.Clone(c.referents[id]), c.catalog.has)
+		isMissed := c.hasMissed(d, referents)
+		c.edit(func(c *Catalog) {
+			d := c.dependent(id)
+			if d == nil {
+				return
 			}
-			p.originals = []original{asWritten}
-		}
+			c.relist(d)
+			p := d.provenanceOf()
+			p.released = append(p.released, dropped...)
+			if !isMissed {
+				p.original = seen
+			}
+		})
 	}
 }
 
-// knows reports whether another version is v, or is in its past.
-func (v *Version) knows(other *Version) bool {
-	_, isPast := slices.BinarySearchFunc(v.past, other, compareVersions)
-	return isPast || v == other
+func (c *Catalog) has(r referent) bool { return c.nameOf(r) != "" }
+
+// hasRenamed reports whether a referent still exists, and has another name by now.
+func (c *Catalog) hasRenamed(r referent) bool { return c.has(r) && !sameName(c.nameOf(r), r.name) }
+
+// hasMissed reports whether the text has renamed something that an older d may name, where SQLite would not object.
+// It does not check the names in UPDATE OF, and cannot know that another old thing has taken a name.
+func (c *compiler) hasMissed(d dependent, referents []referent) bool {
+	return !c.isNew(d.id()) && slices.ContainsFunc(c.referents[d.id()], func(was referent) bool {
+		hasTakenName := func(now referent) bool {
+			return now.name == was.name && now.table() == was.table() && !c.isNew(now.object) && !c.isNew(now.column)
+		}
+		return c.catalog.hasRenamed(was) && (firesOn(d, was) || slices.ContainsFunc(referents, hasTakenName))
+	})
 }
 
 // firesOn reports whether d is a trigger that lists a column in its UPDATE OF.
@@ -126,28 +96,7 @@ func firesOn(d dependent, column referent) bool {
 	return isTrigger && t.target == column.table() && slices.ContainsFunc(tokenize(t.Event), isListed)
 }
 
-// relist is for the end of a statement that renames or drops a column. Its author may not have seen the
-// subqueries of join.go, which list the columns of a table. A text that has the column in one is respelt afresh.
-func (c *Catalog) relist(column referent) {
-	for _, d := range c.dependents() {
-		p := d.provenanceOf()
-		last := len(p.originals) - 1
-		if last < 0 || !p.originals[last].lists(column) {
-			continue
-		}
-		o := p.originals[last]
-		d.setTexts(slices.Clone(o.texts))
-		c.respelling(o.referents).applyTo(d)
-		p.originals = append(p.originals[:last:last], o.wrappedIn(c, d))
-	}
-}
-
-// lists reports whether a subquery that the respelling has added names a column.
-func (o original) lists(column referent) bool {
-	return slices.ContainsFunc(slices.Concat(o.wrapped...), func(p piece) bool { return p.column.isSameThing(column) })
-}
-
-// A Trial asks whether a respelt view or trigger still means what its author meant. It does
+// A Trial asks whether a view or trigger still means what its author meant. It does
 // if SQLite compiles it to the same program on both sides, since those differ only in names.
 type Trial struct {
 	ID               [16]byte // of the view or the trigger
@@ -166,22 +115,15 @@ type TrialSide struct {
 	Trigger *TrialTrigger
 	// FullTexts names the full-text indexes that the subject may use.
 	FullTexts []string
-	// LaterViews are the views that the subject may use, and that its author did not know.
+	// LaterViews names the views that the subject may use, and that its author did not know.
 	// Their texts were not written for the author's names.
-	LaterViews []LaterView
+	LaterViews []string
 }
 
 // A TrialTrigger has the texts of a Trigger.
 type TrialTrigger struct {
 	Name, Event, When string
 	Body              []string
-}
-
-// A LaterView is a view that the author of a trial's subject did not know.
-type LaterView struct {
-	Name string
-	// HasStar says that it selects *, so that the names of its columns may depend on those of a table's.
-	HasStar bool
 }
 
 // InFullText is Catalog.InFullText for one side of a trial.
@@ -191,35 +133,75 @@ func (s TrialSide) InFullText(name string) bool {
 
 // Trials yields those that the catalog's views and triggers must pass. There are none unless other versions may have changed one's text or its meaning.
 func (c *Catalog) Trials(yield func(Trial) bool) {
-	type subject struct {
-		id       [16]byte
-		original original
-	}
-	subjects := map[*Version][]subject{}
-	for _, d := range c.dependents() {
-		for _, o := range d.provenanceOf().originals {
-			subjects[o.version] = append(subjects[o.version], subject{d.id(), o})
+	trials := c.openTrials()
+	for _, v := range c.versions {
+		if v.pastTrials != nil {
+			trials = append(trials, v.pastTrials()...)
 		}
 	}
-	for _, v := range slices.SortedFunc(maps.Keys(subjects), compareVersions) {
-		known := Merge(append(slices.Clip(v.past), v))
-		authors := c.namedAsIn(known)
-		for _, s := range subjects[v] {
-			if !yield(c.trial(s.id, s.original, authors, known)) {
-				return
-			}
+	for _, trial := range trials {
+		if c.dependent(trial.ID) != nil && !yield(trial) {
+			return
 		}
 	}
 }
 
-// trial is for one original. Known is the catalog of its version, and authors is what namedAsIn gives for that.
-func (c *Catalog) trial(id [16]byte, o original, authors, known *Catalog) Trial {
-	subject := authors.dependent(id)
-	defer subject.setTexts(subject.texts())
-	subject.setTexts(o.spell(authors))
+// openTrials lists the trials of the views and triggers that no author has seen as they are now.
+func (c *Catalog) openTrials() (trials []Trial) {
+	subjects := map[*Version][]dependent{}
+	for _, d := range c.dependents() {
+		if v := d.provenanceOf().original.version; isInDoubt(d, d.referentsIn(c)) {
+			subjects[v] = append(subjects[v], d)
+		}
+	}
+	for _, v := range slices.SortedFunc(maps.Keys(subjects), compareVersions) {
+		known := Merge(append(slices.Clip(v.past), v))
+		authors := Merge(c.versions)
+		for _, d := range subjects[v] {
+			trials = append(trials, c.trialOfNames(d, authors, known))
+			if dropped := c.droppedUnder(d); len(dropped) > 0 {
+				trials = append(trials, known.trialWithout(d.id(), dropped))
+			}
+		}
+	}
+	return slices.DeleteFunc(trials, func(t Trial) bool { return reflect.DeepEqual(t.Merged, t.Original) })
+}
+
+// trialOfNames compares d with its original. Known is the catalog of the original's version.
+// Authors is a copy of c, which is given the names and the texts that known has, and serves only to be spelt.
+func (c *Catalog) trialOfNames(d dependent, authors, known *Catalog) Trial {
+	id := d.id()
 	used := c.usedBy(id)
-	maps.Copy(used, authors.usedBy(id))
+	maps.Copy(used, known.usedBy(id))
+	users := slices.DeleteFunc(c.dependents(), func(each dependent) bool { return !used[each.id()] })
+	authors.takeNames(c, known, lateNames(d, users))
+	for _, each := range users {
+		if was := known.dependent(each.id()); was != nil {
+			texts := c.wrappedAs(each, was.texts(), was.referentsIn(known))
+			authors.dependent(each.id()).setTexts(authors.relisted(texts, c))
+		}
+	}
 	return Trial{id, c.trialSide(id, used, known), authors.trialSide(id, used, known)}
+}
+
+// droppedUnder lists the referents of d's original that were dropped by authors who did not know of d.
+func (c *Catalog) droppedUnder(d dependent) []referent {
+	p := d.provenanceOf()
+	return slices.DeleteFunc(slices.Clone(p.original.referents), func(r referent) bool {
+		return c.has(r) || slices.ContainsFunc(p.released, r.isSameThing)
+	})
+}
+
+// trialWithout asks whether a view or a trigger does without some referents, which are only words that may name them.
+// It does if it means the same once they are called by their ids.
+func (c *Catalog) trialWithout(id [16]byte, referents []referent) Trial {
+	used, without := c.usedBy(id), Merge(c.versions)
+	for _, n := range slices.Concat(without.namespaces()...) {
+		if used[n.thing.object] && slices.ContainsFunc(referents, n.thing.isSameThing) {
+			*n.name = n.idAsName()
+		}
+	}
+	return Trial{id, without.trialSide(id, used, c), c.trialSide(id, used, c)}
 }
 
 // dependents lists the views, and then the triggers.
@@ -267,7 +249,7 @@ func (c *Catalog) trialSide(id [16]byte, used map[[16]byte]bool, known *Catalog)
 	}
 	for _, v := range bare.Views {
 		if v.ID != id && known.dependent(v.ID) == nil {
-			side.LaterViews = append(side.LaterViews, LaterView{v.Name, hasStar(v.Rest)})
+			side.LaterViews = append(side.LaterViews, v.Name)
 		}
 	}
 	for _, t := range c.Triggers {
@@ -282,130 +264,87 @@ func (c *Catalog) trialSide(id [16]byte, used map[[16]byte]bool, known *Catalog)
 	return side
 }
 
-// hasStar reports whether a text has * as a result column.
-func hasStar(text string) bool {
-	tokens := tokenize(text)
-	for i, t := range tokens[1:] {
-		if t.is("*") && tokens[i].is("SELECT", "DISTINCT", "ALL", ",", ".") {
-			return true
-		}
-	}
-	return false
+// A naming is a thing that has a name. An index's referent has its id as the object.
+type naming struct {
+	name  *string
+	thing referent
 }
 
-// namedAsIn gives a copy of the catalog with the names and the views' texts that another has.
-// It serves only to be spelt.
-func (c *Catalog) namedAsIn(known *Catalog) *Catalog {
-	rename := func(c *Catalog) {
-		c.takeNamesOf(known)
-		for _, v := range c.Views {
-			if was := known.dependent(v.ID); was != nil {
-				v.setTexts(c.wrappedAs(v, was.texts()))
-			}
-		}
+func (n naming) idAsName() string {
+	if n.thing.column != (ColumnID{}) {
+		return hex.EncodeToString(n.thing.column[:])
 	}
-	return Merge(append(c.Versions(), &Version{Depth: math.MaxUint32, edits: []edit{rename}}))
+	return hex.EncodeToString(n.thing.object[:])
 }
 
-func (o original) spell(c *Catalog) (texts []string) {
-	for _, t := range o.wrapped {
-		texts = append(texts, t.spell(c))
-	}
-	return texts
-}
-
-// wrappedAs adds to a view's earlier texts any subqueries that the respelling has added to them.
-func (c *Catalog) wrappedAs(v *View, texts []string) []string {
-	for _, o := range slices.Backward(v.originals) {
-		if slices.Equal(o.texts, texts) {
-			return o.spell(c)
-		}
-	}
-	return texts
-}
-
-// takeNamesOf gives everything the name that it has in another catalog. What that lacks
-// is called as it was when it gave a meaning to a name in an older text, if it ever did.
-func (c *Catalog) takeNamesOf(known *Catalog) {
-	lateNames := c.lateNames()
-	namingOf := func(name *string, id [16]byte, r referent) naming {
-		return naming{name: name, id: id, wanted: known.nameOf(r), late: lateNames[r]}
-	}
+// namespaces lists the columns of each table, and then the tables, indexes, views and full-text indexes.
+func (c *Catalog) namespaces() (all [][]naming) {
 	var objects []naming
 	for _, t := range c.Tables {
-		objects = append(objects, namingOf(&t.Name, t.ID, referent{object: t.ID}))
+		objects = append(objects, naming{&t.Name, referent{object: t.ID}})
 		for i := range t.Indexes {
 			if ix := &t.Indexes[i]; !ix.constraint {
-				objects = append(objects, naming{name: &ix.Name, id: ix.ID, wanted: known.indexName(t.ID, ix.ID)})
+				objects = append(objects, naming{&ix.Name, referent{object: ix.ID}})
 			}
 		}
 		var columns []naming
 		for _, col := range t.all {
-			columns = append(columns, namingOf(&col.Name, col.ID, referent{object: t.ID, column: col.ID}))
+			columns = append(columns, naming{&col.Name, referent{object: t.ID, column: col.ID}})
 		}
-		giveNames(columns)
+		all = append(all, columns)
 	}
 	for _, v := range c.Views {
-		objects = append(objects, namingOf(&v.Name, v.ID, referent{object: v.ID}))
+		objects = append(objects, naming{&v.Name, referent{object: v.ID}})
 	}
 	for _, f := range c.FullTexts {
-		objects = append(objects, namingOf(&f.Name, f.ID, referent{object: f.ID}))
+		objects = append(objects, naming{&f.Name, referent{object: f.ID}})
 	}
-	giveNames(objects)
+	return append(all, objects)
 }
 
-// lateNames has a name under which a view or a trigger has gained each referent. The keys have no names.
-func (c *Catalog) lateNames() map[referent]string {
-	var gained []referent
-	for _, v := range c.Views {
-		gained = append(gained, v.late...)
-	}
-	for _, t := range c.Triggers {
-		gained = append(gained, t.late...)
-	}
+// names has the name of each thing in namespaces.
+func (c *Catalog) names() map[referent]string {
 	names := map[referent]string{}
-	for _, r := range slices.Backward(gained) {
-		names[referent{object: r.object, column: r.column}] = r.name
+	for _, n := range slices.Concat(c.namespaces()...) {
+		names[n.thing] = *n.name
 	}
 	return names
 }
 
-// indexName is "" if there is no such index.
-func (c *Catalog) indexName(table TableID, id IndexID) string {
-	if t := c.tableIDs[table]; t != nil {
-		for _, ix := range t.Indexes {
-			if ix.ID == id {
-				return ix.Name
+// takeNames is for a copy of the catalog present. It gives everything the name that it has in known, or else the one in late if that is free.
+// Any other thing is called by its id if its present name is wanted, and so is a column that a known table has gained, lest it capture a name.
+func (c *Catalog) takeNames(present, known *Catalog, late map[referent]string) {
+	presentNames, wanted := present.names(), known.names()
+	for _, namespace := range c.namespaces() {
+		isWanted := map[string]bool{}
+		for _, n := range namespace {
+			isWanted[fold(wanted[n.thing])] = true
+		}
+		for _, n := range namespace {
+			if name := late[n.thing]; wanted[n.thing] == "" && name != "" && !isWanted[name] {
+				wanted[n.thing], isWanted[name] = name, true
+			}
+		}
+		for _, n := range namespace {
+			switch name := presentNames[n.thing]; {
+			case wanted[n.thing] != "":
+				*n.name = wanted[n.thing]
+			case isWanted[fold(name)] || known.tableIDs[n.thing.table()] != nil:
+				*n.name = n.idAsName()
+			default:
+				*n.name = name
 			}
 		}
 	}
-	return ""
 }
 
-// A naming is a thing, and the name that it is to have, or "" if none is known.
-type naming struct {
-	name   *string
-	id     [16]byte
-	wanted string
-	late   string // It has this one otherwise, if that is free.
-}
-
-// giveNames is for things that share a namespace. One whose name is wanted by another is called by its id.
-func giveNames(things []naming) {
-	isWanted := map[string]bool{}
-	for _, each := range things {
-		isWanted[fold(each.wanted)] = true
-	}
-	for i, each := range things {
-		if each.wanted == "" && !isWanted[each.late] && each.late != "" {
-			things[i].wanted, isWanted[each.late] = each.late, true
+// lateNames has a name under which d, or else one of the others, has gained each referent. The keys have no names.
+func lateNames(d dependent, others []dependent) map[referent]string {
+	names := map[referent]string{}
+	for _, each := range append(slices.Clip(others), d) {
+		for _, r := range slices.Backward(each.provenanceOf().late) {
+			names[referent{object: r.object, column: r.column}] = r.name
 		}
 	}
-	for _, each := range things {
-		if each.wanted != "" {
-			*each.name = each.wanted
-		} else if isWanted[fold(*each.name)] {
-			*each.name = hex.EncodeToString(each.id[:])
-		}
-	}
+	return names
 }

@@ -48,17 +48,9 @@ func (c *Catalog) dependent(id [16]byte) dependent {
 
 // renameInTexts ends a RENAME, and reads its IN clause, if it has one. IsBare says that the new name needs no quotes.
 func (c *compiler) renameInTexts(renamed referent, isBare bool) {
-	if c.accept("IN") {
-		c.renameInListed(renamed, isBare)
+	if !c.accept("IN") {
+		return
 	}
-	version := c.version
-	c.edit(func(c *Catalog) {
-		c.relist(renamed)
-		c.doubtMissed(version, renamed)
-	})
-}
-
-func (c *compiler) renameInListed(renamed referent, isBare bool) {
 	c.each(func() {
 		id := c.lookUpDependent()
 		places := namePlaces{at: map[int]bool{}, isBare: isBare}
@@ -96,7 +88,7 @@ func (c *compiler) renameIn(id [16]byte, renamed referent, places namePlaces) {
 	before := own.texts()
 	after := places.fill(before, c.catalog.nameOf(renamed))
 	own.setTexts(after)
-	seen := c.sight(own)
+	referents := own.referentsIn(c.catalog)
 	own.setTexts(before)
 	c.referents[id] = append(c.referents[id], renamed)
 	c.edit(func(c *Catalog) {
@@ -108,9 +100,8 @@ func (c *compiler) renameIn(id [16]byte, renamed referent, places namePlaces) {
 			d.setTexts(places.fill(d.texts(), name))
 		default: // A respelling has moved the places, so it is done afresh.
 			d.setTexts(slices.Clone(after))
-			c.respelling(seen.referents).applyTo(d)
+			c.respelling(referents).applyTo(d)
 		}
-		seen.keepOriginal(c, d, !slices.Equal(d.texts(), after))
 	})
 }
 

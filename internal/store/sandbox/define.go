@@ -159,6 +159,30 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 		}
 		break
 	}
+	return checkMeanings(current, next)
+}
+
+// checkMeanings fails if a view or a trigger would be misspelt in the next catalog, and is not yet.
+func checkMeanings(current, next *schema.Catalog) error {
+	was, err := findMisspelt(current)
+	if err != nil {
+		return err
+	}
+	now, err := findMisspelt(next)
+	if err != nil {
+		return err
+	}
+	const advice = "a migration's RENAME does not rewrite it; send the RENAME as SQL, or drop it and create it again in the same migration"
+	for _, v := range next.Views {
+		if now[v.ID] && !was[v.ID] {
+			return fmt.Errorf("%w: the view %s would change its meaning, since %s", ErrSyntax, v.Name, advice)
+		}
+	}
+	for _, t := range next.Triggers {
+		if now[t.ID] && !was[t.ID] {
+			return fmt.Errorf("%w: the trigger %s would change its meaning, since %s", ErrSyntax, t.Name, advice)
+		}
+	}
 	return nil
 }
 

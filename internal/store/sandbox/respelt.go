@@ -82,52 +82,40 @@ func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
 	return passed, nil
 }
 
-// passes runs a trial. The subject depends on a later view only by the names of its columns, so a table
-// stands in for that on both sides. One that selects * takes its names from the side, and stays if it compiles there.
+// passes runs a trial.
 func passes(trial schema.Trial) (bool, error) {
-	hasStar := func(v schema.LaterView) bool { return v.HasStar }
-	isSame, err := compareSides(trial, hasStar)
-	if errors.Is(err, errNoProgram) && slices.ContainsFunc(trial.Merged.LaterViews, hasStar) {
-		isSame, err = compareSides(trial, func(schema.LaterView) bool { return false })
-	}
-	if errors.Is(err, errNoProgram) {
-		return false, nil
-	}
-	return isSame, err
-}
-
-func compareSides(trial schema.Trial, keeps func(schema.LaterView) bool) (isSame bool, err error) {
-	standIns := standIns{keeps, map[int][]string{}}
-	merged, err := programsOf(trial.Merged, standIns)
-	if err != nil {
-		return false, err
-	}
-	original, err := programsOf(trial.Original, standIns)
-	return slices.Equal(merged, original), err
-}
-
-// standIns are the tables that take the places of a trial's later views.
-type standIns struct {
-	keeps func(schema.LaterView) bool
-	// columns is by the place in LaterViews. The merged side fills it in.
-	columns map[int][]string
-}
-
-func (s standIns) replace(db *sqlite3.Conn, views []schema.LaterView) (err error) {
-	for i, v := range views {
-		if _, isKnown := s.columns[i]; isKnown || s.keeps(v) {
-			continue
+	standIns := standIns{}
+	var programs [2][]string
+	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
+		var err error
+		if programs[i], err = programsOf(side, standIns); errors.Is(err, errNoProgram) {
+			return false, nil
+		} else if err != nil {
+			return false, err
 		}
-		// A view that does not compile has no columns, and stays. The subject may not need it.
-		if s.columns[i], err = quotedColumnsOf(db, v.Name); err != nil && !errors.Is(err, sqlite3.ERROR) {
+	}
+	return slices.Equal(programs[0], programs[1]), nil
+}
+
+// standIns has the columns of the tables that take the places of a trial's later views, by the place in LaterViews.
+// The subject depends on such a view only by the names of its columns. Those may differ between the sides, if it selects *.
+type standIns map[int][]string
+
+// replace is for the merged side first. A view that does not compile on the author's side has the merged side's columns there.
+func (s standIns) replace(db *sqlite3.Conn, views []string) error {
+	for i, view := range views {
+		columns, err := quotedColumnsOf(db, view)
+		if err == nil {
+			s[i] = columns
+		} else if !errors.Is(err, sqlite3.ERROR) {
 			return err
 		}
 	}
-	for i, v := range views {
-		if len(s.columns[i]) == 0 {
+	for i, view := range views {
+		if len(s[i]) == 0 { // It does not compile, and stays. The subject may not need it.
 			continue
 		}
-		if err := db.Exec(fmt.Sprintf("DROP VIEW %s; CREATE TABLE %[1]s (%s)", Quote(v.Name), strings.Join(s.columns[i], ", "))); err != nil {
+		if err := db.Exec(fmt.Sprintf("DROP VIEW %s; CREATE TABLE %[1]s (%s)", Quote(view), strings.Join(s[i], ", "))); err != nil {
 			return err
 		}
 	}

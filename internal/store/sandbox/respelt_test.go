@@ -42,3 +42,22 @@ func TestAnUnrelatedSchemaChangeRepeatsNoTrial(t *testing.T) {
 		t.Errorf("the second check takes %d allocations for each respelt view", each)
 	}
 }
+
+// A device refuses to draft these, but they are valid.
+func TestATextThatAMigrationsRenameHasMissedIsMisspelt(t *testing.T) {
+	for text, migration := range map[string]string{
+		`CREATE TRIGGER g BEFORE UPDATE OF a ON t BEGIN SELECT RAISE(ABORT, 'frozen'); END`: `ALTER TABLE t RENAME a TO x`,
+		`CREATE VIEW v AS SELECT a FROM t`:                                                  `ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a`,
+	} {
+		catalog := schema.Merge(nil)
+		for i, change := range []string{`CREATE TABLE t (a, b);` + text, migration, `ALTER TABLE t RENAME TO u`} {
+			var err error
+			if catalog, err = Extend(catalog, change); err != nil {
+				t.Fatal(err)
+			}
+			if misspelt, err := findMisspelt(catalog); err != nil || len(misspelt) != min(i, 1) {
+				t.Errorf("after %s, %d texts are misspelt, and the error is %v", change, len(misspelt), err)
+			}
+		}
+	}
+}
