@@ -1030,3 +1030,68 @@ func TestARowFromAnOlderSchemaInheritsNothingInANewColumn(t *testing.T) {
 		})
 	}
 }
+
+// The member writes while the founder's transaction changes the policies. Those before it and those after it allow id 1.
+func TestATransactionThatChangesPoliciesCancelsOnlyWhatItsOutcomeForbids(t *testing.T) {
+	const (
+		drop   = "DROP POLICY own ON t;"
+		rule   = " ON t USING (has_role('volunteer') AND id < 2);"
+		create = "CREATE POLICY own" + rule
+	)
+	for _, sql := range []string{
+		drop + create,
+		drop + "CREATE POLICY other" + rule,
+		drop + "ALTER TABLE t RENAME x TO y; ALTER TABLE t ADD z; DROP POLICY own ON u;" + create + "CREATE POLICY own ON u USING (TRUE)",
+		"INSERT INTO u VALUES (1);" + drop + create + "INSERT INTO u (id) VALUES (2)",
+		"CREATE OR REPLACE POLICY own ON t USING (FALSE); CREATE POLICY other" + rule,
+		drop + "SAVEPOINT s; CREATE POLICY own ON t USING (FALSE); ROLLBACK TO s;" + create,
+		"DROP POLICY own ON u; INSERT INTO u VALUES (1);" + drop + create,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			founder := found(t, openToVolunteers+`CREATE TABLE t (id INT PRIMARY KEY, x); CREATE TABLE u (id INT PRIMARY KEY); CREATE POLICY own ON u USING (TRUE)`)
+			member := volunteerOf(t, founder)
+			play(t, member, "INSERT INTO t (id) VALUES (1)\nINSERT INTO t (id) VALUES (2)")
+			play(t, founder, "BEGIN\n"+strings.ReplaceAll(strings.TrimSuffix(sql, ";"), ";", "\n")+"\nCOMMIT")
+			exchange(t, founder, member)
+			play(t, founder, `SELECT id FROM t => [[1]]`)
+			play(t, member, `SELECT id FROM t => [[1]]`)
+		})
+	}
+}
+
+func TestAPolicyIsRefusedIfItCannotShareAnOperationWithAnEarlierDrop(t *testing.T) {
+	play(t, found(t, openToVolunteers+`CREATE TABLE t (id INT PRIMARY KEY)`), `BEGIN
+		DROP POLICY own ON t
+		INSERT INTO t VALUES (1)
+		CREATE POLICY own ON t USING (TRUE) => !would cancel
+		ROLLBACK
+		BEGIN
+		CREATE OR REPLACE POLICY own ON t USING (FALSE)
+		DROP POLICY own ON t
+		CREATE POLICY other ON t USING (TRUE) => !would cancel
+		ROLLBACK
+		BEGIN
+		DROP POLICY own ON t
+		CREATE TABLE keyless (a)
+		ALTER TABLE keyless ADD b
+		CREATE POLICY own ON t USING (TRUE) => !would cancel
+		ROLLBACK`)
+}
+
+func TestATableThatHasBeenCopiedCannotBeDropped(t *testing.T) {
+	const tasks = `CREATE TABLE tasks (id TEXT PRIMARY KEY, title TEXT); CREATE POLICY p ON tasks USING (TRUE)`
+	for _, copying := range []string{
+		"CREATE TABLE tasks_v2 (id TEXT PRIMARY KEY, title TEXT NOT NULL, a, b, c)\nCREATE POLICY p ON tasks_v2 USING (TRUE)",
+		"CREATE TABLE ef_temp_tasks (id TEXT PRIMARY KEY, title TEXT NOT NULL)",
+		"CREATE TABLE scratch (id TEXT PRIMARY KEY, title TEXT NOT NULL)\nINSERT INTO scratch SELECT * FROM tasks",
+		"BEGIN\nCREATE TABLE other (a, b)\nWITH old AS (SELECT * FROM tasks) INSERT INTO other SELECT * FROM old",
+	} {
+		db := found(t, tasks)
+		play(t, db, copying+"\nDROP TABLE tasks => !seems to be a copy")
+		must(db.Do(t.Context(), tidewatch.Action{Schema: `DROP TABLE tasks`}))
+	}
+	play(t, found(t, tasks), `CREATE TABLE tasks_done (id TEXT PRIMARY KEY, at INT)
+		CREATE TABLE books (id TEXT PRIMARY KEY, title TEXT)
+		CREATE POLICY p ON books USING (TRUE)
+		DROP TABLE tasks`)
+}

@@ -293,6 +293,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
+- [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes †
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
@@ -465,6 +466,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [recall-flag-spoils-old-logs](recall-flag-spoils-old-logs.md): the log of a build in between was taken for damaged, where it should have been refused
 - [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row
+- [recreated-policy-cancels-offline-work](recreated-policy-cancels-offline-work.md): a transaction that dropped a policy and created it again cancelled writes that both allowed †
 - [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good

@@ -269,6 +269,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		}
 	}
 	var last Pos
+	steps = sandbox.Operations(steps)
 	for i, step := range steps {
 		var receipt op.Receipt
 		if i == len(steps)-1 {

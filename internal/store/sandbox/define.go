@@ -20,13 +20,15 @@ import (
 )
 
 // A Step is a part of a transaction that becomes one operation: a schema change, or the
-// edits between two of those.
+// edits between two of those. Some schema changes share an operation: see JoinsLast.
 type Step struct {
 	Schema string
 	Edits  []merge.Edit
 	// Catalog is the schema after the step. It numbers things as the real one will, though
 	// what the transaction has made has other ids there.
 	Catalog *schema.Catalog
+	// JoinsLast says that this schema change must be in one operation with that of the step before.
+	JoinsLast bool
 
 	changes *changeSet // what Edits were made from
 }
@@ -93,7 +95,10 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 			return err
 		}
 	}
-	s.done = append(steps, Step{Schema: text, Catalog: next})
+	if steps, err = joinBarrier(s.version.Catalog, append(steps, Step{Schema: text, Catalog: next})); err != nil {
+		return err
+	}
+	s.done = steps
 	s.catalog, s.changes = next, newChangeSet(next)
 	return nil
 }
@@ -412,17 +417,38 @@ func (s *Scratch) refuseCopy(next *schema.Catalog) error {
 			continue
 		}
 		for _, newer := range s.catalog.Tables[t.Number+1:] {
-			a, b := strings.ToLower(t.Name), strings.ToLower(newer.Name)
-			isNamedAsCopy := strings.Contains(a, b) && copyName.MatchString(strings.Replace(a, b, "", 1)) ||
-				strings.Contains(b, a) && copyName.MatchString(strings.Replace(b, a, "", 1))
-			if isNamedAsCopy || s.copies[[2]schema.TableID{t.ID, newer.ID}] {
+			if looksLikeCopy(t, newer) || s.copies[[2]schema.TableID{t.ID, newer.ID}] {
 				return fmt.Errorf("%w: %s seems to be a copy of %s, and dropping that would discard its policies and what other devices are writing to it; "+
 					"change it in place, with ALTER TABLE and ADD COLUMN, DROP COLUMN, RENAME, ALTER COLUMN or ALTER CHECK; "+
-					"if you do mean to drop it, rename it first, and drop it in another transaction", ErrSyntax, newer.Name, t.Name)
+					"if you do mean to drop it, give the DROP TABLE to tidewatch migrate, or to POST /v1/schema", ErrSyntax, newer.Name, t.Name)
 			}
 		}
 	}
 	return nil
+}
+
+// looksLikeCopy goes by names, since the copying may have been in an earlier transaction, and may have found no rows.
+func looksLikeCopy(old, newer *schema.Table) bool {
+	short, long := strings.ToLower(old.Name), strings.ToLower(newer.Name)
+	if len(short) > len(long) {
+		short, long = long, short
+	}
+	sharesName := strings.Contains(long, short)
+	if sharesName && copyName.MatchString(strings.Replace(long, short, "", 1)) {
+		return true
+	}
+	shared, lacking := 0, 0
+	for _, c := range old.Columns {
+		switch {
+		case c.Implicit:
+		case newer.HasColumn(c.Name):
+			shared++
+		default:
+			lacking++
+		}
+	}
+	losesPolicies := len(old.Policies) > 0 && len(newer.Policies) == 0
+	return shared > lacking && (sharesName || losesPolicies)
 }
 
 // reshape brings the fork's tables up to the transaction's schema. It waits for the next

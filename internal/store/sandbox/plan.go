@@ -137,8 +137,8 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	case t == nil:
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
 	}
-	for _, name := range w.source {
-		if source := p.catalog.Table(name.name()); source != nil && name.isName() {
+	for name := range tokens(w.sql) {
+		if source := p.catalog.Table(name.name()); source != nil && name.isName() && w.inserts {
 			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
 		}
 	}
