@@ -161,6 +161,25 @@ func TestTheTableOfGrantsShowsWhichARaiseHasReached(t *testing.T) {
 	}
 }
 
+func TestAReplacementHandsOverColumnsThatACheckTies(t *testing.T) {
+	ctx, dir, lost := t.Context(), t.TempDir(), must(tidewatch.DeviceKey(t.TempDir()))
+	c := &county{t: t, id: must(tidewatch.Init(dir, `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE plain (id TEXT PRIMARY KEY, owner TEXT, editor TEXT, CHECK (id = 'open' OR owner = editor));
+		CREATE TABLE keyed (editor TEXT, owner TEXT PRIMARY KEY, CHECK (owner = editor));
+		CREATE POLICY own ON plain USING (TRUE) WITH CHECK (owner = author() OR editor = author());
+		CREATE POLICY own ON keyed USING (owner = author()) WITH CHECK (editor = author())`))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	c.grant(lost, "member", "north")
+	must(c.hub.Exec(ctx, `INSERT INTO plain VALUES ('tied', ?1, ?1), ('open', ?1, 'other')`, lost))
+	must(c.hub.Exec(ctx, `INSERT INTO keyed VALUES (?1, ?1)`, lost))
+	_, ticket, err := c.hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	phone := c.open(t.TempDir(), tidewatch.Options{})
+	must(phone.Join(ctx, must(ticket, err)))
+
+	const owned = `SELECT owner = ?1, editor = ?1 FROM plain UNION ALL SELECT owner = ?1, editor = ?1 FROM keyed ORDER BY 2`
+	wantRows(t, `[[1 0] [1 1] [1 1]]`, must(c.hub.Query(ctx, owned, phone.Key())))
+}
+
 // A lost device owns notes, with lines under them and marks on those. Another member has pinned one note.
 func TestAReplacementHandsOverColumnsThatAPolicyComparesThroughAFunction(t *testing.T) {
 	t.Parallel()

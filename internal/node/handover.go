@@ -94,7 +94,7 @@ func (h *handover) addColumn(catalog *schema.Catalog, c keyColumn, seen map[keyC
 func (h *handover) moveColumns(ctx context.Context, columns []keyColumn) error {
 	var updates []sandbox.Statement
 	for _, c := range columns {
-		updates = append(updates, h.update(c, nil))
+		updates = append(updates, h.update(c, nil, nil))
 	}
 	if err := h.execute(ctx, updates); !isRefusal(err) {
 		return err
@@ -117,11 +117,15 @@ func (h *handover) moveColumns(ctx context.Context, columns []keyColumn) error {
 		return err
 	}
 	for _, set := range tied.partition(cells) {
-		updates = nil
+		var alone, withFellows []sandbox.Statement
 		for _, cell := range set {
-			updates = append(updates, h.update(cell.keyColumn, rows[cell]))
+			alone = append(alone, h.update(cell.keyColumn, rows[cell], nil))
+			withFellows = append(withFellows, h.update(cell.keyColumn, rows[cell], h.fellowsOf(cell.keyColumn)))
 		}
-		err := h.execute(ctx, updates)
+		err := h.execute(ctx, alone)
+		if errors.Is(err, schema.ErrConstraint) { // A CHECK may tie a cell to another of its row.
+			err = h.execute(ctx, withFellows)
+		}
 		if isRefusal(err) {
 			h.node.logger.Warn("a row stays with the device that was replaced", "error", err)
 		} else if err != nil {
@@ -156,10 +160,23 @@ func (h *handover) tiesAmong(ctx context.Context, columns []keyColumn) (unionFin
 	return tied, nil
 }
 
+// fellowsOf lists the other columns of a table that may hold the lost key, and that no foreign key ties to other rows.
+func (h *handover) fellowsOf(c keyColumn) []keyColumn {
+	return slices.DeleteFunc(slices.Clone(h.columns), func(other keyColumn) bool {
+		isTied := slices.ContainsFunc(h.references, func(r keyReference) bool { return r.child == other || r.parent == other })
+		return other.table != c.table || other == c || isTied
+	})
+}
+
 // update moves a column's cell in the row with that primary key, or in every row if that is nil.
-func (h *handover) update(c keyColumn, row []op.Value) sandbox.Statement {
+// Any of some other columns that hold the lost key move in the same statement.
+func (h *handover) update(c keyColumn, row []op.Value, fellows []keyColumn) sandbox.Statement {
+	assignments := c.quoted() + " = ?1"
+	for _, other := range fellows {
+		assignments += fmt.Sprintf(", %s = iif(%[1]s = ?2, ?1, %[1]s)", other.quoted())
+	}
 	s := sandbox.Statement{
-		SQL:    fmt.Sprintf("UPDATE %s SET %s = ? WHERE %[2]s = ?", sandbox.Quote(c.table.Name), c.quoted()),
+		SQL:    fmt.Sprintf("UPDATE %s SET %s WHERE %s = ?2", sandbox.Quote(c.table.Name), assignments, c.quoted()),
 		Params: []op.Value{h.to, h.from},
 	}
 	for place, value := range row {
