@@ -369,8 +369,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [half-filled-folder-exports](half-filled-folder-exports.md): a folder whose first download was cut off gave an export, as if that were a backup †
 - [half-filled-pair-says-synced](half-filled-pair-says-synced.md): two empty disks of a group end each other's wait, and answer from a part of it as `synced` †
 - [handed-group-never-fills](handed-group-never-fills.md): an empty disk that gets a group from a device which has left it never answers, and its `join` fails †
-- [handover-skips-wrapped-owner](handover-skips-wrapped-owner.md): a replacement skips a column that a policy compares with author() through a function †
 - [handover-leaves-checked-columns](handover-leaves-checked-columns.md): `replace` left a row with the lost key if a `CHECK` tied two of its owner's columns †
+- [handover-skips-wrapped-owner](handover-skips-wrapped-owner.md): a replacement skips a column that a policy compares with author() through a function †
 - [handover-starves-followed-group](handover-starves-followed-group.md): a handover made a narrowed device fetch the group that it had left, and its own group waited behind that
 - [heads-of-unfollowed-groups](heads-of-unfollowed-groups.md): two replicas can report the same heads and different state hashes
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed
