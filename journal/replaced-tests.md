@@ -703,9 +703,12 @@ A tester who made none of these changes read their diffs, and ran the tests.
 | internal/core/ledger/keptnotices_test.go | The marked test of a plan's allocations becomes ordinary | As strict: the body and the bound are unchanged |
 | internal/cli/script_test.go, testdata/replace-only-peer.txtar | The laptop first listens on a port below the ephemeral range | Right: the old test counted on a port that any socket could take. As strict, since no check changed, and the restart must still find the port in the folder. The port is probed and not reserved, so another listener could still take it |
 
-## Changes that nobody else has checked yet
+## Writes in one save, the wait for a group, and a refusal's code
 
-| test | change | why |
+A tester who made none of these changes read their diffs, and ran the tests.
+
+| files | change | verdict |
 | --- | --- | --- |
-| internal/node/write_test.go | `writeTogether` lets the save run SQL for a minute | It failed once on a busy machine. A write that is too slow for its save runs again after the others, which is allowed, and the test needs them in order. No assertion changed |
-| filling_test.go, bug_filling_test.go | Two tests lost their marks, and one got its mark back | The wait for a group came back in part. Their bodies are unchanged |
+| internal/node/write_test.go | `writeTogether` lets the save run SQL for a minute | Right: the old test counted on an order that nothing promises, since a write that is too slow for its save runs again after the others. As strict: no assertion changed, and the writes now always meet in one save, which is the case under test. Only tests set that time |
+| filling_test.go, bug_filling_test.go | Two tests lost their marks, and one got its mark back | All three bodies are unchanged, so the first two are as strict. **The third was weaker while it was marked.** The old test was right, and failed by [handed-group-never-fills](bugs/handed-group-never-fills.md). That has since been fixed, and the mark is gone |
+| groups_test.go | A default cut that would keep nothing of a group must get `forbidden`, and not `constraint` | The old test was not wrong: the code changed on purpose, as a recorded cost of [a fix](bugs/app-misreads-unfollowed-refusal.md). As strict, since it demands one exact code, and the same warning afterwards |

@@ -267,8 +267,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again †
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
-- [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it †
-- [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form †
+- [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
+- [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
 - [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called
@@ -289,7 +289,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md): a transaction commits though a cascade that arrived has removed its row †
 - [concurrent-column-captures-name](concurrent-column-captures-name.md): a view silently read another column, after a concurrent change gave that the name of one in an outer query †
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
-- [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3 †
+- [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
@@ -345,7 +345,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
 - [failed-fsync-answered-503](failed-fsync-answered-503.md): when the disk went away, a write was told that nothing was saved, and was there after the restart
 - [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md): a key whose grant was never saved read the database while the failing fsync lasted
-- [failed-output-exits-well](failed-output-exits-well.md): a command whose output could not be written exited with 0 †
+- [failed-output-exits-well](failed-output-exits-well.md): a command whose output could not be written exited with 0
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore
@@ -380,7 +380,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
-- [interrupted-csv-hides-saved-rows](interrupted-csv-hides-saved-rows.md): an interrupted CSV import did not say that it had saved rows †
+- [interrupted-csv-hides-saved-rows](interrupted-csv-hides-saved-rows.md): an interrupted CSV import did not say that it had saved rows
 - [invalid-date-keeps-thiefs-work](invalid-date-keeps-thiefs-work.md): an invalid `Date` was sent as null
 - [invite-dials-peers](invite-dials-peers.md): `invite` and `replace` dialled the added peers though `serve` was not running
 - [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md): the default cut cancelled all of a leaver's work in a group that the revoker had dropped, with only a warning
@@ -419,7 +419,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
 - [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads †
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
-- [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed †
+- [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
 - [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked †
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows †
@@ -435,8 +435,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief †
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
-- [null-keep-through-keeps-thief](null-keep-through-keeps-thief.md): `"keep_through": null` kept all of a thief's work †
-- [null-since-keeps-thiefs-work](null-since-keeps-thiefs-work.md): `"since": null` in a revocation was taken for the default cut †
+- [null-keep-through-keeps-thief](null-keep-through-keeps-thief.md): `"keep_through": null` kept all of a thief's work
+- [null-since-keeps-thiefs-work](null-since-keeps-thiefs-work.md): `"since": null` in a revocation was taken for the default cut
 - [offer-tells-of-unread-groups](offer-tells-of-unread-groups.md): a peer could learn whether a replica held an operation that it might not read
 - [offline-command-forgets-drop](offline-command-forgets-drop.md): after a drop, a command without serve took the group for followed and empty, and hid or cancelled its rows everywhere
 - [old-cut-evicts-request-ids](old-cut-evicts-request-ids.md): damage in an old part of the log made a replica forget thousands of its latest request ids
@@ -455,7 +455,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars
-- [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success †
+- [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own
@@ -471,7 +471,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
-- [refusal-precedes-its-cause](refusal-precedes-its-cause.md): a client was told that a key was taken, and its next read had no such row †
+- [refusal-precedes-its-cause](refusal-precedes-its-cause.md): a client was told that a key was taken, and its next read had no such row
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name †
@@ -488,7 +488,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE
 - [replaced-view-fails-trial](replaced-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced
 - [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md): a replacement made a name that a thief wrote count as the replacer's own choice
-- [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md): each REPLACE of a row takes longer than the last, if the parent in its primary key has been replaced or used again †
+- [replaces-slow-under-reused-parent](replaces-slow-under-reused-parent.md): each REPLACE of a row takes longer than the last, if the parent in its primary key has been replaced or used again
 - [replayed-sector-copied-as-zeros](replayed-sector-copied-as-zeros.md): a sector that failed after it had been replayed was copied as zeros, and its writes were lost
 - [request-id-fsync-answered-503](request-id-fsync-answered-503.md): a write with a request id was still told that nothing was saved when the disk went away
 - [reset-clock-never-raises-quota](reset-clock-never-raises-quota.md): a replica whose clock starts at the same time in every short run can refuse a valid operation for good †
@@ -496,7 +496,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
 - [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
-- [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again †
+- [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again
 - [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md): a restored device's guess at its branch decided what `keep_through` cancelled
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
 - [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md): an inviter that knew itself for a copy let a second device in by a used ticket †
@@ -504,7 +504,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first †
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
-- [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing †
+- [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing
 - [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
 - [retry-says-nothing-saved](retry-says-nothing-saved.md): the repeat of a saved write failed with `maybeSaved` false
@@ -529,7 +529,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
 - [saved-back-count-goes-zero](saved-back-count-goes-zero.md): a row that is saved back by REPLACE loses its count if another device has replaced its parent
-- [schema-command-changes-literals](schema-command-changes-literals.md): what `tidewatch schema` printed into a file had other literals than the schema †
+- [schema-command-changes-literals](schema-command-changes-literals.md): what `tidewatch schema` printed into a file had other literals than the schema
 - [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert
 - [scrub-starts-afresh](scrub-starts-afresh.md): a device that ran only briefly never checked the later part of a long log
 - [second-drop-forgets-heads](second-drop-forgets-heads.md): a second drop forgot the heads that the first had recorded, and a migration cancelled settled rows
@@ -593,12 +593,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
-- [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it †
+- [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged †
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away †
-- [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export †
+- [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
-- [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest †
+- [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them

@@ -14,4 +14,4 @@
 
 **Cost.** The refusal has another code. On such a phone the app can revoke only a stolen one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester chose both "They are leaving" and "It is broken" on such a phone, in a browser. Each showed the reason and offered nothing, and her work stayed.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ticked, entered a time, cleared it and ticked again, and also ticked over a time, in a browser. With neither the button was off, and the ticked change stayed live.

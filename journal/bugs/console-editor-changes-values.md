@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester added 1e3, -1.5e2 and 2^53 + 1 in a browser, and each was exact; 1e30 was not saved. Line feeds were kept, but an edit turned a text's CRLF and CR line ends into line feeds.

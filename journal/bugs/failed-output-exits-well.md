@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester sent the output of some twenty commands to a full disk. All exited with 1 but `help`. A piped script runs on to its end first, and a write whose rows cannot be printed does not say that it is saved.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ended imports with SIGINT and SIGTERM, with no `serve`, and by stopping and killing `serve`. Each said that rows were or might be saved, and those were the file's first. SIGHUP ends the command with no word, and with `--json` the code is `bad_request`.

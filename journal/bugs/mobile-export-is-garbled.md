@@ -14,4 +14,4 @@
 
 **Cost.** `Revoke` and `RevokeKeepingLive` return a `Result`, and no longer a string.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester used the real Java bindings. `call` refused both kinds of export, the bytes of `callBytes` were imported whole on the phone and in a new folder, and a counter's warning arrived. `stream` still takes an export for lines of text.

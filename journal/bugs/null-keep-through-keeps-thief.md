@@ -14,4 +14,4 @@
 
 **Cost.** A client that sends null for a field that it means to leave out is refused.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave null, `[null]`, empty texts, an empty list and the field's name in capitals, in revocations and proposals, and the like through the command line and the TypeScript client. All were refused.

@@ -14,4 +14,4 @@
 
 **Cost.** A client that writes `null` for what it leaves out must omit this field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave null, 0 and an empty text in revocations, proposals and replacements, and an invalid date in the TypeScript client. All were refused, and Go's zero time kept nothing. The same fault in another field was [null-keep-through-keeps-thief](null-keep-through-keeps-thief.md).

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester put an insert after 37 pragmas and other statements, through the API, libSQL's protocol and the command line. None that followed a semicolon was dropped. One still was if the semicolon after `PRAGMA foreign_keys = ON` or `defer_foreign_keys` was missing, which SQLite refuses.

@@ -14,4 +14,4 @@
 
 **Cost.** A refusal takes as long as a success.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again, and then with request ids, slow statements and libSQL's clients among the rivals. After each of 186 refusals the next read had the row.

@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester replaced a row 6,000 times under a parent that had been replaced, deleted and entered again, with a crash and another replacement of the parent half way. A write took 5.7 ms at first, and 4.2 ms at last.

@@ -15,4 +15,4 @@
 **Cost.** The operation's format changed, and a write with an id is 9 to 13 bytes longer. The first such write after a start reads up to 65,536 entries of the index for each group in which the device has written, and after a restore their records too.
 What only the lost folder had stays lost: the retry gets a warning in place of the first answer's `results`, and a request that wrote nothing runs afresh. A thief who has a copy of the key, and can guess an id, can have that request taken for a retry.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester retried writes, grants, names, revocations, withdrawals and replacements in two groups, after two restores and a restart, and with `stale` during the download. None wrote again. Four things broke: a retry wrote again if the key had forked; one made while its group was dropped or not followed said for good that nothing was written; a stale read just after a retry lacked its row; and no version had been raised, so the build before stopped syncing at the first receipt, and took it for damage in a log.

@@ -14,4 +14,4 @@
 
 **Cost.** A schema that is piped on to a terminal is not escaped. Only founders write it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester put control characters, CRLF, marks of direction and a tag character in a default and a view. `schema`, `.schema`, JSON and CSV all kept them, and `migrate` found nothing to change.

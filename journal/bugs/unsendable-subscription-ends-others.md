@@ -14,4 +14,4 @@
 
 **Cost.** After such a refusal, each subscription of that edit takes a request of its own.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester opened good queries together with fourteen odd ones, such as a cyclic value, half of a surrogate pair, and two that are too large only together, and added more while the replica was down. Only those at fault ended, and the rest went on after the restart.

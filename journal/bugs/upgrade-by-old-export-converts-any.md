@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester followed the procedure from b834b71 with thirteen values, among them texts with line breaks, quotes and control characters, a blob, and extreme numbers. Each kept its value and its type.

@@ -14,4 +14,4 @@
 
 **Cost.** A query that has timed out is tried again 40 s later, even if it spent that time waiting for its `after`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester kept the first case mounted in a browser for 150 s. The replica used 0.20 to 0.22 of a core throughout. No other case was tried.
