@@ -468,3 +468,25 @@ func TestADeviceKeepsToItsOwnBranchInAGroupThatItHasDropped(t *testing.T) {
 	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: laptop.Key(), KeepThrough: []tidewatch.ID{last}}))
 	wantRows(t, `[["common"] ["first"] ["honest"] ["last"]]`, must(c.hub.Query(t.Context(), `SELECT id FROM tasks WHERE org = 'south' ORDER BY id`)))
 }
+
+// The phone has a write that the hub took only after the phone's revocation, and so would not let it read.
+func TestADeviceThatHasLostItsGrantDropsWhatCameAfterItsRevocation(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("volunteer", "south")
+	c.grant(phone.Key(), "volunteer", "north")
+	coordinator, _ := c.enrol("coordinator", "south")
+	neighbour, _ := c.enrol("volunteer", "south")
+	must(0, phone.Pause())
+	must(0, neighbour.Pause())
+	late := *must(neighbour.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
+	carry(t, neighbour, phone)
+	revocation := *must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()})).Op
+	awaitOp(t, c.hub, revocation)
+	must(0, neighbour.Resume())
+	awaitOp(t, c.hub, late)
+
+	must(0, phone.Resume())
+	awaitOp(t, phone, revocation)
+	phone = c.onlyNorth(phone, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return phone.DropGroup(t.Context(), "south") == nil })
+}

@@ -102,7 +102,7 @@ var layouts = map[byte]string{
 	tagAncestors:     "1[b]",
 	tagQuiet:         "8",
 	tagWantLost:      "[i]",
-	tagConfirm:       "b[i]",
+	tagConfirm:       "b[1ibiuiuiiii]",
 	tagLost:          "[b]",
 	tagConfirmed:     "u",
 	tagInsider:       "i",

@@ -47,7 +47,11 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 				continue
 			}
 			ids := unconfirmed[:min(len(unconfirmed), wire.MaxWanted)]
-			if !n.confirm(patience, group, ids) {
+			headers, err := locked(n, func() ([]op.SignedHeader, error) { return n.signedHeaders(ids) })
+			if err != nil {
+				return err
+			}
+			if !n.confirm(patience, group, headers) {
 				return cmp.Or(ctx.Err(), n.whyUnconfirmed(group))
 			}
 			for _, id := range ids {
@@ -71,6 +75,22 @@ func (n *Node) unconfirmed(group string, confirmed map[op.ID]bool) (unconfirmed 
 	}
 	unconfirmed = slices.DeleteFunc(last, func(id op.ID) bool { return confirmed[id] })
 	return unconfirmed, n.history.Err()
+}
+
+// signedHeaders reads those of some operations that are held.
+func (n *Node) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error) {
+	for _, id := range ids {
+		i := n.history.Find(id)
+		if i == 0 {
+			return nil, cmp.Or(n.history.Err(), fmt.Errorf("the operation %s was lost with a failed save; try again", id.Short()))
+		}
+		o, err := n.history.Op(i)
+		if err != nil {
+			return nil, err
+		}
+		headers = append(headers, o.SignedHeader())
+	}
+	return headers, nil
 }
 
 // retract takes back this device's acknowledgements in a group. It gives the linked peers a
@@ -137,9 +157,9 @@ func (n *Node) awaitOwnDropped() {
 
 // confirm asks the peers until one says that it follows a group and has those operations.
 // It reports false if none has by the end of the context, or if the node is off the network.
-func (n *Node) confirm(ctx context.Context, group string, ids []op.ID) bool {
+func (n *Node) confirm(ctx context.Context, group string, headers []op.SignedHeader) bool {
 	const askGap = 250 * time.Millisecond // A peer may be fetching them, or be about to connect.
-	q := engine.Confirmation(group, ids)
+	q := engine.Confirmation(group, headers)
 	for askedAt := (time.Time{}); ctx.Err() == nil; time.Sleep(answerGap) {
 		if time.Since(askedAt) > askGap {
 			n.ask(q)

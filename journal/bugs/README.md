@@ -12,7 +12,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
-- [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
@@ -289,6 +288,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md): a transaction commits though a cascade that arrived has removed its row †
 - [concurrent-column-captures-name](concurrent-column-captures-name.md): a view silently read another column, after a concurrent change gave that the name of one in an outer query †
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
+- [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read †
 - [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing

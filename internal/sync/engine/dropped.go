@@ -43,7 +43,7 @@ func (e *Engine) SetDropped(now time.Time, groups []string) {
 }
 
 // Receipt asks those who may read a group for any answer, which shows that they have had all that was sent before.
-func Receipt(group string) *Question { return Confirmation(group, []op.ID{{}}) }
+func Receipt(group string) *Question { return Confirmation(group, nil) }
 
 // TakeRetractions returns those that have come since the last call.
 func (e *Engine) TakeRetractions() (taken []Retraction) {

@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -35,8 +37,8 @@ func Search(ids []op.ID) *Question { return &Question{message: &wire.WantLost{ID
 
 // Confirmation asks whether a peer follows a group, and has saved these operations
 // of it, of which there are at most wire.MaxWanted.
-func Confirmation(group string, ids []op.ID) *Question {
-	return &Question{message: &wire.Confirm{Group: group, IDs: ids}, group: group}
+func Confirmation(group string, headers []op.SignedHeader) *Question {
+	return &Question{message: &wire.Confirm{Group: group, Headers: headers}, group: group}
 }
 
 // questioning is a link's part in that.
@@ -101,7 +103,7 @@ func (l *link) onQuestion(m wire.Message) error {
 	case *wire.WantLost:
 		l.wantLost = m.IDs
 	case *wire.Confirm:
-		l.confirm = &wire.Confirm{Group: m.Group, IDs: m.IDs}
+		l.confirm = &wire.Confirm{Group: m.Group, Headers: m.Headers}
 	case *wire.Lost:
 		if !wasAsked[*wire.WantLost](l) {
 			return errors.New("lost operations that were not asked for")
@@ -130,20 +132,38 @@ func wasAsked[M wire.Message](l *link) bool {
 	return ok
 }
 
-// readsPerFind is what a peer is charged for each id that it has us look up.
-const readsPerFind = 8
+// A peer is charged so many reads for each id that it has us look up, and for each signature that it may have us check.
+const readsPerFind, readsPerSignature = 8, 16
 
 // answerConfirm says yes only for a group that this replica follows, and so would refuse to drop.
 // Two that merely linger in a group could otherwise each drop it on the other's word.
+//
+// A device may hold operations that it may not read here, as one does that has lost its grant.
+// It is told of those only if it shows their signatures, since an id can be heard of or guessed.
 func (l *link) answerConfirm(now time.Time) {
 	h, m := l.engine.history, l.confirm
 	l.confirm = nil
-	l.spendReads(now, readsPerFind*len(m.IDs))
-	isMissing := func(id op.ID) bool {
+	l.spendReads(now, (readsPerFind+readsPerSignature)*len(m.Headers))
+	readable := l.readableIn(m.Group)
+	isUnconfirmed := func(header op.SignedHeader) bool {
+		id := header.ID()
 		i := h.Find(id)
-		return i == 0 || i > h.Saved() || h.PartitionOf(h.Entry(i).Author) != m.Group
+		if i == 0 || i > h.Saved() || header.Partition != m.Group {
+			return true
+		}
+		return i > readable && !(op.Signing{Key: &header.Author, ID: &id, Sig: &header.Sig}).IsGood()
 	}
-	l.out.add(&wire.Confirmed{Yes: l.permit.allowed() && h.Keeps(m.Group) && !slices.ContainsFunc(m.IDs, isMissing)})
+	mayConfirm := l.permit.allowed() && h.Keeps(m.Group) && len(m.Headers) > 0
+	l.out.add(&wire.Confirmed{Yes: mayConfirm && !slices.ContainsFunc(m.Headers, isUnconfirmed)})
+}
+
+// readableIn is the last operation of a group that the peer may read, if need be as a former member of it.
+func (l *link) readableIn(group string) dag.Index {
+	last := cmp.Or(l.permit.until, l.engine.history.Len())
+	if l.permit.scope.Has(group) {
+		return last
+	}
+	return min(last, l.engine.history.Access(l.peer.Key, l.hello.Rules, l.credentials).Lost[group])
 }
 
 func (l *link) answerLost() {

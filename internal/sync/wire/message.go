@@ -28,7 +28,7 @@ const (
 	MaxDoubt           = 16                     // in a Standing
 	MaxRuns            = 4096                   // in a Pull
 	MaxEntries         = 1024                   // in an Entries, an Identify or an IDs
-	MaxWanted          = 1024                   // ids in a WantAncestors, a WantLost or a Confirm
+	MaxWanted          = 1024                   // operations named in a WantAncestors, a WantLost or a Confirm
 	MaxHeld            = 64                     // ids that a WantAncestors says are held
 	MaxAncestors       = 2048                   // operations in an Ancestors or a Lost
 	AncestorsBytes     = 256 << 10              // that an answer of more than one operation may have in all its parts,

@@ -25,19 +25,26 @@ func (m *Lost) Append(b []byte) []byte { return appendOps(append(b, tagLost), m.
 func (m *Lost) read(r *codec.Reader)   { m.Ops = readOps(r, MaxAncestors) }
 
 // Confirm asks whether the peer follows a group, and has saved these operations of it.
+// Their signed headers show that the asker holds them too, which their ids would not.
 type Confirm struct {
-	Group string
-	IDs   []op.ID
+	Group   string
+	Headers []op.SignedHeader
 }
 
 func (m *Confirm) Append(b []byte) []byte {
-	return appendIDs(codec.AppendBytes(append(b, tagConfirm), m.Group), m.IDs)
+	b = codec.AppendInt(codec.AppendBytes(append(b, tagConfirm), m.Group), len(m.Headers))
+	for i := range m.Headers {
+		b = m.Headers[i].Append(b)
+	}
+	return b
 }
 
 func (m *Confirm) read(r *codec.Reader) {
 	m.Group = string(r.Bytes(limit.NameBytes, "a group's name"))
-	m.IDs = readIDs(r, MaxWanted)
-	atLeastOne(r, len(m.IDs))
+	m.Headers = make([]op.SignedHeader, r.Count(MaxWanted, len(op.Signature{}), "the number of signed headers"))
+	for i := range m.Headers {
+		m.Headers[i] = op.ReadSignedHeader(r)
+	}
 }
 
 // Confirmed answers Confirm.
