@@ -234,3 +234,23 @@ func TestATriggerMayGiveANewRowItsKeyWithoutTheRightToDelete(t *testing.T) {
 	play(t, member, `INSERT INTO people VALUES ('Bob')
 		SELECT id FROM people ORDER BY id => [["ann"] ["bob"]]`)
 }
+
+func TestDevicesThatMakeOneChangeOfKeyBringItsCountsOnce(t *testing.T) {
+	const (
+		schema = `CREATE TABLE shelters (id TEXT PRIMARY KEY); CREATE POLICY members ON shelters USING (has_role('member'));
+			CREATE TABLE t (shelter TEXT REFERENCES shelters ON UPDATE CASCADE, item TEXT, n COUNTER, PRIMARY KEY (shelter, item));`
+		rows    = "INSERT INTO shelters VALUES ('scool'), ('skool')\nINSERT INTO t VALUES ('scool', 'cots', 40), ('skool', 'cots', 5)"
+		correct = `UPDATE shelters SET id = 'school' WHERE id = 'scool'`
+		query   = `SELECT n FROM t WHERE shelter = 'school'`
+	)
+	runRaces(t, schema, rows, correct+"\nUPDATE t SET n = n + 3", query, []race{
+		{correct, `[[43]]`},
+		{correct + `; UPDATE t SET n = n + 100`, `[[143]]`},
+		{`REPLACE INTO t VALUES ('scool', 'cots', 40); ` + correct, `[[43]]`},
+		{`UPDATE shelters SET id = 'school' WHERE id = 'skool'`, `[[48]]`},
+		{`INSERT INTO shelters VALUES ('school'); INSERT INTO t VALUES ('school', 'cots', 7)`, `[[50]]`},
+		{`DELETE FROM t; INSERT INTO t VALUES ('scool', 'cots', 7); ` + correct, `[[50]]`},
+	})
+	runRaces(t, schema, rows, correct+"\nUPDATE t SET n = 30", query, []race{{correct, `[[30]]`}})
+	runRaces(t, schema, rows, correct+"\nDELETE FROM t", query, []race{{correct, `[[40]]`}})
+}

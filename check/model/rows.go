@@ -26,6 +26,8 @@ type state struct {
 	values app.Row
 	// opened says that the row has had an opening since its last delete.
 	opened bool
+	// sources has those of the openings since the counter last became 0.
+	sources [][8]byte
 	// inserts has those since the last delete.
 	inserts []write
 	// names has the dots that the row names for each of its foreign keys.
@@ -149,6 +151,7 @@ func (r *row) apply(s *state, w write) *state {
 		exists:  c.Verb == wire.Insert || c.Verb == wire.Update && s.exists,
 		values:  slices.Clone(s.values),
 		opened:  s.opened,
+		sources: s.sources,
 		inserts: s.inserts,
 		names:   slices.Clone(s.names),
 	}
@@ -161,7 +164,11 @@ func (r *row) apply(s *state, w write) *state {
 		next.opened = s.opened || !isEnded
 	}
 	if next.opened && !s.opened && c.Entry != wire.Replace && r.reused && table.Counter != 0 {
-		next.values[1+table.Counter] = int64(0)
+		next.values[1+table.Counter], next.sources = int64(0), nil
+	}
+	isRepeat := slices.Contains(next.sources, c.Source)
+	if c.Source != [8]byte{} && !isEnded && !isRepeat {
+		next.sources = append(slices.Clip(next.sources), c.Source)
 	}
 	for i, fk := range table.Foreign {
 		var named []wire.Dot
@@ -181,7 +188,7 @@ func (r *row) apply(s *state, w write) *state {
 		if 1+set.Column >= uint64(len(next.values)) {
 			continue // The column is app.Widening's.
 		}
-		if isEnded && table.Counter != 0 && set.Column == uint64(table.Counter) {
+		if (isEnded || isRepeat && set.Add) && table.Counter != 0 && set.Column == uint64(table.Counter) {
 			continue
 		}
 		v := &next.values[1+set.Column]

@@ -162,7 +162,14 @@ func (r *Reader) change(spelt *[]ID) Change {
 		c.Anchors = List(r, func() Anchor { return Anchor{r.Uint(), r.ID(), r.Uint()} })
 	}
 	if header&extraBit != 0 {
-		if c.Entry = r.Byte(); c.Entry != First {
+		c.Entry = r.Byte()
+		if c.Entry&sourceBit != 0 {
+			c.Entry -= sourceBit
+			for i := range c.Source {
+				c.Source[i] = r.Byte()
+			}
+		}
+		if c.Entry != First {
 			c.Ends = r.dots()
 		}
 		if c.Entry == Again && len(c.Ends) > 0 {

@@ -119,6 +119,7 @@ type Change struct {
 	Entry      byte
 	Ends       []Dot
 	Cause      [][]Term
+	Source     [8]byte // zero if there is none
 	References [][]Dot
 }
 
@@ -128,6 +129,9 @@ const (
 	Again
 	Replace
 )
+
+// sourceBit is added to an entry that a source follows.
+const sourceBit = 4
 
 // A Dot covers an author's writes up to a depth, or anyone's if its tag is zero. With depth 0, it covers one operation's.
 type Dot struct {
@@ -456,10 +460,15 @@ func (b Buffer) term(term Term, numbers map[ID]int) Buffer {
 }
 
 func (b Buffer) change(c Change, numbers map[ID]int) Buffer {
-	if c.Entry == First && len(c.References) == 0 {
+	hasSource := c.Source != [8]byte{}
+	if c.Entry == First && !hasSource && len(c.References) == 0 {
 		b = b.Uint(8*c.Table + c.Verb).lift(c)
 	} else {
 		b = append(b.Uint(8*c.Table+extraBit+c.Verb).lift(c), c.Entry)
+		if hasSource {
+			b[len(b)-1] += sourceBit
+			b = append(b, c.Source[:]...)
+		}
 		if c.Entry != First {
 			b = b.dots(c.Ends)
 		}

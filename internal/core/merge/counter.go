@@ -13,6 +13,7 @@ import (
 //   - An addition or a recount that a later insert has ended does not count. See ending.go.
 //   - Once a row's key has been used again, the counters start from 0 at its first live insert that is
 //     not ended, and at the first after each delete, unless that is a REPLACE. The last of those is its birth.
+//   - From the birth on, of the inserts that have one source and are not ended, only the first adds.
 //
 // So cancelling a delete brings back what was counted before it, and concurrent inserts
 // that follow one delete or cascade add up.
@@ -159,14 +160,63 @@ func (r *Row) total(slot int, ended op.Seen, a Archive, log Log) error {
 	if s.fresh {
 		from = r.birth
 	}
-	if from.Pos == 0 && ended == "" {
+	repeats, err := r.Repeats(ended, a, log)
+	if err != nil {
+		return err
+	}
+	if from.Pos == 0 && ended == "" && len(repeats) == 0 {
 		s.after = s.sum
 		return nil
 	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if r.Counts(slot, write, log) && log.Live(write.Pos) && !Covers(ended, write, log) {
+		if r.Counts(slot, write, log) && log.Live(write.Pos) && !Covers(ended, write, log) && !repeats[write] {
 			s.after += it.Value.Int()
 		}
 	})
+}
+
+// noteSource is told of each insert with a source that is applied or cancelled, which may change the repeats.
+func (r *Row) noteSource() {
+	for i := FirstSlot; i < len(r.slots); i++ {
+		r.slots[i].moved = true
+	}
+}
+
+// Repeats has the inserts that add nothing, since another device had already made the same change of key.
+func (r *Row) Repeats(ended op.Seen, a Archive, log Log) (repeats map[Stamp]bool, err error) {
+	if !r.movedIn {
+		return nil, nil
+	}
+	first, repeats := map[string]Stamp{}, map[Stamp]bool{}
+	err = r.walk(a, log, laneOf(sources, Note), &r.birth, func(write Stamp, it Item) {
+		if !log.Live(write.Pos) || r.birth.After(write, log) || Covers(ended, write, log) {
+			return
+		}
+		switch other, found := first[it.Note]; {
+		case !found:
+			first[it.Note] = write
+		case write.After(other, log):
+			repeats[write] = true
+		default:
+			first[it.Note], repeats[other] = write, true
+		}
+	})
+	return repeats, err
+}
+
+// Identity is the insert that began the row which now has this key, or zero. Devices agree on it if they hold the same live inserts and deletes.
+func (r *Row) Identity(a Archive, log Log) (first Stamp, err error) {
+	ended, err := r.Ended(a, log)
+	if err != nil {
+		return Stamp{}, err
+	}
+	deleted := r.Winner(deletes)
+	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
+		isPresent := log.Live(insert.Pos) && insert.After(deleted, log) && !Covers(ended, insert.Stamp, log)
+		if isPresent && (first.Pos == 0 || first.After(insert.Stamp, log)) {
+			first = insert.Stamp
+		}
+	})
+	return first, err
 }

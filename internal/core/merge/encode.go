@@ -22,6 +22,7 @@ const (
 	isReplaced
 	hasEndings
 	hasAnchors
+	isMovedIn
 )
 
 // A slot's flags. The usual ones come first, and fit one byte.
@@ -45,6 +46,7 @@ func flag(set bool, bit uint64) uint64 {
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
+	flags |= flag(r.movedIn, isMovedIn)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = append(b, byte(flags))
 	if flags&hasEndings != 0 {
@@ -101,7 +103,7 @@ func (r *Row) Decode(encoded []byte) error {
 	in := codec.NewReader(encoded)
 	flags := in.Byte()
 	r.Shown = flags&isShown != 0
-	r.reused, r.replaced = flags&isReused != 0, flags&isReplaced != 0
+	r.reused, r.replaced, r.movedIn = flags&isReused != 0, flags&isReplaced != 0, flags&isMovedIn != 0
 	if flags&hasEndings != 0 {
 		r.endedReach = uint32(in.AtMost(math.MaxUint32, "a depth"))
 		r.birth = readStamp(&in, Stamp{})

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"encoding/binary"
+
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -31,6 +33,9 @@ func AppendExistence(items []Item, c *op.RawChange, cause Cause) []Item {
 	if c.Entry == op.Again && c.Ends != "" {
 		slot = retypings
 	}
+	if c.Source != 0 {
+		items = append(items, Item{Slot: sources, Effect: Note, Note: string(binary.BigEndian.AppendUint64(nil, c.Source))})
+	}
 	return append(items, Item{Slot: Existence, Value: Inserted}, Item{Slot: slot, Effect: Note, Note: note})
 }
 
@@ -42,7 +47,9 @@ func (it Item) entry() op.Entry {
 	return op.Entry(it.Note[0])
 }
 
-func (it Item) isInsert() bool { return it.Effect == Note && it.Slot < FirstSlot }
+func (it Item) isInsert() bool {
+	return it.Effect == Note && (it.Slot == inserts || it.Slot == retypings)
+}
 
 func (it Item) isDelete() bool { return it.Slot == deletes && it.Effect == Set }
 

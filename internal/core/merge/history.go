@@ -84,6 +84,7 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, items []Item) {
 			b = codec.AppendBytes(b, it.Note)
 		}
 		r.replaced = r.replaced || it.isInsert() && it.entry() == op.Replace
+		r.movedIn = r.movedIn || it.Slot == sources
 		r.reused = r.reused || it.isDelete() || it.isInsert() && it.entry() == op.Again
 	}
 	r.tail, r.last = b, write

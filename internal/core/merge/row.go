@@ -1,7 +1,7 @@
 // Package merge folds the writes to one row, in any order, into the values that
 // the row shows, and keeps that fold right as writes are cancelled and revived.
 //
-// A Row has numbered slots: four for its inserts and deletes, and one for each foreign
+// A Row has numbered slots: five for its inserts and deletes, and one for each foreign
 // key and each column outside the key. Most are last-writer-wins registers, in which the
 // live write with the greatest Stamp wins. Columns that share a cell need no special care,
 // because validation makes every write set all of them or none. A counter is a slot that
@@ -33,6 +33,8 @@ const (
 	// retypings has a note of each insert that has a cause, and inserts of each other one.
 	retypings
 	inserts
+	// sources has a note of each insert that has a source.
+	sources
 	// FirstSlot is the first that is free for columns and foreign keys.
 	FirstSlot
 )
@@ -132,6 +134,7 @@ type Row struct {
 	// These say what has been recorded, live or not. Most rows have had neither, and need no walk.
 	reused   bool // a delete, or an insert of a key that had been used
 	replaced bool // a REPLACE
+	movedIn  bool // an insert that has a source
 
 	birth      Stamp  // see counter.go; it is kept only while the row has a counter
 	endedReach uint32 // no write that is deeper is ended by an insert
@@ -215,6 +218,8 @@ func (r *Row) Apply(write Stamp, items []Item, log Log) {
 	for _, it := range items {
 		if it.isInsert() || it.isDelete() {
 			r.noteExistence(write, it, false, log)
+		} else if it.Slot == sources {
+			r.noteSource()
 		}
 		switch s := r.slot(it.Slot); {
 		case it.Effect == Add || it.Effect == Recount:
@@ -231,6 +236,8 @@ func (r *Row) Cancel(write Stamp, items []Item, log Log) {
 	for _, it := range items {
 		if it.isInsert() || it.isDelete() {
 			r.noteExistence(write, it, true, log)
+		} else if it.Slot == sources {
+			r.noteSource()
 		}
 		switch s := r.slot(it.Slot); {
 		case it.Effect == Add || it.Effect == Recount:

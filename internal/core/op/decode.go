@@ -247,7 +247,7 @@ func (d *decoder) rows(time int64) Rows {
 	for range count {
 		raw := d.changeOpening(time)
 		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors}
-		c.Entry, c.Ends, c.Cause, c.References = raw.Entry, raw.Ends, raw.Cause, raw.References
+		c.Entry, c.Ends, c.Cause, c.Source, c.References = raw.Entry, raw.Ends, raw.Cause, raw.Source, raw.References
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {
 			c.Key[k] = ReadValue(&d.Reader)

@@ -55,6 +55,11 @@ var reusedKey = Rows{
 	},
 }
 
+var movedRows = Rows{
+	{Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Source: 0x0102030405060708},
+	{Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Entry: Replace, Ends: MakeSeen(Dot{Anyone, 1}), Source: 1},
+}
+
 var anchored = Rows{
 	{Verb: Delete, Lift: 3, Key: []Value{Text("")}, Sets: []Set{}, Anchors: []Anchor{{5000, early, 5000}, {6000, late, limit.Time}}},
 }
@@ -147,6 +152,7 @@ func goodSamples() []sample {
 		{"an insert with every type of value, and a delete", signed(everyValue).Encode()},
 		{"an update at the limits, with uppercase hex left unpacked", signed(extremes).Encode()},
 		{"inserts with entries, a cause and references", signed(reusedKey).Encode()},
+		{"inserts with sources", signed(movedRows).Encode()},
 		{"two grants", signed(Grants{{bob.Key(), "lead", "north"}, {carol.Key(), "steward", "*"}}).Encode()},
 		{"a revocation", signed(Revocation{Grants: []GrantRef{{early, 0}, {early, 1}, {late, 0}}, Cut: []ID{repeated(0x22), late}}).Encode()},
 		{"a revocation that keeps nothing", signed(Revocation{Grants: []GrantRef{{early, 0}}}).Encode()},
@@ -302,6 +308,8 @@ func malformedSamples() []sample {
 		{"references that end with an empty one", byHand{body: "\x01\x01\x04\x00\x01\x00\x02\x01" + dot(1, 1) + "\x00\x01\x03\x00"}},
 		{"an update with an entry", byHand{body: "\x01\x01\x05\x00\x01\x00\x00\x01\x03\x01\x02\x00"}},
 		{"a delete with a cause", byHand{body: "\x01\x01\x06\x00\x01\x01" + dot(1, 1) + "\x01\x00\x00\x01\x03\x00"}},
+		{"an update with a source", byHand{body: "\x01\x01\x05\x00\x04" + "12345678" + "\x00\x01\x03\x01\x02\x00"}},
+		{"a source of 0", byHand{body: "\x01\x01\x04\x00\x05" + "\x00\x00\x00\x00\x00\x00\x00\x00" + "\x00\x00\x01\x03\x00"}},
 		{"an unknown entry", byHand{body: "\x01\x01\x04\x00\x03\x00\x00\x01\x03\x00"}},
 		{"dots out of order", byHand{body: "\x01\x01\x04\x00\x02\x02" + dot(2, 1) + dot(1, 1) + "\x00\x01\x03\x00"}},
 		{"a dot twice", byHand{body: "\x01\x01\x04\x00\x02\x02" + dot(1, 1) + dot(1, 1) + "\x00\x01\x03\x00"}},
@@ -420,7 +428,7 @@ func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
 	time, changes, _ := SplitRows(seq, rest)
 	for _, raw := range changes {
 		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors, Sets: slices.Collect(raw.Sets.All())}
-		c.Entry, c.Ends, c.Cause, c.References = raw.Entry, raw.Ends, raw.Cause, raw.References
+		c.Entry, c.Ends, c.Cause, c.Source, c.References = raw.Entry, raw.Ends, raw.Cause, raw.Source, raw.References
 		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
 			c.Key = append(c.Key, ReadValue(&r))
 		}

@@ -1,6 +1,8 @@
 package op
 
 import (
+	"encoding/binary"
+
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
@@ -12,6 +14,9 @@ const (
 	flagExtra  = 4
 	tableShift = 3
 )
+
+// flagSource is added to an entry if a source follows.
+const flagSource = 4
 
 // An Entry says what an insert's writer knew of the row that had its key.
 type Entry uint8
@@ -68,11 +73,15 @@ func (c *Change) appendOpening(b []byte, numbers causeNumbers) []byte {
 		references = references[:len(references)-1]
 	}
 	head := c.Table<<tableShift | int(c.Verb)
-	if c.Entry == First && len(references) == 0 {
+	if c.Entry == First && c.Source == 0 && len(references) == 0 {
 		return c.appendLift(codec.AppendInt(b, head))
 	}
 	b = c.appendLift(codec.AppendInt(b, head|flagExtra))
-	b = append(b, byte(c.Entry))
+	if c.Source == 0 {
+		b = append(b, byte(c.Entry))
+	} else {
+		b = binary.BigEndian.AppendUint64(append(b, byte(c.Entry)|flagSource), c.Source)
+	}
 	if c.Entry != First {
 		b = c.Ends.appendTo(b)
 	}
@@ -137,6 +146,23 @@ func (d *decoder) term() Term {
 	return Term{d.inCauses[head/2], head%2 == 1}
 }
 
+func (d *decoder) entry() (entry Entry, source uint64) {
+	head := d.AtMost(uint64(Replace)|flagSource, "a change's entry")
+	entry = Entry(head &^ flagSource)
+	if entry > Replace {
+		d.Failf("a change has the entry %d", entry)
+	}
+	if head&flagSource == 0 {
+		return entry, 0
+	}
+	var spelt [8]byte
+	d.Fill(spelt[:])
+	if spelt == [8]byte{} {
+		d.Failf("a change spells a source of 0")
+	}
+	return entry, binary.BigEndian.Uint64(spelt[:])
+}
+
 // changeOpening reads all of a change that comes before its key.
 func (d *decoder) changeOpening(time int64) RawChange {
 	head := d.AtMost(limit.Tables<<tableShift-1, "a change's header")
@@ -145,14 +171,15 @@ func (d *decoder) changeOpening(time int64) RawChange {
 	if head&flagExtra == 0 {
 		return c
 	}
-	c.Entry = Entry(d.AtMost(uint64(Replace), "a change's entry"))
+	c.Entry, c.Source = d.entry()
 	if c.Entry != First {
 		c.Ends = d.seen(limit.EndsDots)
 	}
 	if c.Entry == Again && c.Ends != "" {
 		c.Cause = d.cause()
 	}
-	isNeedless := c.Entry == First
+	hasEntry := c.Entry != First || c.Source != 0
+	isNeedless := !hasEntry
 	for range d.Count(limit.TableParts, 1, "the number of references") {
 		seen := d.seen(limit.ReferenceDots)
 		c.References, isNeedless = append(c.References, seen), seen == ""
@@ -160,7 +187,7 @@ func (d *decoder) changeOpening(time int64) RawChange {
 	switch {
 	case isNeedless:
 		d.Failf("a change spells what it could leave out")
-	case c.Entry != First && c.Verb != Insert:
+	case hasEntry && c.Verb != Insert:
 		d.Failf("only an insert has an entry")
 	}
 	return c

@@ -20,6 +20,7 @@ type RawChange struct {
 	Entry      Entry
 	Ends       Seen
 	Cause      Cause
+	Source     uint64
 	References []Seen
 }
 

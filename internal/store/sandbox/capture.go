@@ -55,7 +55,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 			s.conn.noteInsert(t.GeneratesKey)
 		}
 		frame := s.frames.top()
-		return errors.Join(frame.checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, false, frame.began))
+		return errors.Join(frame.checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, nil, frame.began))
 	}
 	return s.captureUpdate(t, old, values, named, direct)
 }
@@ -71,8 +71,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		if direct && !s.running.inserts && !t.GeneratesKey {
 			s.moved[idOf(t, values, t.Key)] = true
 		}
-		began := s.frames.top().began
-		return errors.Join(s.changes.remove(t, old, byNewKey, began), s.changes.insert(t, values, true, began))
+		return s.changes.move(t, old, values, s.frames.top().began)
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)

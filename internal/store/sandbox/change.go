@@ -13,6 +13,7 @@ import (
 type change struct {
 	verb    op.Verb
 	origin  origin  // of an insert
+	source  rowID   // of an insert: the row whose counts a change of key has brought, if any
 	earlier *change // the one to save before it, or nil
 
 	// Values has, by column, what was written. Where kinds has added or carried, the value
@@ -208,6 +209,9 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool
 			set.Add, set.Value = !recounts, op.Int(set.Value.Int())
 		}
 		edit.Sets = append(edit.Sets, set)
+	}
+	if c.source != "" {
+		edit.From = c.source.key()
 	}
 	if c.verb == op.Update {
 		edit.Unchanged = c.unchanged()

@@ -175,11 +175,19 @@ func (cs *changeSet) add(r *row) error {
 
 var errTooManyChanges = fmt.Errorf("%w: a transaction may write %d rows and %d MB; split it", op.ErrTooLarge, limit.Changes, limit.OpBytes>>20)
 
-// insert records a new row, or one that has come from another key. Began is the moment just before the
+// move records a change of key. Began is as for insert.
+func (cs *changeSet) move(t *schema.Table, old, values []op.Value, began moment) error {
+	if err := cs.remove(t, old, byNewKey, began); err != nil {
+		return err
+	}
+	return cs.insert(t, values, cs.latest[idOf(t, old, t.Key)], began)
+}
+
+// insert records a new row, or one that has just left the key of from. Began is the moment just before the
 // statement that does so, which may be a trigger's.
-func (cs *changeSet) insert(t *schema.Table, values []op.Value, hasMoved bool, began moment) error {
+func (cs *changeSet) insert(t *schema.Table, values []op.Value, from *row, began moment) error {
 	r := cs.next(t, values, false)
-	gone := r.previous
+	gone, hasMoved := r.previous, from != nil
 	switch {
 	case gone.at > began && gone.removal == byReplace:
 		r.revert(gone.previous)
@@ -189,12 +197,22 @@ func (cs *changeSet) insert(t *schema.Table, values []op.Value, hasMoved bool, b
 		r.replace(gone.counters, values, false, false)
 	default:
 		r.enter(values)
+		if hasMoved && from.bringsFirstCounts(values) {
+			r.last.source = from.id
+		}
 	}
 	r.shows = true
 	r.firstInsertedAt = cmp.Or(r.firstInsertedAt, r.at)
 	r.deletedBeforeInsert, r.leftBeforeInsert = r.deletedAt, r.leftAt
 	cs.point(r, values, anyKey)
 	return cs.add(r)
+}
+
+// bringsFirstCounts reports whether a row that has just left its key is the one that had it when
+// the transaction began, and has the same counts in these values.
+func (r *row) bringsFirstCounts(values []op.Value) bool {
+	isFirst := r.existed && r.previous.leftAt == 0
+	return isFirst && r.counters != nil && slices.Equal(r.counters, countersOf(r.table, values))
 }
 
 // isSavedWithParent reports whether an insert puts back, with a count that it had, a row that a REPLACE of its parent
@@ -242,6 +260,9 @@ func (cs *changeSet) point(r *row, values []op.Value, isSet func(*schema.Foreign
 // update records a change that keeps the row's key. Sets says which columns count as written.
 func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setKind) error {
 	r := cs.next(t, old, true)
+	if r.isOpen && r.last.source != "" && slices.Contains(sets, added) {
+		r.isOpen = false // An addition must count even if another device has made the same move.
+	}
 	c := r.open()
 	isNamed := func(n int) bool { return sets[n] != untouched }
 	isWritten := func(n int) bool {

@@ -91,19 +91,22 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })
 	ended, err := row.Ended(&f.own.archive, f.own)
 	f.db.ok(asDamage(err))
+	repeats, err := row.Repeats(ended, &f.own.archive, f.own)
+	f.db.ok(asDamage(err))
 	for _, stamp := range stamps {
-		h.Writes = append(h.Writes, f.explain(t, row, stamp, ended))
+		addsNothing := repeats[stamp] || merge.Covers(ended, stamp, f.own)
+		h.Writes = append(h.Writes, f.explain(t, row, stamp, addsNothing))
 	}
 	return h
 }
 
-func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, ended op.Seen) Write {
+func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, addsNothing bool) Write {
 	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
 	for _, it := range f.fetched[stamp] {
 		won := row.Winner(it.Slot) == stamp && !row.StartedAfresh(it.Slot)
 		adds := it.Effect == merge.Add
 		if adds {
-			won = w.Live && row.Counts(it.Slot, stamp, f.own) && !merge.Covers(ended, stamp, f.own)
+			won = w.Live && row.Counts(it.Slot, stamp, f.own) && !addsNothing
 		}
 		switch {
 		case it.Slot != merge.Existence:

@@ -136,7 +136,7 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 }
 
 func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
-	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.ends, References: e.references}
+	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.ends, Source: e.source, References: e.references}
 	var links bool
 	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
 	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {

@@ -195,6 +195,7 @@ type naiveRow struct {
 	ended  []op.Seen // by the inserts whose causes hold
 	reused bool
 
+	sources []uint64      // of the openings since the counters last became 0
 	opened  bool          // since the last delete
 	inserts []naiveInsert // the same
 }
@@ -305,13 +306,23 @@ func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
 	}
 	if c.Verb == op.Insert && !row.isEnded(origin) && row.reused && !row.opened {
 		row.opened = true
+		if c.Entry != op.Replace {
+			row.sources = nil
+		}
 		for id := range row.counters {
 			if c.Entry != op.Replace {
 				row.values[id] = op.Int(0)
 			}
 		}
 	}
+	isRepeat := c.Source != 0 && slices.Contains(row.sources, c.Source)
+	if !row.isEnded(origin) {
+		row.sources = append(row.sources, c.Source)
+	}
 	for _, s := range c.Sets {
+		if s.Add && isRepeat {
+			s.Value = op.Int(0)
+		}
 		column := t.Columns[s.Column]
 		if column.Counter {
 			row.counters[column.ID], row.values[column.ID] = true, op.Int(row.values[column.ID].Int())

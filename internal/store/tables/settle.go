@@ -46,6 +46,7 @@ type edit struct {
 	entry      op.Entry
 	ends       op.Seen
 	cause      merge.Cause // only if the edit is to be recorded
+	source     uint64
 	references []op.Seen
 	anchors    []op.Anchor
 
@@ -83,7 +84,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		}
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
-			entry: c.Entry, ends: c.Ends, cause: cause, references: c.References, anchors: c.Anchors, action: a,
+			entry: c.Entry, ends: c.Ends, cause: cause, source: c.Source, references: c.References, anchors: c.Anchors, action: a,
 		})
 		n := int32(len(f.edits))
 		if len(own.Uniques) > 0 {

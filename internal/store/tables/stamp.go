@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -228,6 +229,9 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	if len(cause) > 0 {
 		e.Ends, s.causes[place] = s.withOwn(s.tables.fold.writesSeen(s.stored(k)), known.depth), cause
 	}
+	if e.From != nil {
+		e.Source = s.sourceOf(stampKeyOf(table.ID, e.From))
+	}
 	known.timing = s.timing(k, known)
 	e.Lift, e.Anchors = known.timing.Time-s.tx.TimeMs, known.timing.Anchors
 
@@ -239,6 +243,18 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	known.ended.Cascading = known.ended.Cascading || known.ended.Plain || e.Entry == op.Replace
 	s.stamped[k] = known
 	return e.Change
+}
+
+// sourceOf names a row as any other device would that changes its key. It is 0 if no other can have that row yet.
+func (s *stamper) sourceOf(k stampKey) uint64 {
+	f := s.tables.fold
+	first, err := s.stored(k).Identity(&f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	if first.Pos == 0 || first.Pos >= firstProvisional || s.tables.stamped[k].insertDepth != 0 {
+		return 0
+	}
+	id := f.own.ID(first.Pos)
+	return binary.BigEndian.Uint64(id[:]) + uint64(first.Place)
 }
 
 // insertsSeen covers the inserts that the tables have of a row. Many children may ask for one parent's.

@@ -1,6 +1,8 @@
 package ledgertest
 
 import (
+	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -31,7 +33,7 @@ func RandomSeen(rng *rand.Rand, most uint32, choose func() op.Origin) op.Seen {
 	return op.MakeSeen(dots...)
 }
 
-// ForgeEntry gives an insert any entry, with what that may end and its cause.
+// ForgeEntry gives an insert any entry, with what that may end and its cause. Two in three get one of two sources.
 func ForgeEntry(rng *rand.Rand, c *op.Change, seen func() op.Seen, choose func() op.ID) {
 	if c.Verb != op.Insert {
 		return
@@ -43,4 +45,5 @@ func ForgeEntry(rng *rand.Rand, c *op.Change, seen func() op.Seen, choose func()
 	if c.Entry == op.Again && c.Ends != "" {
 		c.Cause = RandomCause(rng, choose)
 	}
+	c.Source = uint64(crc32.ChecksumIEEE(fmt.Append(nil, c.Sets, c.Entry))) % 3
 }

@@ -59,6 +59,8 @@ type row struct {
 	named map[[16]byte][]op.Seen
 	// startsAfresh says that the next opening sets the counters to 0, unless it is a REPLACE.
 	startsAfresh bool
+	// sources has those of the openings since the counters last became 0.
+	sources []uint64
 }
 
 func (w write) isCoveredBy(seen op.Seen) bool {
@@ -151,8 +153,16 @@ func (db database) play(w write) {
 	}
 	isEnded := db.isEnded(r, w)
 	isOpening := w.Verb == op.Insert && !isEnded
+	isBirth := isOpening && r.startsAfresh && w.Entry != op.Replace
+	if isBirth {
+		r.sources = nil
+	}
+	isRepeat := w.Source != 0 && slices.Contains(r.sources, w.Source)
+	if isOpening {
+		r.sources = append(r.sources, w.Source)
+	}
 	for i, c := range t.Columns {
-		if c.Counter && isOpening && r.startsAfresh && w.Entry != op.Replace {
+		if c.Counter && isBirth {
 			r.values[i] = op.Int(0)
 		}
 		if w.Verb == op.Insert && !c.Counter && !slices.Contains(t.Key, i) {
@@ -170,6 +180,7 @@ func (db database) play(w write) {
 		switch {
 		case column < 0: // It has been dropped.
 		case t.Columns[column].Counter && isEnded:
+		case s.Add && isRepeat:
 		case s.Add:
 			r.values[column] = op.Int(r.values[column].Int() + s.Value.Int())
 		default:

@@ -1,0 +1,20 @@
+# same-move-doubles-counters: two devices make the same change of key, and every counter under it doubles
+
+**Status:** fixed.
+
+**Found by.** A tester of the core's promises, on real processes.
+
+**How it showed.** Two devices that are apart both correct a shelter's key. Its stock of 40 cots, which follows by `ON UPDATE CASCADE`, becomes 80.
+
+**Cause.** A change of key is a delete and an insert, and two inserts of one key add up. Nothing said that both had brought the same counts.
+
+**Fix.** Such an insert has a *source*, which names the insert that began the old row. Of the inserts that have one source, only the first adds to the counters, until those start afresh.
+To sign the moved counts as a recount would have needed no new field, but would erase what the first device had added under the new key, and any other insert of that key.
+
+**Test.** `TestDevicesThatMakeOneChangeOfKeyBringItsCountsOnce` in netting_test.go. The random histories that are compared with the slow model and with a plain replay now have sources too.
+
+**Cost.** The operation format, the rules of merging and the tables' format change. A moved row that has counters takes 8 to 10 more bytes, and its writer reads its inserts.
+What the later device had added under the old key is lost, like any update under that key.
+The counts still add up where the two moves cannot be known for one: if the statement that changes the key also changes a counter, if the row goes by way of a third key, or if the devices hold different first inserts of it.
+
+**Attempts to break it.** None yet.
