@@ -174,6 +174,9 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.AcceptOldDisk {
+		r.Ledger.WaiveMarks()
+	}
 	n := newNode(c, r, snapshot)
 	if c.Copied {
 		if err := n.invites.NoteRestore(); err != nil {

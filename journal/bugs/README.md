@@ -397,6 +397,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one
 - [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*` †
+- [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept †
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
 - [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups †

@@ -39,6 +39,8 @@ type Ledger struct {
 	notices  *Notices  // nil unless NewNotices has been called
 	accepted []op.ID   // see Accept
 
+	waivesMarks bool // see WaiveMarks
+
 	// These include what is staged.
 	source    source
 	authority *authority.State

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -44,6 +45,9 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 	var spared, raised bitmap.Set
 	every := versionSet{first: len(l.source.schemas.all)}
 	if mayBar(v) {
+		if err := l.checkEarlierMarks(); err != nil {
+			return d, err
+		}
 		if err := l.markHeads(&d, &room); err != nil {
 			return d, err
 		}
@@ -61,6 +65,33 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 }
 
 func mayBar(v *schema.Version) bool { return v.IsBarrier() || v.Raise != 0 }
+
+// WaiveMarks lets the device change a policy though it lacks operations that the last such change has marked.
+// They may be lost for good.
+func (l *Ledger) WaiveMarks() { l.waivesMarks = true }
+
+// checkEarlierMarks refuses a policy change while the log lacks something that the last one has marked.
+// A change judges by all the policies in its past, and keeps only what it marks itself. So it would
+// cancel work that the last one has kept. That one has answered in the same way for those in its own past.
+func (l *Ledger) checkEarlierMarks() error {
+	if l.waivesMarks {
+		return nil
+	}
+	var followed versionSet
+	for _, change := range slices.Backward(l.source.schemas.all) {
+		if !change.version.IsBarrier() || followed.has(change.number) {
+			continue
+		}
+		followed = followed.union(change.past)
+		for _, group := range slices.Sorted(maps.Keys(change.marks)) {
+			if _, come := l.locateAll(change.marks[group]); !come {
+				return fmt.Errorf("%w: this device lacks work in the group %q that an earlier change of a policy has kept, and this change could cancel it; "+
+					"sync with a hub or a member of that group first. If that work is lost for good, start this device with --accept-old-disk", schema.ErrConstraint, group)
+			}
+		}
+	}
+	return nil
+}
 
 // markHeads has a draft mark the heads of every group.
 func (l *Ledger) markHeads(d *schemaDraft, room *markRoom) error {

@@ -365,3 +365,35 @@ func TestASparedWriteMayArriveAtAnyTime(t *testing.T) {
 	g.ops = append(g.ops, spared, barred)
 	g.cancels(t, barred)
 }
+
+// The second founder hears of the root from a phone of the south, and so lacks a task that the first one's policy has kept.
+func TestAPolicyChangeWaitsForWhatTheLastOneKept(t *testing.T) {
+	const text = `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE notes (id INT PRIMARY KEY);
+		CREATE TABLE tasks (org TEXT, id INT, priority INT, PRIMARY KEY (org, id)) PARTITION BY (org);
+		CREATE POLICY n ON notes USING (has_role('member'));
+		CREATE POLICY t ON tasks USING (has_role('member', org));`
+	const unrelated = `CREATE OR REPLACE POLICY n ON notes USING (has_role('member') AND id > 0)`
+	genesis := ledgertest.Genesis(text, 1, signer("founder"))
+	founder := ledgertest.Founder(signer("founder"), genesis)
+	member, opener := founder.Enrol(signer("member"), "member", "north")
+	key, sets := []op.Value{op.Text("north"), op.Int(1)}, []op.Set{{Column: 2, Value: op.Int(9)}}
+	task := in("north", member).Next(op.Rows{{Table: 1, Verb: op.Insert, Key: key, Sets: sets}})
+	first := ledgertest.New(t, genesis, opener, task)
+	tightening := first.Do(founder.Signer, op.Schema{Text: `CREATE OR REPLACE POLICY t ON tasks USING (has_role('member', org)) WITH CHECK (priority < 5)`})
+
+	second := ledgertest.New(t, genesis, opener, tightening)
+	_, err := second.Write(founder.Signer, second.Now, op.Schema{Text: unrelated})
+	second.Save()
+	second.Add(task)
+	wantCancelled(t, second)
+	wantErr(t, err, schema.ErrConstraint)
+	second.Do(founder.Signer, op.Schema{Text: unrelated})
+	wantCancelled(t, second)
+
+	// If the task is lost for good, one founder says so, and the others need not.
+	resigned := ledgertest.New(t, genesis, opener, tightening)
+	resigned.WaiveMarks()
+	resigned.Do(founder.Signer, op.Schema{Text: unrelated})
+	ledgertest.New(t, resigned.Ops()...).Do(founder.Signer, op.Schema{Text: `DROP POLICY n ON notes`})
+}
