@@ -219,9 +219,9 @@ func (s *source) inPartitions(missed bitmap.Set, matters func(partition string) 
 	return kept.Set()
 }
 
-// forbiddenAmong is the writes among ps that a version which is not in the log does not permit.
+// endangeredAmong is the writes among ps that a version which is not in the log could bar, alone or with a concurrent one.
 // It leaves out those that are spared by the versions that it follows.
-func (l *Ledger) forbiddenAmong(ps bitmap.Set, v *schema.Version, follows versionSet) bitmap.Set {
+func (l *Ledger) endangeredAmong(ps bitmap.Set, v *schema.Version, follows versionSet) bitmap.Set {
 	s, narrows := &l.source, map[versionSet]bool{}
 	candidates := func(yield func(Pos) bool) {
 		for p, e := range s.entries(ps.All()) {
@@ -236,12 +236,15 @@ func (l *Ledger) forbiddenAmong(ps bitmap.Set, v *schema.Version, follows versio
 			}
 		}
 	}
-	var forbidden bitmap.Editor
+	isSafe := func(own *schema.Catalog, ch *op.Change, author op.Key, held []schema.Held) bool {
+		return v.Permits(own, ch, author, held) && !v.TakesAway(l.catalog(), own, ch, author, held)
+	}
+	var endangered bitmap.Editor
 	j := policyJudge{source: s}
 	for w := range j.writes(candidates) {
-		forbidden.Put(w.pos, !w.isPermitted(v.Permits))
+		endangered.Put(w.pos, !w.isPermitted(isSafe))
 	}
-	return forbidden.Set()
+	return endangered.Set()
 }
 
 func (ps *policyState) take(e *entrant, s *schemas) {

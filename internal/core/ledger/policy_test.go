@@ -397,3 +397,19 @@ func TestAPolicyChangeWaitsForWhatTheLastOneKept(t *testing.T) {
 	resigned.Do(founder.Signer, op.Schema{Text: unrelated})
 	ledgertest.New(t, resigned.Ops()...).Do(founder.Signer, op.Schema{Text: `DROP POLICY n ON notes`})
 }
+
+// Two policies allow a report. One founder holds it as a leftover and drops one policy, and another drops the other.
+func TestAPolicySparesTheLeftoversThatItCouldBarWithAnother(t *testing.T) {
+	for _, drops := range [][2]string{{"report", "other"}, {"other", "report"}} {
+		g := newGroup()
+		g.add(g.founder.Next(op.Schema{Text: overlapping("other")}))
+		written := g.volunteer.Next(report("a", "1", 1), g.last())
+		revocation := g.add(g.coordinator.Revoke(g.volunteer))
+		holder, other := g.replica(t), g.replica(t)
+		holder.Add(written)
+		holder.Do(g.founder.Signer, op.Schema{Text: "DROP POLICY " + drops[0] + " ON shelters"})
+		holder.Add(other.Do(g.founder.Signer, op.Schema{Text: "DROP POLICY " + drops[1] + " ON shelters"}))
+		holder.Do(g.coordinator.Signer, withdraw(revocation))
+		wantCancelled(t, holder)
+	}
+}

@@ -31,19 +31,44 @@ func (v *Version) Permits(own *Catalog, ch *op.Change, author op.Key, held []Hel
 // Dropping a table or a column cancels nothing, so the change is judged as if
 // nothing had been dropped.
 func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	to, moved, err := c.restate(own, ch)
+	return err == nil && (to == nil || to.allows(moved, author, held))
+}
+
+// TakesAway reports whether some policy of v's own past allows a change that is valid under own, and no longer
+// does with v. Another may still allow it, but a concurrent version can take that one away.
+func (v *Version) TakesAway(past, own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	remaining := v.with(own).policiesAllowing(own, ch, author, held)
+	isLost := func(id policyID) bool { return !slices.Contains(remaining, id) }
+	return !isFounder(held) && slices.ContainsFunc(past.policiesAllowing(own, ch, author, held), isLost)
+}
+
+func (c *Catalog) policiesAllowing(own *Catalog, ch *op.Change, author op.Key, held []Held) (ids []policyID) {
+	to, moved, _ := c.restate(own, ch)
+	if to == nil {
+		return nil
+	}
+	for _, p := range to.Policies {
+		if why, _ := p.judge(&evaluator{change: moved, author: author, held: held}); why == noObjection {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// restate puts a change that is valid under own in c's terms, as if nothing had been dropped.
+// The table is nil if concurrent versions have taken its number.
+func (c *Catalog) restate(own *Catalog, ch *op.Change) (*Table, *op.Change, error) {
 	if c.hasDropped {
 		c = c.withDropped()
 	}
 	from, err := own.tableOf(ch)
 	if err != nil {
-		return false
+		return nil, nil, err
 	}
 	to := c.TableByID(from.ID)
-	if to == nil { // concurrent versions have taken its number
-		return true
-	}
-	if slices.EqualFunc(to.Columns, from.Columns, func(a, b *Column) bool { return a.ID == b.ID }) {
-		return to.allows(ch, author, held)
+	if to == nil || slices.EqualFunc(to.Columns, from.Columns, func(a, b *Column) bool { return a.ID == b.ID }) {
+		return to, ch, nil
 	}
 	moved := op.Change{Verb: ch.Verb, Key: ch.Key, Sets: make([]op.Set, len(ch.Sets), len(to.Columns))}
 	for i, s := range ch.Sets {
@@ -53,7 +78,7 @@ func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Hel
 	if ch.Verb == op.Insert {
 		moved.Sets = to.withDefaults(moved.Sets)
 	}
-	return to.allows(&moved, author, held)
+	return to, &moved, nil
 }
 
 // withDefaults fills in the columns outside the key that sets lacks.
