@@ -131,6 +131,19 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 // Even if it follows them again, it must not take what it holds of them for their settled work.
 func (l *Ledger) SetUnfetched(groups []string) { l.follower.unfetched = slices.Clone(groups) }
 
+// groupsLeftOut is the groups that the device is narrowed away from, or has not caught up with since it was, ascending.
+func (l *Ledger) groupsLeftOut() (groups []string) {
+	if l.follower == nil {
+		return nil
+	}
+	if only := l.Narrowed(); len(only) > 0 {
+		groups = slices.DeleteFunc(l.Groups(), func(group string) bool { return slices.Contains(only, group) })
+	}
+	groups = append(groups, l.follower.unfetched...)
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
 // followsAllOf reports whether the device follows every group that exists and that a scope covers,
 // and has caught up with each since it last left it out.
 func (l *Ledger) followsAllOf(scope string) bool {

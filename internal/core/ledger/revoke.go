@@ -113,11 +113,24 @@ func (p *planner) plan() error {
 		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, p.target.Short())
 	}
+	p.checkUnseenGrants()
 	p.end(theirs)
 	if !p.isAffordable() {
 		p.endOnlyLive(theirs)
 	}
 	return p.keepNotices()
+}
+
+// checkUnseenGrants warns if the revoker could end grants in groups that it does not keep up with, and so cannot
+// know of. It is no reason to refuse, since that would leave a thief the grants that are known too.
+func (p *planner) checkUnseenGrants() {
+	unseen := slices.DeleteFunc(p.l.groupsLeftOut(), func(group string) bool {
+		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool { return own.WorksIn(group) })
+	})
+	if len(unseen) > 0 {
+		p.warn("this device has left out %d of the groups that it manages, such as %q, and any grant that key %s has been given there may still be live; "+
+			"revoke it also from a device that follows them", len(unseen), unseen[0], p.target.Short())
+	}
 }
 
 // endOnlyLive makes the plan one that ends the live ones among some grants. A thief who has

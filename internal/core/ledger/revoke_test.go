@@ -569,3 +569,30 @@ func TestARevocationByTimeGoesByFirstReceiptOnEachBranch(t *testing.T) {
 	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{SinceMs: &theft})
 	wantCancelled(t, r, stolen)
 }
+
+// The volunteer has a grant in the north, and may have one in the south.
+func TestARevokerIsToldOfTheGroupsWhoseGrantsItCannotSee(t *testing.T) {
+	for name, c := range map[string]struct {
+		scope             string
+		follow, unfetched []string
+		isWarned          bool
+	}{
+		"it follows all":                {scope: "*"},
+		"it is narrowed":                {scope: "*", follow: []string{"north"}, isWarned: true},
+		"it has not refetched":          {scope: "*", unfetched: []string{"south"}, isWarned: true},
+		"it is narrowed to every group": {scope: "*", follow: []string{"north", "south"}},
+		"it manages only the north":     {scope: "north", follow: []string{"north"}},
+	} {
+		g := newPartitioned()
+		g.enrol(g.founder, "southerner", "coordinator", "south")
+		revoker := g.enrol(g.founder, "revoker", "lead", c.scope)
+		volunteer := g.enrol(in("north", g.lead), "volunteer", "volunteer", "north")
+		r := g.replica(t)
+		r.SetFollower(revoker.Key(), c.follow)
+		r.SetUnfetched(c.unfetched)
+		plan := must(r.PlanRevocation(revoker.Key(), volunteer.Key(), ledger.Keep{None: true}))
+		if strings.Contains(plan.Warning, `"south"`) != c.isWarned || len(plan.Revocations) != 1 {
+			t.Errorf("%s: the plan has %d revocations, and warns %q", name, len(plan.Revocations), plan.Warning)
+		}
+	}
+}
