@@ -327,3 +327,18 @@ func TestAKnownCopyHonoursARepeatedJoinAndNewTickets(t *testing.T) {
 	ticket := must(inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
 	must(onLoopback(t, t.TempDir(), tidewatch.Options{DB: old.DB}).Join(t.Context(), ticket))
 }
+
+// The revocation is in the south, which the inviter does not follow.
+func TestAKeyThatWasRevokedInAnotherGroupSpendsNoTicket(t *testing.T) {
+	c, ctx := newCounty(t), t.Context()
+	inviter, _ := c.enrol("coordinator", "north")
+	revoked, _ := c.enrol("volunteer", "south")
+	must(c.hub.Revoke(ctx, tidewatch.Revocation{Key: revoked.Key()}))
+	eventually(t, "the device has read its revocation", func() bool { return len(tasksOf(t, revoked).Groups) == 0 })
+
+	ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	if _, err := revoked.Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
+		t.Fatalf("the revoked key's join gives %v", err)
+	}
+	must(c.open(t.TempDir(), tidewatch.Options{}).Join(ctx, ticket))
+}

@@ -143,7 +143,7 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 		name = "" // an honest device has checked it
 	}
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
-		if revoked, _ := locked(n, func() (bool, error) { return n.replica.Ledger.WasRevoked(peer), nil }); revoked {
+		if n.wasRevoked(peer) {
 			if err := n.invites.Refuse(secret, peer); err != nil {
 				return invite.Enrolment{}, err
 			}
@@ -159,6 +159,11 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 		n.logger.Warn("one device too many tried a used ticket", "key", peer)
 	}
 	return invite.Reply(e, err)
+}
+
+func (n *Node) wasRevoked(k op.Key) bool {
+	revoked, _ := locked(n, func() (bool, error) { return n.replica.Ledger.WasRevoked(k), nil })
+	return revoked
 }
 
 // honour is the book's Granter.
@@ -251,6 +256,11 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket, name string) (invite.E
 		if t.Inviter == n.key {
 			return e, fmt.Errorf("%w: this device issued the ticket; use it on the new device", replica.ErrBadRequest)
 		}
+		// An inviter of another group cannot see a revocation that this device has read. To repeat a join makes no grant.
+		isRepeat := slices.Contains(readJoined(n.folder).Tickets, t.Secret.ID())
+		if !isRepeat && n.wasRevoked(n.key) {
+			return e, invite.ErrRevoked
+		}
 		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, append(t.Secret[:], name...))
 		if err != nil && time.Now().After(t.Expires) {
 			return e, t.Expired()
@@ -273,6 +283,8 @@ type joined struct {
 	Inviter []transport.Addr `json:"inviter"`
 	// Enrolments is what the device's tickets came to, the latest last.
 	Enrolments []invite.Enrolment `json:"enrolments"`
+	// Tickets has the ids of those tickets.
+	Tickets []op.ID `json:"tickets"`
 }
 
 // readJoined returns the zero joined if the file is missing or damaged.
@@ -302,7 +314,11 @@ func (n *Node) home() string { return cmp.Or(n.ticketScope, n.replica.Ledger.Hom
 func (n *Node) noteJoin(t invite.Ticket, e invite.Enrolment) error {
 	n.joining.Lock()
 	defer n.joining.Unlock()
-	j := joined{DB: t.DB, Enrolments: readJoined(n.folder).Enrolments}
+	j := readJoined(n.folder)
+	j.DB, j.Inviter = t.DB, nil
+	if !slices.Contains(j.Tickets, t.Secret.ID()) {
+		j.Tickets = append(j.Tickets, t.Secret.ID())
+	}
 	if !slices.Contains(j.Enrolments, e) {
 		j.Enrolments = append(j.Enrolments, e)
 	}

@@ -1,0 +1,27 @@
+package tidewatch_test
+
+import (
+	"errors"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+// The revocation is in the south. The inviter does not follow that, and the device has been offline.
+func TestBugATicketReadmitsAKeyThatHasNotHeardOfItsRevocation(t *testing.T) {
+	knownbug.Expect(t, "ticket-readmits-unaware-key")
+	c, ctx := newCounty(t), t.Context()
+	inviter, _ := c.enrol("coordinator", "north")
+	revoked, dir := c.enrol("volunteer", "south")
+	key := revoked.Key()
+	must(0, revoked.Close())
+	must(c.hub.Revoke(ctx, tidewatch.Revocation{Key: key}))
+	later := must(c.hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
+	must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
+
+	ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	if _, err := c.open(dir, tidewatch.Options{Offline: true}).Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
+		t.Errorf("the revoked key's join gives %v", err)
+	}
+}
