@@ -413,3 +413,20 @@ func TestAPolicySparesTheLeftoversThatItCouldBarWithAnother(t *testing.T) {
 		wantCancelled(t, holder)
 	}
 }
+
+// promotedWritesOffline has a volunteer who has been made a coordinator write, while a policy comes to ask for that role.
+func promotedWritesOffline(t *testing.T, g *group, promoter *ledgertest.Author) {
+	r := g.replica(t)
+	before := r.Do(g.volunteer.Signer, report("a", "1", 1))
+	r.Add(promoter.Next(grant("volunteer", "coordinator", "a"), before))
+	founder := ledgertest.New(t, r.Ops()...)
+	r.Do(g.volunteer.Signer, report("a", "1", 2))
+	r.Add(founder.Do(g.founder.Signer, op.Schema{Text: "DROP POLICY report ON shelters"}))
+	r.Do(g.volunteer.Signer, report("a", "1", 3))
+	wantCancelled(t, r)
+}
+
+func TestAPolicyBarsNoWriteThatTheFoundersPromotionAllows(t *testing.T) {
+	g := newGroup()
+	promotedWritesOffline(t, g, g.founder)
+}
