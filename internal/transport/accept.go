@@ -86,10 +86,11 @@ func (m *Mesh) protocols() []protocol.ID {
 
 func (m *Mesh) accept(ctx context.Context, socket *sock.Conn) error {
 	c, proto, err := m.handshake(ctx, socket)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case proto == yamux.ID:
+	}
+	m.sockets.Add(socket)
+	if proto == yamux.ID {
 		return m.host.Adopt(c.SecureConn)
 	}
 	return m.serve(ctx, barePipe(c), proto)

@@ -353,9 +353,6 @@ func (l *Link) tick() {
 	} else if l.unsent.Add(1) >= beatTicks {
 		l.sendNote(nil)
 	}
-	if l.pipe.socket != nil {
-		l.pipe.socket.ReviewTimeout()
-	}
 	l.ticks++
 	if l.ticks%restartTicks == 0 && l.pipe.socket != nil {
 		out := l.out.Load()

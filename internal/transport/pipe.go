@@ -119,6 +119,7 @@ type endpoint struct {
 	private crypto.PrivKey
 	noise   *noise.SessionTransport
 	tuning  sock.Tuning
+	sockets sock.Set // all that are open, multiplexed or not, but for callers who have yet to shake hands
 	muxer   *muxed.Muxer
 	secret  func() []byte // see Config.Secret
 
@@ -253,10 +254,15 @@ func (e *endpoint) connect(ctx context.Context, at ma.Multiaddr, sharePort bool)
 	if !sharePort {
 		source = netip.AddrPortFrom(source.Addr(), 0)
 	}
-	if !source.IsValid() || source.Addr().IsUnspecified() && !sharePort {
-		return e.tuning.Dial(ctx, family, address, nil)
+	var from *net.TCPAddr
+	if source.IsValid() && (sharePort || !source.Addr().IsUnspecified()) {
+		from = net.TCPAddrFromAddrPort(source)
 	}
-	return e.tuning.Dial(ctx, family, address, net.TCPAddrFromAddrPort(source))
+	socket, err := e.tuning.Dial(ctx, family, address, from)
+	if err == nil {
+		e.sockets.Add(socket)
+	}
+	return socket, err
 }
 
 // sourceFor is the first listening address that can reach target, if any.

@@ -230,6 +230,7 @@ func (m *Mesh) beat() {
 		for _, l := range m.Links() {
 			l.tick()
 		}
+		m.sockets.ReviewTimeouts()
 		m.host.Sweep(3 * handshakeTime)
 	}
 }

@@ -127,7 +127,7 @@ func (h *Host) Reserve(ctx context.Context, via peer.AddrInfo, ready func()) err
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
+	defer closeIfUnused(conn)
 	h.nat.reserved.Store(conn, true)
 	defer h.nat.reserved.Delete(conn)
 	// No stream is held open, so look now and then whether the connection is.
@@ -153,6 +153,14 @@ func (h *Host) Reserve(ctx context.Context, via peer.AddrInfo, ready func()) err
 	return errors.New("lost the connection to the relay")
 }
 
+// closeIfUnused leaves a connection to a relay open while links go through it. On a slow line their
+// data can hold up all else that the relay sends, and their own heartbeats end them if it is dead.
+func closeIfUnused(conn network.Conn) {
+	if conn.Stat().NumStreams == 0 {
+		conn.Close()
+	}
+}
+
 // reachRelay connects to a relay and learns from it what to punch holes from.
 func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn, error) {
 	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(ctx, "relays do not chain"), relayTime)
@@ -166,7 +174,7 @@ func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn,
 		// The connection may be left from an address that we no longer have. But that our
 		// caller has given up says nothing against it, and other links may go through it.
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			conn.Close()
+			closeIfUnused(conn)
 		}
 		return nil, fmt.Errorf("asking the relay for our address: %w", err)
 	}

@@ -28,8 +28,8 @@ func (c *Conn) Collect() {}
 // Collecting is never so.
 func (c *Conn) Collecting() bool { return false }
 
-// ReviewTimeout does nothing here, where only retransmissions are timed.
-func (c *Conn) ReviewTimeout() {}
+// reviewTimeout does nothing here, where only retransmissions are timed.
+func reviewTimeout(uintptr) {}
 
 // RestartCongestion does nothing here, where there is no BBR.
 func (Tuning) RestartCongestion(*Conn) {}

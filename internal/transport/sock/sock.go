@@ -17,8 +17,9 @@ import (
 const (
 	// deadAfter is how long sent data may go unacknowledged.
 	deadAfter = 10 * time.Second
-	// shutAfter is how long a peer that answers may have no room for more.
-	shutAfter = time.Minute
+	// slowAfter takes its place for a peer that has no room for more, or whose data has come within heardWithin.
+	slowAfter   = time.Minute
+	heardWithin = 5 * time.Second
 	// unsentBytes is how much the kernel may hold that it has not yet sent.
 	// The rest waits in the link, where the caller can see it.
 	unsentBytes = 32 << 10

@@ -1,6 +1,8 @@
 package sock
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -27,16 +29,20 @@ func deferPort(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
 
-// ReviewTimeout tells a slow reader from a dead path, and must be called more often than deadAfter. Linux applies
-// its timeout to a window that stays shut as well, and a reader opens that only after some 100 KB.
-// Data also waits unsent when there is no route, but then the window is open.
-func (c *Conn) ReviewTimeout() {
-	_ = c.raw.Control(func(fd uintptr) {
-		timeout := deadAfter
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && info.Unacked == 0 && info.Notsent_bytes > 0 && info.Snd_wnd < info.Snd_mss {
-			timeout = shutAfter
-		}
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
+// reviewTimeout gives a peer that is known to be there longer to acknowledge what it is sent.
+func reviewTimeout(fd uintptr) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	// Linux applies its timeout to a window that stays shut as well, and a reader opens that only after
+	// some 100 KB. Data also waits unsent when there is no route, but then the window is open.
+	isShut := info.Unacked == 0 && info.Notsent_bytes > 0 && info.Snd_wnd < info.Snd_mss
+	// On a slow line, the peer's acknowledgements queue behind its data.
+	isQueued := info.Unacked > 0 && time.Duration(info.Last_data_recv)*time.Millisecond < heardWithin
+	timeout := deadAfter
+	if isShut || isQueued {
+		timeout = slowAfter
+	}
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
