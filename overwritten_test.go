@@ -572,3 +572,26 @@ func TestARestoredDeviceHearsOnlyOfConcurrentWrites(t *testing.T) {
 		t.Error("heard of no overwrite")
 	}
 }
+
+// The first delete beats the update once it is revived, so the second has nothing left to beat.
+func TestAStreamThatResumesAfterARevivalNamesNoSecondWinner(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	me, first := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	second := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(me.Status()).DB, Offline: true}))
+	defer second.Close()
+	must(me.Grant(ctx, tidewatch.Grant{Key: second.Key(), Role: "member", Scope: "*"}))
+	carry(t, me, second)
+	must(0, second.Ready(ctx))
+	must(first.Exec(ctx, `DELETE FROM t`))
+	must(second.Exec(ctx, `DELETE FROM t`))
+	carry(t, first, me)
+	revocation := must(me.Revoke(ctx, tidewatch.Revocation{Key: first.Key(), KeepNone: true})).Op
+	must(me.Exec(ctx, `UPDATE t SET a = 'x'`))
+	must(me.Do(ctx, tidewatch.Action{Withdraw: revocation}))
+	seen := must(me.Status()).Position
+	carry(t, second, me)
+	if all, resumed := overwrites(t, me, 0), overwrites(t, me, seen); len(all) != 1 || len(resumed) != 0 {
+		t.Errorf("a replay tells of %v, and the resumed stream then of %v", all, resumed)
+	}
+}

@@ -188,3 +188,47 @@ func aDeviceWithABackup(t *testing.T) (hub, device *tidewatch.DB, restore func()
 		return restored
 	}
 }
+
+// The device goes back to a copy and writes there, so its first write comes back on another branch.
+func TestARetryFindsItsWriteOnAnotherBranch(t *testing.T) {
+	c := newCounty(t)
+	device, dir := c.enrol("coordinator", "south")
+	must(0, device.Close())
+	copied := t.TempDir() + "/copy"
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	offline := tidewatch.Options{Offline: true, AcceptOldDisk: true}
+	device, restored := c.open(dir, offline), c.open(copied, offline)
+	tx := request("once", `UPDATE tasks SET title = title || '!'`)
+	first := must(device.Write(t.Context(), tx))
+	must(addTask(t, restored, "south", "forks"))
+	carry(t, device, restored)
+	if retry := must(restored.Write(t.Context(), tx)); *retry.Op != *first.Op {
+		t.Errorf("the answer was %+v, and the retry's is %+v", first, retry)
+	}
+}
+
+// The device is restored, tries the request before its write is back, gets that back, and then drops its group.
+func TestAFetchedWritesAnswerOutlastsAnIdleRetryAndADrop(t *testing.T) {
+	c := newCounty(t)
+	device, dir := c.enrol("lead", "*")
+	must(0, device.Close())
+	copied := t.TempDir() + "/copy"
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	offline := tidewatch.Options{Offline: true, AcceptOldDisk: true}
+	device, restored := c.open(dir, offline), c.open(copied, offline)
+	must(addTask(t, device, "south", "new"))
+	tx := request("once", `UPDATE tasks SET title = title || '!' WHERE id = 'new'`)
+	first := must(device.Write(t.Context(), tx))
+	carry(t, device, c.hub)
+	must(restored.Write(t.Context(), tx))
+	wantFirst := func(when string) {
+		if retry := must(restored.Write(t.Context(), tx)); retry.Op == nil || *retry.Op != *first.Op {
+			t.Errorf("the answer was %+v, and %s it is %+v", first, when, retry)
+		}
+	}
+	carry(t, device, restored)
+	wantFirst("once the write is back")
+	restored = c.onlyNorth(restored, copied, c.hub)
+	eventually(t, "the south is dropped", func() bool { return restored.DropGroup(t.Context(), "south") == nil })
+	wantFirst("after the drop")
+}

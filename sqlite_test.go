@@ -523,11 +523,13 @@ func TestChangesInATriggerCountsItsWriteToAView(t *testing.T) {
 func TestAStatementAfterAPragmaIsRefusedAndNotDropped(t *testing.T) {
 	t.Parallel()
 	db, _ := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`, `INSERT INTO t VALUES ('k')`)
-	for _, pragma := range []string{"foreign_keys = ON", "busy_timeout = 5", "defer_foreign_keys = ON"} {
+	for _, pragma := range []string{"foreign_keys = ON", "busy_timeout = 5", "main.cache_size = -2000", "journal_mode('wal')", "defer_foreign_keys = ON"} {
 		must(db.Exec(t.Context(), "; PRAGMA "+pragma+";; -- alone"))
 		_, err := db.Exec(t.Context(), "PRAGMA "+pragma+"; INSERT INTO t VALUES ('l')")
 		wantCode(t, tidewatch.ErrSyntax, err)
 		_, err = db.Query(t.Context(), "PRAGMA "+pragma+"; SELECT 1")
+		wantCode(t, tidewatch.ErrSyntax, err)
+		_, err = db.Exec(t.Context(), "PRAGMA "+pragma+"\nINSERT INTO t VALUES ('l');")
 		wantCode(t, tidewatch.ErrSyntax, err)
 	}
 }

@@ -203,7 +203,7 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-const exportMagic = "tidewatch ops 5\n"
+const exportMagic = "tidewatch ops 6\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

@@ -144,14 +144,14 @@ func TestTheSQLBoxSavesARetryOnceWhateverRanInBetween(t *testing.T) {
 func TestTheEditorKeepsLineBreaksAndReadsExponents(t *testing.T) {
 	page := browser.New(t)
 	r := found(t, `CREATE TABLE halls (name TEXT PRIMARY KEY, note, cots COUNTER)`)
-	r.exec(`INSERT INTO halls VALUES ('School gym', 'gate' || char(10) || 'code', 0)`)
+	r.exec(`INSERT INTO halls VALUES ('School gym', 'gate' || char(13, 10) || 'code', 0)`)
 	page.Open(r.link()).See("School gym")
 	page.Press("Edit")
 	page.Eval(`document.querySelector("dialog [aria-label=note]").value += "!"`)
 	page.Enter("cots", "1e3")
 	page.Press("Save")
 	page.SeeNo("Edit a row")
-	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT length(note), cots FROM halls`)).Rows); got != "[[10 1000]]" {
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT length(note), cots FROM halls`)).Rows); got != "[[11 1000]]" {
 		t.Errorf("the note's length and the count are %s", got)
 	}
 }

@@ -14,10 +14,11 @@ import (
 )
 
 // An oldBackup is the export that a new one is about to replace. It may have the only copy of
-// something, above all after a restore. The zero oldBackup stands for no such file.
+// something, above all after a restore. The zero oldBackup stands for a file that need not be looked at.
 type oldBackup struct {
 	path string
-	self op.Key // the exporting device's
+	read os.FileInfo // what was at that path when it was read, or nil
+	self op.Key      // the exporting device's
 
 	// unmatched is the file's operations that the new export has not had yet. It leaves out those that
 	// the file has a child of, since a replica holds the parents of all that it holds.
@@ -37,10 +38,11 @@ type origin struct {
 // readOldBackup reads the file at path, if there is one and it is an export.
 func readOldBackup(ctx context.Context, path string, self op.Key) (*oldBackup, error) {
 	// Whatever is no ordinary file is refused later, and opening a pipe would block.
-	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
-		return new(oldBackup), nil
+	info, err := os.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return &oldBackup{path: path, read: info}, nil
 	}
-	b := &oldBackup{path: path, self: self, unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, isUnread: true}
+	b := &oldBackup{path: path, read: info, self: self, unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, isUnread: true}
 	f, err := os.Open(path)
 	if err != nil {
 		return b, nil
@@ -48,7 +50,7 @@ func readOldBackup(ctx context.Context, path string, self op.Key) (*oldBackup, e
 	defer f.Close()
 	contents := bufio.NewReader(f)
 	if head, err := contents.Peek(64); (err == nil || err == io.EOF) && !opfile.IsExport(head) {
-		return new(oldBackup), nil
+		return &oldBackup{path: path, read: info}, nil
 	}
 	for file := opfile.NewReader(contents); ctx.Err() == nil; {
 		o, err := file.Next()
@@ -88,7 +90,7 @@ func (b *oldBackup) giveWay(notes io.Writer) error {
 			return fmt.Errorf("%s has writes of this device that this folder lacks, and was left alone; import it first, or name another file", b.path)
 		}
 	}
-	if len(b.unmatched) == 0 && !b.isUnread {
+	if len(b.unmatched) == 0 && !b.isUnread && !b.isReplaced() {
 		return nil
 	}
 	kept := b.path + ".kept-" + rand.Text()[:8]
@@ -97,4 +99,13 @@ func (b *oldBackup) giveWay(notes io.Writer) error {
 	}
 	fmt.Fprintf(notes, "Warning: the old %s may have operations that this folder lacks, and is kept as %s.\n", b.path, kept)
 	return nil
+}
+
+// isReplaced reports whether another file has taken the path since it was read, as a later export does that ends sooner.
+func (b *oldBackup) isReplaced() bool {
+	now, err := os.Lstat(b.path)
+	if err != nil {
+		return false
+	}
+	return b.read == nil || !os.SameFile(b.read, now) || !now.ModTime().Equal(b.read.ModTime())
 }

@@ -57,3 +57,14 @@ func TestAnInterruptedImportSaysThatRowsMayBeSaved(t *testing.T) {
 		t.Errorf("the import ended with %v", err)
 	}
 }
+
+func TestAnExportKeepsTheFileThatALaterOneHasWrittenMeanwhile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.ops")
+	old, err := readOldBackup(t.Context(), path, tidewatch.Key{})
+	if err := errors.Join(err, os.WriteFile(path, []byte("later"), 0o600), old.giveWay(io.Discard)); err != nil {
+		t.Fatal(err)
+	}
+	if kept, _ := filepath.Glob(path + ".kept-*"); len(kept) != 1 {
+		t.Errorf("it has kept %q", kept)
+	}
+}

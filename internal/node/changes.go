@@ -103,10 +103,20 @@ func (c *Cursor) begin(ctx context.Context) error {
 	if err != nil || c.told == 0 {
 		return err
 	}
+	c.watch.earlierRevivals = c.revivalsUpTo(c.told)
 	if err := c.watch.recall(c.to.Log(), c.to.View(), c.ownTips(), c.told); err != nil {
 		return err
 	}
 	return c.noteRejudged(rejudged)
+}
+
+// revivalsUpTo returns a function that gives the revivals which a replay from the start would meet up to a position.
+func (c *Cursor) revivalsUpTo(last replica.Pos) func() ([]revival, error) {
+	return func() (revivals []revival, err error) {
+		replay := Cursor{node: c.node, to: c.to}
+		_, revivals, err = replay.rejudgedSince(c.node.life)
+		return slices.DeleteFunc(revivals, func(r revival) bool { return r.at > last }), err
+	}
 }
 
 // ownTips is the last operation of the goal's on each of this device's branches, in every partition.

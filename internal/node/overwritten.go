@@ -43,6 +43,8 @@ type overwriteWatch struct {
 	// device's operations, so it does not know what is left of them. Other devices' writes take nothing from
 	// those, and whatever seems to beat one must be confirmed.
 	recalled oplog.Pos
+	// earlierRevivals lists those up to where the stream was resumed, if it was. They are worked out only for a rereading.
+	earlierRevivals func() ([]revival, error)
 
 	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
 	mentioned map[oplog.Pos]bool   // those in the causes of inserts of watched rows
@@ -221,12 +223,38 @@ func (w *overwriteWatch) reread(tips []oplog.Pos, watchedAt, upto oplog.Pos, isN
 	again := newOverwriteWatch(w.self, w.anchors, w.inserts)
 	again.awareness.forgotten = own[0] - 1
 	again.isNews, again.recaused = isNews, map[overwrite]bool{}
-	found, err := again.scan(w.log, w.view, own[0], upto)
+	again.earlierRevivals = w.earlierRevivals
+	found, err := again.scanPastRevivals(w.log, w.view, own[0], upto)
 	if err != nil {
 		return w, nil, err
 	}
 	again.isNews, again.isStale = nil, false
 	return again, found, nil
+}
+
+// scanPastRevivals is scan, but also takes from the watched writes what earlier revivals have overwritten. The reader has been told of that.
+func (w *overwriteWatch) scanPastRevivals(log *oplog.Reader, view *ledger.View, from, to oplog.Pos) (found []overwrite, err error) {
+	var revivals []revival
+	if w.earlierRevivals != nil {
+		if revivals, err = w.earlierRevivals(); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range revivals {
+		if r.at < from || r.at > to {
+			continue
+		}
+		before, err := w.scan(log, view, from, r.at)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := w.takeEarlier(r.ops); err != nil {
+			return nil, err
+		}
+		found, from = append(found, before...), r.at+1
+	}
+	rest, err := w.scan(log, view, from, to)
+	return append(found, rest...), err
 }
 
 // concernedBy finds this device's operations that are among some, or write a row or a UNIQUE value that one of those does.

@@ -63,7 +63,8 @@ func (n *Node) once(ctx context.Context, requestID string, prepare func(context.
 				return replica.Result{}, err
 			}
 			defer n.requests.release(requestID)
-			if first, found, err := n.lookUp(requestID); found || err != nil {
+			if first, at, found, err := n.lookUp(requestID); found || err != nil {
+				n.shown.reach(n.life, at) // A write that has just been fetched may not show yet.
 				return first, err
 			}
 		}
@@ -74,9 +75,9 @@ func (n *Node) once(ctx context.Context, requestID string, prepare func(context.
 	})
 }
 
-// lookUp finds the answer to a request id. The caller holds that id's lock, so nothing
+// lookUp finds the answer to a request id, and the position of its operation, if any. The caller holds that id's lock, so nothing
 // that is staged carries it, and there is no need to wait for a save to end.
-func (n *Node) lookUp(requestID string) (first replica.Result, found bool, err error) {
+func (n *Node) lookUp(requestID string) (first replica.Result, at replica.Pos, found bool, err error) {
 	n.writers.enter()
 	defer n.writers.leave()
 	n.mu.Lock()
@@ -85,7 +86,11 @@ func (n *Node) lookUp(requestID string) (first replica.Result, found bool, err e
 	if !found && n.readiness.get().isCut() && n.replica.IsInDoubt(requestID) {
 		err = errRepairing // The first try may be among what is missing, and may yet come back.
 	}
-	return first, found, cmp.Or(n.replica.Log.Err(), err)
+	if first.Op != nil {
+		// The operation of a group that was dropped may be staged again, and then need never show.
+		at = min(n.replica.Log.Find(*first.Op), n.replica.Log.Snapshot().Len())
+	}
+	return first, at, found, cmp.Or(n.replica.Log.Err(), err)
 }
 
 // Answered gives the answer to an earlier write with a request id, if there is one. It

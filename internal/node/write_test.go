@@ -2,12 +2,14 @@ package node
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 // writeTogether queues some transactions in order, before the save that could take them all begins.
@@ -94,5 +96,24 @@ func TestTheRowThatAWriteWasRefusedForShowsAtOnce(t *testing.T) {
 		if first, second := <-shownAtAnswer, <-shownAtAnswer; first != second {
 			t.Fatalf("of two inserts of one key, one was answered at position %d, and the other at %d", first, second)
 		}
+	}
+}
+
+func TestTheRetryOfAFetchedWriteWaitsUntilThatShows(t *testing.T) {
+	lost := foundHost(t)
+	must(lost.noteOnce("once", `INSERT INTO notes VALUES ('a', NULL)`))
+	backup := lost.backup()
+	for range 20 {
+		restored := must(lost.startOffline(disktest.New()))
+		var importing sync.WaitGroup
+		importing.Go(func() { restored.restore(backup) })
+		for found := false; !found; {
+			_, found, _ = restored.Answered(t.Context(), "once")
+		}
+		if shown := restored.shown.position(); shown < lost.shown.position() {
+			t.Errorf("the retry was answered at position %d, before its write", shown)
+		}
+		importing.Wait()
+		restored.Close()
 	}
 }

@@ -8,7 +8,7 @@
 
 **Cause.** A request id is kept in the folder, and is no part of the operation. So neither peers nor exports have it, and a restored folder cannot tell a retry from a new request.
 
-**Fix.** The last operation of a request that has an id carries a receipt: a keyed hash of the id, and the count of rows or operations. An id that the folder does not know is looked for among the receipts of the device's own operations that it has fetched, on its own branch. They are indexed apart from the folder's ids, so that old ones which come back push none out.
+**Fix.** The last operation of a request that has an id carries a receipt: a keyed hash of the id, and the count of rows or operations. An id that the folder does not know is looked for among the receipts of the device's own operations that it has fetched. They are indexed apart from the folder's ids, so that old ones which come back push none out.
 
 **Test.** `TestARetryAfterARestoreWritesNothing` and `TestActionsAndSchemaChangesAreNotRepeatedAfterTheLossOfADisk`.
 

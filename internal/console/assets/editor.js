@@ -14,6 +14,13 @@ function typed(column, old, text) {
   return isNumber ? new Exact(text.trim()) : text;
 }
 
+/** withBreaksOf gives an edited text the line breaks of the old one, since a text area has turned them all into line feeds. */
+function withBreaksOf(old, text) {
+  const breaks = typeof old === "string" && old.match(/\r\n?|\n/g);
+  let line = 0;
+  return breaks ? text.replace(/\n/g, () => breaks[line++] ?? breaks.at(-1)) : text;
+}
+
 /** A control's edit() is undefined if it was left alone, or else the SQL for the new value and its parameter. */
 function plainControl(column, old, adding) {
   const isBlob = old?.blob !== undefined || column.type === "BLOB";
@@ -30,7 +37,7 @@ function plainControl(column, old, adding) {
     element: h("div.control", input, !column.not_null && h("label.line", isNull, "NULL")),
     edit() {
       if (isNull.checked) return old === null ? undefined : ["?", null];
-      return !isBlob && (input.value !== shown || old === null) ? ["?", typed(column, old, input.value)] : undefined;
+      return !isBlob && (input.value !== shown || old === null) ? ["?", typed(column, old, withBreaksOf(old, input.value))] : undefined;
     },
   };
 }

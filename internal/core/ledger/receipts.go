@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"iter"
+	"slices"
+
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // fetchedReceipts indexes the receipts of the device's own operations that were not written in this log,
@@ -12,14 +16,11 @@ type fetchedReceipts struct {
 	byTag   map[op.RequestTag]Pos
 }
 
-// FetchedReceipt finds the saved operation that completed a request in an earlier folder of the device with
-// key k. It looks at the last limit.RequestIDs operations of the device's branch in each partition.
+// FetchedReceipt finds the saved operation that completed a request in an earlier folder of the device
+// with key k, or returns zero. It knows at least those that FetchedReceipts yields.
 func (l *Ledger) FetchedReceipt(k op.Key, tag op.RequestTag) (p Pos, receipt op.Receipt) {
 	l.indexReceipts(k)
 	if p = l.receipts.byTag[tag]; p == 0 {
-		return 0, receipt
-	}
-	if e := l.log.Entry(p); l.log.Top(e.Author)-e.Seq >= limit.RequestIDs {
 		return 0, receipt
 	}
 	return p, l.receiptAt(p)
@@ -35,19 +36,36 @@ func (l *Ledger) indexReceipts(k op.Key) {
 		index.byTag = map[op.RequestTag]Pos{}
 	}
 	for _, chain := range l.chainsOfKey(k) {
-		p := l.ownTip(k, l.log.PartitionOf(chain))
-		for steps := 0; p > index.scanned && steps < limit.RequestIDs; steps++ {
-			e := l.log.Entry(p)
-			if p <= saved && flags(e.Mark.Flags)&flagLocal == 0 {
-				if receipt := l.receiptAt(p); receipt != (op.Receipt{}) {
-					index.byTag[receipt.Request] = max(p, index.byTag[receipt.Request])
-				}
+		for p, receipt := range l.FetchedReceipts(chain, index.scanned) {
+			if p <= saved {
+				index.byTag[receipt.Request] = max(p, index.byTag[receipt.Request])
 			}
-			p = e.Prev
 		}
 	}
 	if l.failure() == nil {
 		index.scanned = saved
+	}
+}
+
+// FetchedReceipts yields the receipts of a chain's operations after a position that were not written in this log, the latest
+// first. It looks at limit.RequestIDs operations for each branch that a key may have, since a restored device cannot tell which was its own.
+func (l *Ledger) FetchedReceipts(chain oplog.Author, after Pos) iter.Seq2[Pos, op.Receipt] {
+	return func(yield func(Pos, op.Receipt) bool) {
+		next := slices.Sorted(slices.Values(l.log.Tips(chain)))
+		for left := limit.RequestIDs * min(len(next), limit.KeyBranches); left > 0 && next[len(next)-1] > after; left-- {
+			p := next[len(next)-1]
+			next = next[:len(next)-1]
+			e := l.log.Entry(p)
+			if at, met := slices.BinarySearch(next, e.Prev); !met {
+				next = slices.Insert(next, at, e.Prev)
+			}
+			if IsWrittenHere(e.Mark) {
+				continue
+			}
+			if receipt := l.receiptAt(p); receipt != (op.Receipt{}) && !yield(p, receipt) {
+				return
+			}
+		}
 	}
 }
 

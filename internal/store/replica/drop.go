@@ -29,7 +29,7 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		if err := errors.Join(fromErr, toErr); err != nil {
 			return err
 		}
-		if err := ring.outlastDrop(from, own, group); err != nil {
+		if err := errors.Join(ring.outlastDrop(from, own, group), keepReceipts(folder, from, own, group)); err != nil {
 			return fmt.Errorf("saving request ids: %w", err)
 		}
 		if err := setAside(folder, from, own, group); err != nil {

@@ -81,11 +81,12 @@ type Replica struct {
 	// Postpones lets StageAction, StageProposal and DryRun return a *PostponedError.
 	Postpones bool
 
-	folder   disk.FS
-	requests *requests
-	answers  []answer // to the staged writes
-	heads    []Pos    // of the saved log
-	headsAt  Pos      // its length then
+	folder          disk.FS
+	requests        *requests
+	droppedReceipts map[op.RequestTag]keptReceipt
+	answers         []answer // to the staged writes
+	heads           []Pos    // of the saved log
+	headsAt         Pos      // its length then
 
 	tables *tables.Tables
 	box    *sqlRunner
@@ -131,6 +132,9 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	r := &Replica{Signer: signer, folder: folder, Aside: func(f func()) { f() }}
 	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
 		return nil, err
+	}
+	if r.droppedReceipts, err = readReceipts(folder); err != nil {
+		return nil, fmt.Errorf("reading request ids: %w", err)
 	}
 	o.Log.Own, o.Log.BeforeCut = signer.Key(), r.requests.beforeCut
 	o.Log.IsOnOwnBranch = ledger.IsOnOwnBranch

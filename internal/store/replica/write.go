@@ -49,8 +49,12 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 	if i := slices.IndexFunc(r.answers, func(a answer) bool { return a.key == key }); i >= 0 {
 		a, ok = r.answers[i], true
 	}
-	if !ok || !r.stands(a) {
-		a, ok = r.answerInReceipt(requestID)
+	ok = ok && r.stands(a)
+	// A retry that came before its write was fetched may have run afresh, and written nothing.
+	if !ok || !a.wrote {
+		if first, found := r.answerInReceipt(requestID); found {
+			a, ok = first, true
+		}
 	}
 	if !ok {
 		return Result{}, false
@@ -62,25 +66,6 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 		result.Results = r.resultsOf(a)
 	}
 	return result, true
-}
-
-const restoredWarning = "this request was saved before the device was restored, and the results and warnings of its first answer are no longer known"
-
-// answerInReceipt is what an operation that has been fetched says of a request to an earlier folder.
-func (r *Replica) answerInReceipt(requestID string) (a answer, found bool) {
-	p, receipt := r.Ledger.FetchedReceipt(r.Signer.Key(), r.Signer.TagOf(requestID))
-	if p == 0 {
-		return a, false
-	}
-	return answer{witness: r.Log.ID(p), wrote: true, rowsAffected: receipt.Outcome, warning: restoredWarning}, true
-}
-
-// receiptFor is the receipt in the last operation of a request, whose answer will have that rowsAffected.
-func (r *Replica) receiptFor(requestID string, rowsAffected int64) op.Receipt {
-	if requestID == "" {
-		return op.Receipt{}
-	}
-	return op.Receipt{Request: r.Signer.TagOf(requestID), Outcome: uint32(rowsAffected)}
 }
 
 // isAction is set in the rowsAffected of an action's answer, whose other bits then count its operations.

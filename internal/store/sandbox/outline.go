@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -162,18 +163,25 @@ func parsePragma(sql string) (p pragma) {
 	return p
 }
 
-// checkAlone refuses a pragma that further statements follow. Most pragmas never reach SQLite, which would notice those.
-func checkAlone(sql string) error {
-	hasBegun, hasEnded := false, false
+// pragmaForm is the grammar of a pragma, with "w" for each word or value.
+var pragmaForm = regexp.MustCompile(`^;*ww(\.w)?(=[-+]?w|\([-+]?w\))?(;|$)`)
+
+// checkPragma refuses a pragma that is malformed, or that anything follows. Most pragmas never reach SQLite, which would notice that.
+func checkPragma(sql string) error {
+	var form strings.Builder
 	for t := range tokens(sql) {
-		switch {
-		case t.is(";"):
-			hasEnded = hasBegun
-		case hasEnded:
-			return errManyStatements
-		default:
-			hasBegun = true
+		if t.is(";", ".", "=", "(", ")", "-", "+") {
+			form.WriteString(t.text)
+		} else {
+			form.WriteByte('w')
 		}
+	}
+	first := pragmaForm.FindString(form.String())
+	switch {
+	case first == "":
+		return fmt.Errorf("%w: a pragma is PRAGMA name, PRAGMA name = value or PRAGMA name(value); is a semicolon missing?", ErrSyntax)
+	case strings.Trim(form.String()[len(first):], ";") != "":
+		return errManyStatements
 	}
 	return nil
 }
@@ -185,7 +193,7 @@ func (p pragma) isOff() bool { return slices.Contains([]string{"0", "off", "fals
 func (b *Box) describeSchema(ctx context.Context, v Version, st Statement, result *Result) error {
 	*result = emptyResult(st)
 	if KindOf(st.SQL) == Pragma {
-		if err := checkAlone(st.SQL); err != nil {
+		if err := checkPragma(st.SQL); err != nil {
 			return err
 		}
 		p := parsePragma(st.SQL)

@@ -244,7 +244,7 @@ func (s *Scratch) noteCopies(p *plan) {
 
 // deferForeignKeys runs that pragma, whose effect ends with the transaction.
 func (s *Scratch) deferForeignKeys(ctx context.Context, st Statement, result *Result) error {
-	if err := checkAlone(st.SQL); err != nil {
+	if err := checkPragma(st.SQL); err != nil {
 		return err
 	}
 	sql := "PRAGMA defer_foreign_keys"

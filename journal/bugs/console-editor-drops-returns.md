@@ -1,0 +1,17 @@
+# console-editor-drops-returns: the console's editor turned a text's CRLF into LF
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fix of [console-editor-changes-values](console-editor-changes-values.md), on real processes. That fix missed this case.
+
+**How it showed.** One character was added, and every line end had changed.
+
+**Cause.** A text area normalises line ends.
+
+**Fix.** The edited text gets the old one's line ends, in order.
+
+**Test.** `TestTheEditorKeepsLineBreaksAndReadsExponents`, in e2e/console.
+
+**Cost.** In a text with mixed line ends, adding a line moves them by one.
+
+**Attempts to break it.** None yet.

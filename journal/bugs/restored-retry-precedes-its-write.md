@@ -1,0 +1,17 @@
+# restored-retry-precedes-its-write: a restored device answered a retry before the write showed
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix had caused it.
+
+**How it showed.** During a restore the retry got its first operation, and the next stale read had no such row.
+
+**Cause.** A receipt is found as soon as it is saved, and a large save shows later.
+
+**Fix.** A retry waits until its operation shows.
+
+**Test.** `TestTheRetryOfAFetchedWriteWaitsUntilThatShows`, in internal/node.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
