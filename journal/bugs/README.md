@@ -292,6 +292,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
 - [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read †
 - [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3
+- [console-editor-drops-returns](console-editor-drops-returns.md): the console's editor turned a text's CRLF into LF †
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
@@ -362,6 +363,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
 - [foreign-key-check-sees-nothing](foreign-key-check-sees-nothing.md): `PRAGMA foreign_key_check` passed a transaction with a broken deferred key †
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
+- [forked-restore-repeats-request](forked-restore-repeats-request.md): after a restore, a retry wrote again if its first write was on another branch †
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0 †
@@ -428,6 +430,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows †
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
+- [narrowed-retry-denies-its-write](narrowed-retry-denies-its-write.md): a restored device that had left a group said that a saved write there had written nothing †
 - [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too
 - [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too
 - [narrowed-sync-trusts-stale-ack](narrowed-sync-trusts-stale-ack.md): `sync --follow south` said "In sync" to a hub that had lost the only other copy of a write in the north
@@ -459,6 +462,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars
+- [pragma-ignores-trailing-text](pragma-ignores-trailing-text.md): a statement after a pragma with no semicolon was dropped †
 - [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
@@ -470,6 +474,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [recall-flag-spoils-old-logs](recall-flag-spoils-old-logs.md): the log of a build in between was taken for damaged, where it should have been refused
+- [receipt-splits-same-version](receipt-splits-same-version.md): two builds of one version linked, and parted at the first write with a request id †
 - [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row
 - [recreated-policy-cancels-offline-work](recreated-policy-cancels-offline-work.md): a transaction that dropped a policy and created it again cancelled writes that both allowed †
 - [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again
@@ -506,8 +511,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md): an inviter that knew itself for a copy let a second device in by a used ticket †
 - [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first †
+- [restored-retry-precedes-its-write](restored-retry-precedes-its-write.md): a restored device answered a retry before the write showed †
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
+- [resumed-stream-forgets-revived-winner](resumed-stream-forgets-revived-winner.md): a stream that was resumed after a revival named a second winner †
 - [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing
 - [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
@@ -547,6 +554,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [short-runs-never-raise-quota](short-runs-never-raise-quota.md): a replica that never ran for two minutes could refuse a valid operation for good
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder
+- [slow-export-replaces-newer-backup](slow-export-replaces-newer-backup.md): a slow export replaced a later one, and kept no copy †
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link
 - [slow-link-taken-for-silent](slow-link-taken-for-silent.md): a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it
 - [slow-live-queries-spin](slow-live-queries-spin.md): of many live queries that were too slow, some ran again without end
