@@ -14,6 +14,6 @@ With 6,000 groups on real processes, the revocation then took 0.9 s, and a write
 
 **Test.** `TestEachRevocationOfAPlanCostsTheSameHoweverManyGroupsItHas` in internal/core/ledger/writeall_test.go counts the bytes allocated, and fails if each revocation is staged alone. `TestWriteAllSignsWhatWriteWould` holds that the operations are the same.
 
-**Cost.** The plan is still signed under the lock, in time that grows with the groups. If the key's cancelled work is the head of each group, `dropUnwanted` goes back through the log once for each, on every replica. That took 1.1 s more with 6,000.
+**Cost.** The plan is still signed under the lock, in time that grows with the groups. If the key's cancelled work is the head of each group, every replica goes back from each head to its parents there: see [cancelled-heads-scan-log](cancelled-heads-scan-log.md).
 
 **Attempts to break it.** None yet.

@@ -256,28 +256,33 @@ type drop struct {
 	doubtful  map[Pos]bool // those not passed yet that may have none
 }
 
+// sweep stops as soon as nothing is in doubt, since the search for the partition's next operation may read the whole log.
 func (d *drop) sweep(from Pos) {
 	for p, record := range d.l.source.backward(from, d.partition) {
+		if !d.leftover.Has(p) {
+			d.pass(p, &record)
+		}
 		if len(d.doubtful) == 0 {
 			return
 		}
-		if d.leftover.Has(p) {
-			continue
-		}
-		childless := d.doubtful[p]
-		delete(d.doubtful, p)
-		if childless && !d.wanted(p) {
-			d.remove(p, &record)
-			continue
-		}
-		if childless {
-			d.makeHead(p)
-		}
-		for _, parent := range record.Parents {
-			if !d.hasChild.has(parent) {
-				d.hasChild.set(parent)
-				delete(d.doubtful, parent)
-			}
+	}
+}
+
+// pass takes in an operation that was in the history.
+func (d *drop) pass(p Pos, record *oplog.Record) {
+	childless := d.doubtful[p]
+	delete(d.doubtful, p)
+	if childless && !d.wanted(p) {
+		d.remove(p, record)
+		return
+	}
+	if childless {
+		d.makeHead(p)
+	}
+	for _, parent := range record.Parents {
+		if !d.hasChild.has(parent) {
+			d.hasChild.set(parent)
+			delete(d.doubtful, parent)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A thief gives another key a grant in each of many groups, so that key's revocation is an operation in each.
@@ -64,5 +66,45 @@ func TestWriteAllSignsWhatWriteWould(t *testing.T) {
 		if together.Log().ID(p) != apart.Log().ID(want) {
 			t.Fatalf("revocation %d of %d differs", i, len(bodies))
 		}
+	}
+}
+
+// A folderMeter counts what is read of every file, the log's indexes included.
+type folderMeter struct{ meter }
+
+func (m *folderMeter) Open(name string) (disk.File, error) {
+	f, err := m.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return meteredFile{f, &m.meter}, nil
+}
+
+// After a long history, a thief writes once in each of some new groups, and is revoked.
+func TestCancellingAGroupsHeadReadsNothingFromBeforeTheGroup(t *testing.T) {
+	bytesRead := func(groups int) int64 {
+		g := newPartitioned()
+		thief := g.enrol(g.founder, "thief", "lead", "*")
+		for range 10_000 {
+			g.add(g.founder.Next(op.Merge{}))
+		}
+		for i := range groups {
+			g.add(in(fmt.Sprint("group", i), thief).Next(op.Merge{}))
+		}
+		_, fs := coldLedger(t, g.replica(t))
+		m := &folderMeter{meter{FS: fs.Crash(nil)}}
+		log := must(oplog.Open(m, oplog.Options{Inline: true, RecentOps: 16, RecentBytes: 1, CachedEntries: 1}))
+		defer log.Close()
+		l := must(ledger.Open(log, op.ID{}))
+		m.bytes = 0
+		must(l.Write(g.founder.Signer, 0, op.Revocation{Grants: thief.Uses}))
+		must(l.Commit(0))
+		if cancelled := l.View().Leftover.Len(); cancelled != groups {
+			t.Fatalf("%d of the thief's %d operations are leftovers", cancelled, groups)
+		}
+		return m.bytes
+	}
+	if few, many := bytesRead(1), bytesRead(50); many > 2*few {
+		t.Errorf("the revocation reads %d bytes with one group, and %d with 50", few, many)
 	}
 }
