@@ -14,4 +14,4 @@
 
 **Cost.** The comment shows in the text.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A search of 3,000 random histories found that a third concurrent column with the joined name could make a sound text fail its check. That is mended, and `TestAJoinByNameOutlivesAThirdColumnWithThatName` in internal/store/sandbox holds it.

@@ -237,10 +237,15 @@ func (l columnList) of(t *Table, present *Catalog) string {
 	var results []string
 	unused := slices.Clone(l.aliases)
 	for _, col := range t.listed() {
-		if i := slices.IndexFunc(unused, func(a alias) bool { return sameName(a.column, col.Name) }); i >= 0 {
+		presentName := present.nameOf(referent{object: t.ID, column: col.ID})
+		switch i := slices.IndexFunc(unused, func(a alias) bool { return sameName(a.column, col.Name) }); {
+		case i >= 0:
 			results = append(results, unused[i].String())
 			unused = slices.Delete(unused, i, i+1)
-		} else if !l.gives(present.nameOf(referent{object: t.ID, column: col.ID})) {
+		case l.gives(presentName):
+		case l.gives(col.Name): // It was left out for the author, and has gained a suffix since.
+			results = append(results, alias{col.Name, presentName}.String())
+		default:
 			results = append(results, quote(col.Name, `"`))
 		}
 	}

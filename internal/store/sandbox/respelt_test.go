@@ -43,6 +43,28 @@ func TestAnUnrelatedSchemaChangeRepeatsNoTrial(t *testing.T) {
 	}
 }
 
+// Three authors add one column. The last change has seen the view respelt for two of them.
+func TestAJoinByNameOutlivesAThirdColumnWithThatName(t *testing.T) {
+	extend := func(past *schema.Catalog, id byte, depth uint32, text string, others ...*schema.Catalog) *schema.Catalog {
+		for _, other := range others {
+			past = schema.Merge(append(past.Versions(), other.Versions()...))
+		}
+		v, err := schema.Compile(past, op.ID{id}, depth, text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return schema.Merge(append(past.Versions(), v))
+	}
+	const add = "ALTER TABLE t ADD m;"
+	base := extend(schema.Merge(nil), 1, 0, "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE log (m)")
+	first, second := extend(base, 2, 1, add), extend(base, 3, 1, add)
+	third := extend(base, 4, 1, add+"CREATE VIEW v AS SELECT m FROM t JOIN log USING (m)")
+	met := extend(third, 5, 2, "CREATE TABLE other (n)", second)
+	if misspelt, err := findMisspelt(schema.Merge(append(met.Versions(), first.Versions()...))); err != nil || len(misspelt) > 0 {
+		t.Errorf("%d views are misspelt, and the error is %v", len(misspelt), err)
+	}
+}
+
 // A device refuses to draft these, but they are valid.
 func TestATextThatAMigrationsRenameHasMissedIsMisspelt(t *testing.T) {
 	for text, migration := range map[string]string{
