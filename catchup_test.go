@@ -514,3 +514,42 @@ func TestASyncIsNotDoneWhileOwnWritesAreCutFromTheLog(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
+
+func TestADeviceThatIsRestoredFromAnExportOlderThanItsFirstWriteWaitsForAPeer(t *testing.T) {
+	c, dir := newHub(t, clerksNotes), t.TempDir()
+	phone := c.open(dir, tidewatch.Options{})
+	must(phone.Join(t.Context(), must(c.hub.Invite(t.Context(), tidewatch.Invitation{Role: "clerk", Scope: "*"}))))
+	wantAnswer(t, phone)
+	var backup bytes.Buffer
+	must(0, phone.Export(t.Context(), &backup, tidewatch.Holdings{}))
+	await(t, c.hub, must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'own')`)))
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+
+	restored := keyOnly(t, dir)
+	must(0, os.WriteFile(filepath.Join(restored, "joined.json"), must(os.ReadFile(filepath.Join(dir, "joined.json"))), 0o600))
+	phone = c.open(restored, tidewatch.Options{Offline: true})
+	must(phone.Import(t.Context(), &backup, 0, nil))
+	must(0, phone.Close())
+	phone = c.open(restored, tidewatch.Options{})
+	wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+}
+
+// Commands without serve warn before they write in a folder that is partly restored.
+func TestAFounderThatIsRestoredFromAnExportIsPartlyRestoredUnlessItWasAlone(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	for id, hasFellow := range []bool{false, true} {
+		must(c.hub.Exec(t.Context(), `INSERT INTO notes VALUES (?, 'own')`, id))
+		if hasFellow {
+			c.newClerk("*")
+		}
+		var backup bytes.Buffer
+		must(0, c.hub.Export(t.Context(), &backup, tidewatch.Holdings{}))
+		dir := keyOnly(t, c.dir)
+		founder := c.open(dir, tidewatch.Options{Offline: true})
+		must(founder.Import(t.Context(), &backup, 0, nil))
+		must(0, founder.Close())
+		if got := c.open(dir, tidewatch.Options{Offline: true}).IsPartlyRestored(); got != hasFellow {
+			t.Errorf("it has a fellow: %t, and is partly restored: %t", hasFellow, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -489,4 +490,21 @@ func TestADeviceThatHasLostItsGrantDropsWhatCameAfterItsRevocation(t *testing.T)
 	awaitOp(t, phone, revocation)
 	phone = c.onlyNorth(phone, dir, c.hub)
 	eventually(t, "south is dropped", func() bool { return phone.DropGroup(t.Context(), "south") == nil })
+}
+
+func TestADropOutlastsTheLossOfTheListOfPeers(t *testing.T) {
+	c := newCounty(t)
+	sam := must(tidewatch.DeviceKey(t.TempDir()))
+	c.grant(sam, "coordinator", "south")
+	laptop, dir := c.enrol("lead", "*")
+	await(t, c.hub, must(addTask(t, laptop, "south", "evacuate")))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, errors.Join(laptop.Close(), os.Remove(filepath.Join(dir, "peers.json"))))
+
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	wantCode(t, tidewatch.ErrCatchingUp, second(addTask(t, laptop, "south", "return")))
+	wantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
+	link(laptop, c.hub)
+	eventually(t, "it can write", func() bool { return second(addTask(t, laptop, "south", "return")) == nil })
 }

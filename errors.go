@@ -99,6 +99,7 @@ var codes = []struct {
 	{invite.ErrUsed, ErrTicketUsed},
 	{invite.ErrVoid, ErrTicketVoid},
 	{invite.ErrExpired, ErrTicketExpired},
+	{invite.ErrOtherBuild, ErrBadRequest},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrRevoked, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},

@@ -20,7 +20,7 @@ const bulkNotes, bulkNoteBytes = 200, 4000
 func newHub(t *testing.T, schema string) *county {
 	dir := t.TempDir()
 	t.Parallel()
-	c := &county{t: t, id: must(tidewatch.Init(dir, schema))}
+	c := &county{t: t, dir: dir, id: must(tidewatch.Init(dir, schema))}
 	c.hub = c.open(dir, tidewatch.Options{})
 	return c
 }
@@ -347,4 +347,49 @@ func TestTwoHalfFilledDisksCompleteEachOther(t *testing.T) {
 		wantAnswer(t, db)
 		wantRows(t, `[["north" 200] ["south" 200]]`, tasksOf(t, db))
 	}
+}
+
+// A clerk of the south is made a hub. That grant is in the root, and descends from nothing in the north.
+func TestASecondJoinEndsOnlyWithAllThatTheInviterHas(t *testing.T) {
+	for name, follow := range map[string][]string{"the inviter follows the north": nil, "it has left the north": {"south"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newHub(t, clerksTasks)
+			c.newClerk("north")
+			c.addNorthernBulk()
+			phone, _ := c.enrol("clerk", "south")
+			if follow != nil {
+				must(0, c.hub.Close())
+				c.hub = c.open(c.dir, tidewatch.Options{Follow: follow, Peers: must(phone.Status()).Addrs})
+				wantAnswer(t, c.hub)
+			}
+			ticket := must(c.hub.Invite(t.Context(), tidewatch.Invitation{Role: "clerk", Scope: "*"}))
+			grant := must(phone.Join(t.Context(), ticket)).Op
+			for deadline := time.Now().Add(convergence); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+				if o, err := phone.Op(t.Context(), grant); err == nil && o.Status != tidewatch.Waiting {
+					wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
+					return
+				}
+			}
+			t.Fatal("the join does not end")
+		})
+	}
+}
+
+// The laptop becomes a hub by a file that has the root alone.
+func TestAGroupThatWasGainedCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("volunteer", "north")
+	other, _ := c.enrol("coordinator", "north")
+	must(0, laptop.Pause())
+	sam := must(tidewatch.DeviceKey(t.TempDir()))
+	c.grant(sam, "coordinator", "south")
+	await(t, other, must(c.hub.Grant(t.Context(), tidewatch.Grant{Key: laptop.Key(), Role: "lead", Scope: "*"})))
+	carry(t, other, laptop)
+	wantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
+	must(0, laptop.Close())
+
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	wantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
+	link(laptop, c.hub)
+	eventually(t, "it can revoke", func() bool { return second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})) == nil })
 }

@@ -19,6 +19,7 @@ import (
 
 // A county is a database with the groups north and south, each with a task, and its founder's replica.
 type county struct {
+	dir string // the hub's, if newHub made it
 	t   *testing.T
 	id  tidewatch.ID
 	hub *tidewatch.DB

@@ -148,6 +148,19 @@ func (n *Node) reviewDropped(now time.Time) {
 	}
 }
 
+// recallSetAside makes up for a lost record of the dropped groups, from the writes that the drops have set aside.
+func (n *Node) recallSetAside(saved *savedPeers) {
+	lengths, err := replica.SetAsideChains(n.folder, n.key)
+	if err != nil {
+		n.logger.Warn("cannot read what a drop has set aside", "error", err)
+	}
+	maps.DeleteFunc(lengths, func(group string, length uint32) bool {
+		chain, found := n.history.AuthorIn(n.key, group)
+		return found && n.history.Top(chain) >= length
+	})
+	saved.Dropped, saved.OwnDropped = slices.Sorted(maps.Keys(lengths)), lengths
+}
+
 // awaitOwnDropped keeps the device from forking its key in a group that it has dropped, unless its owner has said to go on.
 func (n *Node) awaitOwnDropped() {
 	if !n.config.AcceptOldDisk {

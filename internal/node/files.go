@@ -193,12 +193,14 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 }
 
 // noteRestore takes in the device's own operations that a file is about to bring. If the log lacks one, the
-// folder is being restored from a backup, which may be old. A log that was cut has its own account of what it lacks.
+// folder is being restored from a backup, which may be old. So is an empty one of a device that has joined before,
+// whose backup may be older than its first write. A log that was cut has its own account of what it lacks.
 func (n *Node) noteRestore(own []op.ID) error {
 	n.mu.Lock()
 	w := &n.peers
 	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
-	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && slices.ContainsFunc(own, isLacking)
+	hasLostAll := n.history.Len() == 0 && len(n.config.enrolments) > 0
+	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && (hasLostAll || slices.ContainsFunc(own, isLacking))
 	if isNews {
 		w.restored, w.vouched = true, nil
 		n.readiness.update(func(s *readyState) { s.copied = s.copied || w.knewPeers && !s.waited })

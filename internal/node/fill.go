@@ -99,14 +99,15 @@ func (n *Node) recallFill(saved savedPeers) {
 	n.peers.fill = fillWatch{fill: f, saved: f}
 }
 
-// noteImportedFill has a folder that an import has founded count as whole in the groups that the file has brought.
+// noteImportedFill has a folder that an import has founded count as whole in the groups that it follows.
+// A file does not say which groups it covers, and one of which it has nothing may well be empty.
 func (n *Node) noteImportedFill() {
-	if !n.following.Load().Partitioned {
-		return
+	switch following := n.following.Load(); {
+	case following.All:
+		n.setFill(fill{Whole: wire.Everything})
+	case following.Partitioned:
+		n.setFill(n.peers.fill.completed(following.groups))
 	}
-	l := n.replica.Ledger
-	held := slices.DeleteFunc(l.Groups(), func(group string) bool { return !l.Log().Holds(group) })
-	n.setFill(n.peers.fill.completed(held))
 }
 
 // reviewFill takes in what the peers have done for the fill. The gate remembers those whose
@@ -125,7 +126,13 @@ func (n *Node) reviewFill(peers []engine.PeerStatus) {
 			sources = append(sources, wait.source)
 		}
 	}
-	n.setFill(w.fill.after(sources, following.groups))
+	next := w.fill.after(sources, following.groups)
+	// A hub that has had every group there is will see the later ones from their beginning.
+	isUnfilled := func(group string) bool { return !next.Whole.Has(group) }
+	if following.All && n.synced() && !slices.ContainsFunc(following.groups, isUnfilled) {
+		next = fill{Whole: wire.Everything}
+	}
+	n.setFill(next)
 }
 
 func (n *Node) setFill(next fill) {

@@ -38,6 +38,8 @@ type groupWatch struct {
 
 	everSynced map[string]bool // the groups that have been synced at some time in this run
 
+	heeded []string // the groups that the replica was last told are unfetched
+
 	stranded []string // the groups in which salvaged operations wait for a parent
 }
 
@@ -62,6 +64,7 @@ func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) {
 	next.unsynced = slices.DeleteFunc(slices.Clone(next.groups), was.isSynced)
 	n.following.Store(next)
 	n.noteLeftOut()
+	n.heedUnfetched()
 	n.peers.changed = true
 	if n.peers.gate != nil && !slices.Equal(next.groups, was.groups) {
 		// The peers that were asked may not have the new group. The next review decides afresh.
@@ -152,17 +155,35 @@ func (n *Node) reviewUnfetched() {
 		maps.DeleteFunc(w.droppedAt, func(group string, _ []op.ID) bool { return !slices.Contains(w.unfetched, group) })
 		w.unsaid = true
 	}
+	n.heedUnfetched()
 }
 
-// setUnfetched replaces that list, and has the replica heed it unless its owner has said to go on.
+// setUnfetched replaces that list, and has the replica heed it.
 func (n *Node) setUnfetched(groups []string) (changed bool) {
 	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
 	changed = !slices.Equal(groups, n.peers.unfetched)
 	n.peers.unfetched = groups
-	if !n.config.AcceptOldDisk {
+	n.heedUnfetched()
+	return changed
+}
+
+// heedUnfetched has the replica heed that list, and with it the followed groups that it has never fetched, as after a
+// wider grant. It does not if its owner has said to go on.
+func (n *Node) heedUnfetched() {
+	if n.config.AcceptOldDisk {
+		return
+	}
+	groups := slices.Clone(n.peers.unfetched)
+	for _, group := range n.following.Load().groups {
+		hasHad := n.peers.fill.saved.Whole.Has(group) || n.groups.everSynced[group]
+		if !hasHad && (!n.replica.Ledger.Log().Holds(group) || n.isPart(group)) {
+			groups = append(groups, group)
+		}
+	}
+	if !slices.Equal(groups, n.groups.heeded) {
+		n.groups.heeded = groups
 		n.replica.SetUnfetched(groups)
 	}
-	return changed
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached

@@ -324,7 +324,7 @@ func (n *Node) noteJoin(t invite.Ticket, e invite.Enrolment) error {
 	}
 	n.mu.Lock()
 	n.accept(j.Enrolments[len(j.Enrolments)-1])
-	n.peers.joinedBy = e.Op
+	n.beginJoin(e.Op, e.Scope, t.Inviter)
 	n.mu.Unlock()
 	for _, text := range t.Addrs {
 		if addr, err := transport.ParsePeer(text); err == nil {

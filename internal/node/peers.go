@@ -68,6 +68,8 @@ type peerWatch struct {
 	saving  chan struct{}    // wakes rememberPeers
 
 	knewPeers bool // when it started
+	// hasFellows is set if it started as a restored folder whose log shows other members.
+	hasFellows bool
 	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
 	restored bool
 	// vouched is the groups in which it has caught up while it was restored or filling, in runs that followed only those.
@@ -77,8 +79,7 @@ type peerWatch struct {
 	filling, wasEmpty, isFilling bool
 	// fill has how far the first download of each group has come. It outlasts the filling.
 	fill fillWatch
-	// joinedBy is the operation that made the grant which a ticket has given in this run, or zero.
-	joinedBy op.ID
+	join join
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
@@ -136,6 +137,10 @@ func (n *Node) watchPeers(damaged bool) {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
+	isLost := err != nil && n.following.Load().Partitioned
+	if isLost {
+		n.recallSetAside(&saved)
+	}
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
 	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0 && !damaged
 	isCopy := n.recallRestore(saved)
@@ -172,8 +177,9 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.droppedAt = map[string][]op.ID{}
 	maps.Copy(n.peers.droppedAt, saved.DroppedAt)
 	n.noteLeftOut()
-	if isUnread {
+	if isLost {
 		n.noteUnheld()
+		n.peers.unsaid = true // A new database has no such file yet, and must have one before it has groups.
 	}
 	n.peers.lastWrite = saved.LastWrite
 	n.replica.Ledger.RecallLastWrite(saved.LastWrite)
@@ -245,7 +251,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	n.noteRegained()
 	w, was := &n.peers, n.readiness.get()
 	w.changed = n.engine.TakeNews() || w.changed
-	if due := w.reviewed.Add(time.Second); w.gate == nil && n.synced() && !w.changed && now.Before(due) {
+	if due := w.reviewed.Add(time.Second); w.gate == nil && n.synced() && !w.changed && !w.join.isFetching && now.Before(due) {
 		return due
 	}
 	peers := n.linkedPeers()
@@ -273,6 +279,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w.changed = w.changed || !groupsShown
 	n.reviewDropped(now)
 	n.reviewUnfetched()
+	again = earlier(again, n.reviewJoin(now, peers, shown))
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		return now
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -21,14 +22,10 @@ func (w *peerWatch) hasVouched(groups []string) bool {
 	return !slices.ContainsFunc(groups, func(group string) bool { return !slices.Contains(w.vouched, group) })
 }
 
-// isJoiningBy reports whether an operation is the grant of a join that has yet to bring all that the inviter had.
-// Callers take its being visible for the end of the join. But a repeated join gets its old grant, and a grant
-// in the root descends from nothing in the groups.
-func (w *peerWatch) isJoiningBy(id op.ID) bool { return id == w.joinedBy && w.isFilling && w.filling }
-
 // recallRestore takes in what the last run knew, and reports whether this one must wait as a copy.
 func (n *Node) recallRestore(saved savedPeers) (isCopy bool) {
 	w, only := &n.peers, n.replica.Ledger.Narrowed()
+	w.hasFellows = saved.Restored && n.hasFellows()
 	if n.config.Copied {
 		w.restored, w.isFilling = saved.Restored || len(only) > 0, w.filling
 		return true
@@ -166,6 +163,18 @@ func (n *Node) IsPartlyRestored() bool {
 	defer n.mu.Unlock()
 	w := &n.peers
 	hasProof := w.gate != nil && len(w.gate.proofs) > 0
-	mayLackOwn := w.filling || w.restored && (w.knewPeers || w.wasEmpty) || len(w.vouched) > 0 || hasProof
+	mayLackOwn := w.filling || w.restored && (w.knewPeers || w.wasEmpty || w.hasFellows) || len(w.vouched) > 0 || hasProof
 	return mayLackOwn && !n.isRevoked(n.key)
+}
+
+// hasFellows reports whether the log shows that the database has had a member other than this device.
+func (n *Node) hasFellows() bool {
+	if n.history.Logged() == 0 {
+		return false
+	}
+	l := n.replica.Ledger
+	founders, _ := l.Founders()
+	isOther := func(k op.Key) bool { return k != n.key }
+	isToOther := func(g ledger.Grant) bool { return isOther(g.Key) }
+	return slices.ContainsFunc(founders, isOther) || slices.ContainsFunc(l.GrantsBy(n.key), isToOther)
 }

@@ -10,6 +10,8 @@
 
 **Why no fix is possible.** Take two runs that start from the same copy, with the same members linked. In the first, the original went on to write, and only one peer got that, which is now away. In the second, the original wrote nothing more, and that peer has gone for good. The copy sees the same in both. In the first it must wait for as long as that peer is away. In the second it must not wait for ever, or any one member could stop every restore by leaving. Any time limit fails the first. And if that peer was first met after the copy was made, the copy has no trace of it, so it could never answer at all.
 
+A later review looked for a stricter rule, and built none. To wait for every peer that has acknowledged something would pass the test below, but that is the wait without end of [two-restored-wait-for-ever](two-restored-wait-for-ever.md), whose story differs only in what the absent member holds.
+
 **Test.** `TestBugACopyAnswersWithoutAWriteThatOnlyAnAbsentPeerHas` in bug_absent_peer_outweighed_test.go is expected to fail, with "the copy answers without its own acknowledged write".
 
 **Cost.** None.

@@ -17,6 +17,7 @@ A group that is neither has no known source. Its members make do with each other
 
 **Cost.** Protocol: three fields in `Standing`. Folder: one in `peers.json`, without which a folder that is not being filled counts as whole.
 Availability: a new device whose only carrier holds a part of its group now waits for a whole one, or for `--accept-old-disk` on either. A member who lies can cause that where no honest one has the group whole.
+A folder that began with an import counts as whole in its groups, even if the file left one out.
 A device that has nothing of a group is still synced with a peer that has nothing either, as with any device that has been offline.
 
 **Attempts to break it.** None yet.

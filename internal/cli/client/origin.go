@@ -3,9 +3,8 @@ package client
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
+	"encoding/hex"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,7 +35,7 @@ func origin(dir string) string {
 func IsCopy(dir string) bool {
 	marked, _ := os.ReadFile(filepath.Join(dir, originFile))
 	present := origin(dir)
-	return len(marked) > 0 && present != "" && string(marked) != present
+	return strings.TrimSpace(string(marked)) != "" && present != "" && string(marked) != present
 }
 
 // NoteRestore has a folder count as a copy if its log has been put back since it was last marked. A restore that
@@ -56,21 +55,37 @@ func NoteRestore(dir string) {
 	}
 }
 
-// MarkOrigin notes that a folder is in use here. If it fails part of the way, the folder is
+// MarkOrigin notes that a folder is in use here. If it is cut off part of the way, the folder is
 // left unmarked, and so is not taken for a copy.
 func MarkOrigin(dir string) {
 	folder, err := disk.Dir(dir)
 	if err != nil {
 		return
 	}
-	if err := os.Remove(filepath.Join(dir, originFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The mark is blanked and not removed, so that it keeps its room on a full disk.
+	if rewrite(folder, originFile, strings.Repeat(" ", hex.EncodedLen(sha256.Size))+"\n") != nil {
 		return
 	}
 	// A backup must have the file, or its restore would leave a later one alone.
 	if _, err := os.Stat(filepath.Join(dir, pulseFile)); err != nil || isPulseRewritten(dir) {
 		Pulse(dir)
 	}
-	if disk.WriteFile(folder, stampFile, []byte(rand.Text())) == nil {
-		disk.WriteFile(folder, originFile, []byte(origin(dir)))
+	_ = rewrite(folder, stampFile, rand.Text()) // The old stamp is better than no mark.
+	_ = rewrite(folder, originFile, origin(dir))
+}
+
+// rewrite replaces a small file. If that fails, as on a full disk, it overwrites the file in place, which takes no more room.
+func rewrite(folder disk.FS, name, contents string) error {
+	if disk.WriteFile(folder, name, []byte(contents)) == nil {
+		return nil
 	}
+	file, err := folder.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt([]byte(contents), 0); err != nil {
+		return err
+	}
+	return file.Sync()
 }

@@ -302,3 +302,14 @@ func TestACutJoinGoesOnAfterItsTicketHasExpiredOnlyIfItWasGranted(t *testing.T) 
 		}
 	}
 }
+
+func TestAnEnrolmentByAnotherBuildSaysWhichToUpgrade(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"enrolment": {}}`:               "upgrade the inviter",
+		`{"enrolment": {}, "wire": 1000}`: "upgrade this device",
+	} {
+		if _, err := sample.ReadReply(noon, []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives the error %v", text, err)
+		}
+	}
+}

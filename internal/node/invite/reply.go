@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // Why an inviter cannot honour a good ticket.
@@ -17,10 +19,15 @@ var (
 		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
 )
 
+// ErrOtherBuild means that the inviter has made the grant, and that the database cannot be fetched from it.
+var ErrOtherBuild = errors.New("the inviter runs a build with which this one cannot sync")
+
 // A request is the secret's bytes followed by the name that the device asks for, and a reply is this as JSON.
 type reply struct {
 	Enrolment *Enrolment `json:"enrolment,omitempty"`
 	Refusal   string     `json:"refusal,omitempty"`
+	// Wire is the version of the sync protocol that the inviter speaks. It comes only with an enrolment.
+	Wire uint64 `json:"wire,omitempty"`
 }
 
 // Anyone may ask, so a refusal is one of these words and gives nothing else away.
@@ -28,7 +35,7 @@ var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "void": ErrV
 
 // Reply is the inviter's answer, given what Redeem returned.
 func Reply(e Enrolment, err error) []byte {
-	r := reply{Enrolment: &e}
+	r := reply{Enrolment: &e, Wire: wire.Version}
 	if err != nil {
 		r = reply{Refusal: "unavailable"}
 	}
@@ -48,6 +55,10 @@ func (t Ticket) ReadReply(now time.Time, text []byte) (Enrolment, error) {
 		return Enrolment{}, fmt.Errorf("reading the inviter's reply: %w", err)
 	}
 	switch err := refusals[r.Refusal]; {
+	case r.Enrolment != nil && r.Wire < wire.Version:
+		return Enrolment{}, fmt.Errorf("%w, since it is older; upgrade the inviter, and join again from this same folder", ErrOtherBuild)
+	case r.Enrolment != nil && r.Wire > wire.Version:
+		return Enrolment{}, fmt.Errorf("%w, since it is newer; upgrade this device, and join again from this same folder", ErrOtherBuild)
 	case r.Enrolment != nil:
 		return *r.Enrolment, nil
 	case err == ErrExpired, err == ErrWrong && now.After(t.Expires): // it may have been forgotten

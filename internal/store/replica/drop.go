@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"path"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -45,6 +47,39 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 // droppedFormat names an export file of what setAside has kept, by a hash of all its operations.
 // So a later drop replaces it only with the same.
 const droppedFormat = "dropped.%s.ops"
+
+// SetAsideChains gives, by group, how long a key's chain is in the files that drops have set aside.
+// If some cannot be read to their ends, it also returns what the rest show.
+func SetAsideChains(folder disk.FS, own op.Key) (lengths map[string]uint32, err error) {
+	lengths = map[string]uint32{}
+	names, err := folder.List()
+	for _, name := range names {
+		if isSetAside, _ := path.Match(fmt.Sprintf(droppedFormat, "*"), name); isSetAside {
+			err = errors.Join(err, measureChains(folder, name, own, lengths))
+		}
+	}
+	return lengths, err
+}
+
+func measureChains(folder disk.FS, name string, own op.Key, lengths map[string]uint32) error {
+	file, err := folder.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	ops := opfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
+	for {
+		o, err := ops.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if o.Author == own {
+			lengths[o.Partition] = max(lengths[o.Partition], o.Seq)
+		}
+	}
+}
 
 // setAside writes to an export file those operations of a group of which this may be the only copy. The
 // peer who confirmed that it has the device's own may have lied, and none was asked about leftovers.
