@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -482,4 +483,23 @@ func TestAnEmptyListOfOperationsToKeepIsNotTheDefaultCut(t *testing.T) {
 	phone, _ := c.enrol("volunteer", "north")
 	_, err := c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepThrough: []tidewatch.ID{}})
 	wantCode(t, tidewatch.ErrBadRequest, err)
+}
+
+func TestATimeFromBeforeTheFolderWasFilledWarns(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("coordinator", "south")
+	write := *must(addTask(t, phone, "south", "honest")).Op
+	carry(t, phone, c.hub)
+	must(c.hub.Op(t.Context(), write))
+	time.Sleep(5 * time.Millisecond)
+	revocation := tidewatch.Revocation{Key: phone.Key(), Since: time.Now()}
+	time.Sleep(5 * time.Millisecond)
+	newcomer, _ := c.enrol("lead", "*")
+	carry(t, c.hub, newcomer)
+	for db, warns := range map[*tidewatch.DB]bool{c.hub: false, newcomer: true} {
+		effect := must(db.DryRun(t.Context(), tidewatch.Action{Revoke: &revocation}))
+		if strings.Contains(effect.Warning, "first filled") != warns {
+			t.Errorf("it cancels %d operations, and its warning is %q", effect.Cancelled, effect.Warning)
+		}
+	}
 }

@@ -148,7 +148,7 @@ func interruptible(f func(ctx context.Context, args []string) error) runFunc {
 		context.AfterFunc(ctx, stop)
 		err := f(ctx, args)
 		if err != nil && ctx.Err() != nil && !errors.Is(err, errPartlySaved) {
-			return errors.New("interrupted")
+			return &tidewatch.Error{Code: tidewatch.ErrInternal, Message: "interrupted"} // Any other code would say that nothing was saved.
 		}
 		return err
 	}

@@ -83,7 +83,8 @@ func holdingsCommand(g *globals) *cobra.Command {
 
 func exportCommand(g *globals) *cobra.Command {
 	var holdingsFile, sqliteFile string
-	cmd := &cobra.Command{
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:   "export FILE | --sqlite FILE",
 		Short: "Write operations to a file, or the tables to a SQLite database",
 		Long: `Write every operation to a file, or with --except those that another device lacks, and
@@ -102,6 +103,9 @@ history, so it is no backup.`,
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
 			if sqliteFile != "" {
 				return g.exportSQLite(ctx, c, sqliteFile)
+			}
+			if holdingsFile == "" && cmd.Flags().Changed("except") { // As from an unset variable. It would mean every group.
+				return errors.New("--except names no file")
 			}
 			except, err := readHoldings(holdingsFile)
 			if err != nil {

@@ -99,8 +99,8 @@ type csvFlags struct {
 }
 
 // errPartlySaved is for an import that has ended without the replica's own account of what it saved.
-var errPartlySaved = errors.New("the import was cut off, and the file's first rows may be saved; " +
-	"they are saved in order, so look for the last of them in the table, and carry on after its line")
+var errPartlySaved = &tidewatch.Error{Code: tidewatch.ErrInternal, Message: "the import was cut off, and the file's first rows may be saved; " +
+	"they are saved in order, so look for the last of them in the table, and carry on after its line"}
 
 // shownProblems is how many bad lines are listed, without --json.
 const shownProblems = 20

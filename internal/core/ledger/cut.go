@@ -416,9 +416,14 @@ func (p *planner) receivedBy(chain oplog.Author, timeMs int64) []Pos {
 				"look at what this cancels, or name the last operation to keep")
 		}
 	}
-	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
+	isLater := func(at Pos) bool {
 		return at > l.view.Len || p.firstReceived.Of(l.log.ID(at), l.source.read(at).Received) > timeMs
-	})
+	}
+	if first := l.log.At(chain, 1); first != 0 && isLater(1) && isLater(first) && l.timeAt(first) <= timeMs {
+		p.warn("this folder was first filled after that time, as by a join or a restore, so all of key %s's work counts as later, even what says that it is earlier; "+
+			"name the last operation to keep, or revoke from a device that was there", p.target.Short())
+	}
+	return l.tipsBefore(l.log.Tips(chain), isLater)
 }
 
 // firstBranches is the last operations of the branches that lead to some tips. If those are too

@@ -1,0 +1,17 @@
+# empty-except-exports-all: `export --except ""` wrote every group
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, as a lead that a test then confirmed.
+
+**How it showed.** With an unset variable, a file that was meant for one device had all groups.
+
+**Cause.** An empty name was taken for no flag.
+
+**Fix.** It is refused.
+
+**Test.** The script output.txtar, in internal/cli.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
