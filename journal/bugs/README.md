@@ -338,6 +338,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
 - [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
+- [empty-except-exports-all](empty-except-exports-all.md): `export --except ""` wrote every group †
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
@@ -561,6 +562,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [shared-save-ends-row-for-good](shared-save-ends-row-for-good.md): a row that was entered again in the same save as a cascade lost its counts and children, even if the delete was cancelled
 - [short-runs-never-raise-quota](short-runs-never-raise-quota.md): a replica that never ran for two minutes could refuse a valid operation for good
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
+- [since-before-the-folder](since-before-the-folder.md): a cut by a time from before the folder was filled cancelled all of a key's work, and did not say why †
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder
 - [slow-export-replaces-newer-backup](slow-export-replaces-newer-backup.md): a slow export replaced a later one, and kept no copy †
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link
