@@ -315,7 +315,7 @@ func TestADeviceThatWasRevokedBeforeHearsOfItsNextRevocation(t *testing.T) {
 func TestTwoMembersOfManyGroupsTradeThemAll(t *testing.T) {
 	t.Run("on one link", func(t *testing.T) { tradeManyGroups(t, 64, 0) })
 	t.Run("after many that are not shared", func(t *testing.T) { tradeManyGroups(t, 4, 70) })
-	t.Run("more than one link has room for", func(t *testing.T) { tradeManyGroups(t, 270, 0) })
+	t.Run("hundreds", func(t *testing.T) { tradeManyGroups(t, 270, 0) })
 }
 
 // tradeManyGroups also gives each volunteer some groups of its own, whose names sort first.

@@ -16,4 +16,6 @@ which changes the handshake and was not built. The prototype was not kept.
 It was also reasoned that a knock could prove an operation from after the caller's neighbour was revoked. But the listener does not know who that neighbour is, and a member who has been away may hold nothing so late.
 That member differs from the former one only by its credentials, so this would narrow the bug and not close it. It was not built.
 
+No other choice of whom to evict can close it, by reasoning alone. Until its handshake ends, the member's call looks like each of the 2,000 that come meanwhile, and the lobby holds 128. So under any rule it finishes about one time in 16 at best, and a faster flood makes that as rare as it likes. A cure must change the handshake.
+
 **Test.** `TestBugAFormerMembersFloodKeepsAnUnknownMemberOut` in internal/transport is expected to fail, with "none of the member's handshakes was left to finish".

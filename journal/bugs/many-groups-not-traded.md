@@ -10,7 +10,7 @@
 It has further room, up to 256 operations and 2 MiB in all, only for credentials that let a member read another of the sender's own groups. If it must turn any away, it closes the link without blame once its log has the grants that it took, so the next link gets further.
 A stranger may still send 16, and make a link hold 64 operations and 1 MiB.
 
-**Test.** `TestTwoMembersOfManyGroupsTradeThemAll` in groups_rights_test.go has the reproduction's 64 groups, 4 among 70 that are not shared, and 270, which need a second link. Each fails without the fix with "it did not come about within 30s that two linked members converge".
+**Test.** `TestTwoMembersOfManyGroupsTradeThemAll` in groups_rights_test.go has the reproduction's 64 groups, 4 among 70 that are not shared, and 270, which then needed a second link ([now they do not](many-groups-slow-on-phones.md)). Each fails without the fix with "it did not come about within 30s that two linked members converge".
 `TestAStrangerMayShowOnlyAFewCredentials` and `TestCredentialsAreNotCheckedBeyondWhatAKeyMayWaste` in internal/sync/engine/access_test.go hold the bounds on checking. No test reaches the bound of 2 MiB, or fills the link with credentials.
 
 **Cost.** Protocol: the bound of 16 now counts only `Credentials` that are empty or precede the first `Start`. A member can make a link hold twice the bytes, and a member or a former one can have its whole allowance of waste spent on checking them.

@@ -179,7 +179,8 @@ var (
 	commonRoom = room{wire.MaxCredentials, limit.OpBytes}
 	// sharedRoom includes that. The rest of it is only for those that let a member read another of
 	// this device's groups. It has space for one whole message at least, so every link gets further.
-	sharedRoom = room{4 * wire.MaxCredentials, 2 * limit.OpBytes}
+	// It takes a grant in each of 600 groups at once, since to link again costs a phone many seconds.
+	sharedRoom = room{16 * wire.MaxCredentials, 2 * limit.OpBytes}
 )
 
 func (r room) holds(credentials []op.Verified) bool {

@@ -13,11 +13,18 @@ import (
 // Two volunteers of the same groups were enrolled by different coordinators, and are linked only to each other.
 // One large operation has made each coordinator's grants.
 func TestTwoMembersOfSixHundredGroupsConverge(t *testing.T) {
-	convergeInSixHundredGroups(t, simnet.FieldLine)
+	convergeInGroups(t, 600, simnet.FieldLine)
 }
 
-func convergeInSixHundredGroups(t *testing.T, line simnet.Line) {
-	const groups = 600
+func TestTwoMembersOfSixHundredGroupsConvergeOnPhonesLines(t *testing.T) {
+	convergeInGroups(t, 600, simnet.PhoneLine)
+}
+
+func TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge(t *testing.T) {
+	convergeInGroups(t, 1100, simnet.FieldLine)
+}
+
+func convergeInGroups(t *testing.T, groups int, line simnet.Line) {
 	w := newGroupWorld(1, simnet.FieldPath, line)
 	defer w.close()
 	w.costs = LaptopCosts
