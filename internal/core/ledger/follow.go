@@ -22,6 +22,9 @@ type follower struct {
 	dropped map[string]uint32
 	// unfetched is the groups that it has left out or dropped, and has not caught up with since.
 	unfetched []string
+	// granted is the scopes of the grants to its key, live or not, in the saved operations up to grantedUpTo.
+	granted     map[string]bool
+	grantedUpTo Pos
 }
 
 // SetFollower says whose ledger this is, and so which groups it takes. If only is not empty,
@@ -188,8 +191,8 @@ func (l *Ledger) Expect(credentials []op.Verified) {
 // peers send only what it may read, so this keeps out what a liar would fill its disk with.
 //
 // A grant that was made in a group comes with that group. So the device takes more than it
-// follows: any group while it knows of no grant of its own, a group that it has held before
-// or expects, and a grant to its key together with that grant's ancestors.
+// follows: any group while it knows of no grant of its own, a group that it holds and was once
+// granted, one that it expects, and a grant to its key together with that grant's ancestors.
 func (l *Ledger) Takes(o *op.Op) bool {
 	if l.follower == nil || o.Partition == schema.Root {
 		return true
@@ -197,7 +200,7 @@ func (l *Ledger) Takes(o *op.Op) bool {
 	if only := l.follower.only; len(only) > 0 {
 		return slices.Contains(only, o.Partition) || slices.Contains(l.follower.lingering, o.Partition)
 	}
-	if l.log.Holds(o.Partition) || l.follower.expected[o.Partition] {
+	if l.follower.expected[o.Partition] {
 		return true
 	}
 	grants, _ := o.Body.(op.Grants)
@@ -205,7 +208,36 @@ func (l *Ledger) Takes(o *op.Op) bool {
 		return true
 	}
 	a := l.Access(l.follower.key)
-	return a.isNewcomer() || a.All || slices.Contains(a.Groups, o.Partition)
+	if a.isNewcomer() || a.All || slices.Contains(a.Groups, o.Partition) {
+		return true
+	}
+	// What it holds of any other group came in a file, or before its first grant.
+	return l.log.Holds(o.Partition) && l.wasGranted(o.Partition)
+}
+
+// wasGranted reports whether the log has a grant to the device that covers a group, even one that is revoked or cancelled.
+func (l *Ledger) wasGranted(group string) bool {
+	f := l.follower
+	if _, hasWritten := l.log.AuthorIn(f.key, group); hasWritten {
+		return true
+	}
+	if f.granted == nil {
+		f.granted = map[string]bool{}
+	}
+	acts := l.log.ControlOps()
+	unread, _ := slices.BinarySearch(acts, f.grantedUpTo+1)
+	for _, p := range acts[unread:] {
+		if l.log.Entry(p).Kind != op.KindGrants {
+			continue
+		}
+		for _, g := range l.source.Act(p).Makes {
+			if g.Key == f.key {
+				f.granted[g.Scope] = true
+			}
+		}
+	}
+	f.grantedUpTo = l.view.Len
+	return f.granted[group] || f.granted[schema.EveryScope]
 }
 
 // checkFollowed refuses a write to a group whose history the device is not keeping up with.

@@ -596,3 +596,23 @@ func TestARevokerIsToldOfTheGroupsWhoseGrantsItCannotSee(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeldGroupIsTakenOnlyByADeviceThatWasGrantedIt(t *testing.T) {
+	g := newPartitioned()
+	stranger := g.enrol(g.founder, "stranger", "coordinator", "south")
+	mover := g.enrol(g.founder, "mover", "coordinator", "south")
+	coordinator := g.enrol(g.lead, "coordinator", "coordinator", "north")
+	_, moversGrant := in("north", coordinator).Enrol(mover.Signer, "volunteer", "north")
+	_, next := in("north", coordinator).Enrol(signer("next"), "volunteer", "north")
+	for device, takes := range map[*ledgertest.Author]bool{stranger: false, mover: true} {
+		r := g.replica(t)
+		r.SetFollower(device.Key(), nil)
+		r.Add(moversGrant)
+		plan := must(r.PlanRevocation(g.founder.Key(), coordinator.Key(), ledger.Keep{None: true}))
+		must(r.Write(g.founder.Signer, 1, plan.Revocations[0]))
+		must(r.Commit(1))
+		if r.Takes(next.Op()) != takes {
+			t.Errorf("whether the device takes more of the north is not %v", takes)
+		}
+	}
+}
