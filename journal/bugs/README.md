@@ -388,6 +388,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
+- [imported-group-lets-liar-in](imported-group-lets-liar-in.md): a device that had imported one operation of another group took that whole group from a liar †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [interrupted-csv-hides-saved-rows](interrupted-csv-hides-saved-rows.md): an interrupted CSV import did not say that it had saved rows
 - [invalid-date-keeps-thiefs-work](invalid-date-keeps-thiefs-work.md): an invalid `Date` was sent as null
