@@ -712,3 +712,15 @@ A tester who made none of these changes read their diffs, and ran the tests.
 | internal/node/write_test.go | `writeTogether` lets the save run SQL for a minute | Right: the old test counted on an order that nothing promises, since a write that is too slow for its save runs again after the others. As strict: no assertion changed, and the writes now always meet in one save, which is the case under test. Only tests set that time |
 | filling_test.go, bug_filling_test.go | Two tests lost their marks, and one got its mark back | All three bodies are unchanged, so the first two are as strict. **The third was weaker while it was marked.** The old test was right, and failed by [handed-group-never-fills](bugs/handed-group-never-fills.md). That has since been fixed, and the mark is gone |
 | groups_test.go | A default cut that would keep nothing of a group must get `forbidden`, and not `constraint` | The old test was not wrong: the code changed on purpose, as a recorded cost of [a fix](bugs/app-misreads-unfollowed-refusal.md). As strict, since it demands one exact code, and the same warning afterwards |
+
+## The new netting, the sources of moved rows, and a migration's rename
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/store/sandbox/scratch_test.go | Four lines of `TestChanges` expect what separate transactions would sign | Right: the old lines demanded a netting that a concurrent write could tell from separate transactions. As strict, since each still demands one exact list of changes |
+| intent_test.go | A trigger takes the row back, where a later `DELETE` did | The old test was not wrong: that `DELETE` is now saved, as a recorded cost of [a fix](bugs/netting-misses-two-cases.md). The assertion is the same, for the case that remains. This test no longer covers the old form |
+| check/story/story.go, netting_test.go | A story leaves `Open`, and four marked tests become ordinary | Stricter: their SQL and their answers are unchanged, and they must now pass |
+| internal/testing/ledgertest, internal/testing/model, internal/store/tables/random_test.go, internal/core/op/op_test.go, check/model, check/wire | Forged inserts get sources, and the models and the wire know the rule | The old models were right for the old rule. As strict, and wider: no random number is drawn, and no comparison changed. Two in three forged inserts now have a source, so fewer of them add up |
+| migration_test.go | A migration that renames a column in `UPDATE OF` must be refused, and the trigger must still fire | The old test was not wrong: the refusal is new, as a recorded cost of [a fix](bugs/migration-swaps-view-columns.md). As strict, since the guarded update must still fail |

@@ -14,4 +14,4 @@
 
 **Cost.** A transaction that moves a card off a board whose delete has arrived no longer saves that card. It is refused, as the documents say, and its retry finds no card.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried additions, renames, new tables, changes of key and an arriving `REPLACE`, which held. The fix caused one needless refusal: if a row pointed for a while at a parent that never existed, under a deferred key, any arrival can fail the commit.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a text fails until it is created again. So does a `NATURAL` join to which a concurrent change adds a common column.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 120 pairs of ordinary schema changes at once on two founders, and compared the build before the fix. No added or renamed column made a sound view or trigger fail.

@@ -14,4 +14,4 @@
 
 **Cost.** A text that reads a view which is concurrently replaced now fails, as docs/schema.md says, where it used to read the new one. A trigger that names a concurrently dropped column refuses every write of its kind, also if the name is in `UPDATE OF`. Making the dropped thing again no longer mends a text.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 120 pairs of ordinary schema changes at once on two founders, and compared the build before the fix. Five differed, all where a table was dropped and made again, and the text then fails. In one of those the text is older than both changes, and the other founder only renamed that table.

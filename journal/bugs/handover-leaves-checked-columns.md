@@ -14,4 +14,4 @@
 
 **Cost.** None. A row still stays, and is logged, if both columns are also parts of foreign keys or are pointed at.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tied two columns of the primary key, in a row with a counter. It was handed over with its count.

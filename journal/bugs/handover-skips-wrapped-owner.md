@@ -14,4 +14,4 @@
 
 **Cost.** None is known. A key that is only a part of a cell, as in `substr(id, 1, 64) = author()`, is still not rewritten.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester replaced a device under policies with `lower` and `CASE` over columns of the key. The rows were handed over.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a proposal must be submitted on a device that follows every group, or be forced.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester submitted a `CHECK` and a `UNIQUE` index on a device that follows one group. Both were warned of and refused, and a new column and a plain index were accepted.

@@ -19,4 +19,4 @@ In the third, it takes a removal for a cascade's only if the row has not been re
 
 **Cost.** See there.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester's random transactions, which include `REPLACE` before a cascade, found nothing: see [netting-misses-two-cases](netting-misses-two-cases.md).

@@ -14,4 +14,4 @@
 
 **Cost.** The later statement is refused if a write stands between them, or if they would mean something else as one text, as when a policy is replaced twice. A script without `BEGIN` still commits the drop by itself, and that cancels what it forbids.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester put renames, dropped columns, views, tables, roles and savepoints between the two statements, and changed two policies and two tables at once. The offline write lived each time.

@@ -16,4 +16,4 @@ and a delete or `REPLACE` in the root whose cascade could meet a key in a group 
 
 **Cost.** Those writes need a hub, even where no other group has such a row. On the flood schema with groups, only a hub can change a shelter's key.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester changed the key by an upsert and there and back, and deleted the row by a cascade in the root and by a `REPLACE` over a `UNIQUE` value. All were refused, and harmless writes to the root were not.

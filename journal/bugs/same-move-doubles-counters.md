@@ -17,4 +17,4 @@ To sign the moved counts as a recount would have needed no new field, but would 
 What the later device had added under the old key is lost, like any update under that key.
 The counts still add up where the two moves cannot be known for one: if the statement that changes the key also changes a counter, if the row goes by way of a third key, or if the devices hold different first inserts of it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced random changes of key on three devices. Replicas agreed in four orders of arrival, after a revocation and its withdrawal, and after a rebuild. But the later device is not told that its additions are lost, which this fix caused, and the counts still double if both devices correct both parents of a row. A row that is moved and then added to takes three of a transaction's 10,000 changes, where it took two.
