@@ -724,3 +724,13 @@ A tester who made none of these changes read their diffs.
 | check/story/story.go, netting_test.go | A story leaves `Open`, and four marked tests become ordinary | Stricter: their SQL and their answers are unchanged, and they must now pass |
 | internal/testing/ledgertest, internal/testing/model, internal/store/tables/random_test.go, internal/core/op/op_test.go, check/model, check/wire | Forged inserts get sources, and the models and the wire know the rule | The old models were right for the old rule. As strict, and wider: no random number is drawn, and no comparison changed. Two in three forged inserts now have a source, so fewer of them add up |
 | migration_test.go | A migration that renames a column in `UPDATE OF` must be refused, and the trigger must still fire | The old test was not wrong: the refusal is new, as a recorded cost of [a fix](bugs/migration-swaps-view-columns.md). As strict, since the guarded update must still fail |
+
+## The record of a first download, and a helper of the overwrites' tests
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/sync/wire/wire_test.go | The sample `Standing` has the three new scopes | The old sample was right for the old message. As strict, and each scope has another value |
+| filling_test.go, bug_filling_test.go | Three marked tests become ordinary | Stricter: their bodies are unchanged, and they must now pass |
+| overwritten_test.go | `pastsIn` is taken out of `TestOverwritesMatchTheHistory` | As strict: the code has only moved |

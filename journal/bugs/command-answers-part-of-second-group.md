@@ -15,4 +15,4 @@ That the log holds something of the group would not do, since that may be the de
 
 **Cost.** Availability: until `sync` has run, such a folder gives only `stale` reads, unless `--follow` leaves that group out.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that the refusal outlasts a good `sync --follow`, if the owner has settled for the other group. `sql` has no `--follow`, so only `drop` or the rest of the download ends it.

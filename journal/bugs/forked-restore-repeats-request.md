@@ -14,4 +14,4 @@
 
 **Cost.** A forked key has up to four times as many to index.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the reproduction on real processes, which held, and retried dozens of requests after a restore from a copy, one from the key, and two drops. Each got its first operation and count.

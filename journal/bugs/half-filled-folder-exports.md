@@ -14,4 +14,4 @@
 
 **Cost.** Such a folder gives no backup until it is filled, or is started with `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that a cut-off download is refused, and that joined and narrowed folders export. But so does one whose first import failed half way, or that has lost `peers.json`. A folder that has left a half-fetched group exports only under `serve`.

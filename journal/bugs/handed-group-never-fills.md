@@ -17,4 +17,4 @@ The group stays unsynced until a follower is met. A first attempt, in 1b73ec77, 
 
 **Cost.** Protocol: a field in `Standing`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester joined for one group and for all over a slow link, through a founder that had left a group. Each join ended with every row. But a founder that had left after the group's first row ended a half-filled device's wait, which then answered from its part.

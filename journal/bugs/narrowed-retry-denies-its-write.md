@@ -14,4 +14,4 @@
 
 **Cost.** 48 bytes for each such receipt. A device that has never fetched the write still cannot know of it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the reproduction on real processes, which held, and retried dozens of requests of two groups with one dropped, before and after restores. Each got its first operation and count.

@@ -15,4 +15,4 @@ If the second starts once the first is ready, both answer. Before the fix both a
 
 **Cost.** A device whose carrier stalls before anything of the group has come answers without that group.
 
-**Attempts to break it.** None yet of this form. A tester broke the first.
+**Attempts to break it.** A tester enrolled two devices of an empty group, by grants and by tickets, through a founder that followed another group. Both answered, as synced. A tester broke the first form.

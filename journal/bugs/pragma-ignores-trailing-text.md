@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried twenty forms, with quoted names, signs, comments and missing semicolons. No write was dropped. Of the sound forms only `PRAGMA name == value` was refused.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a stream reads those groups' logs once more. A write that the device itself has since replaced gets no line, where the lost folder may have given one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester replayed random histories of two groups after restores and drops. Each replay from the start told of the same overwrites as before. But a stream that is resumed between the last fetched writes of two groups misses those of the first.
