@@ -734,3 +734,16 @@ A tester who made none of these changes read their diffs.
 | internal/sync/wire/wire_test.go | The sample `Standing` has the three new scopes | The old sample was right for the old message. As strict, and each scope has another value |
 | filling_test.go, bug_filling_test.go | Three marked tests become ordinary | Stricter: their bodies are unchanged, and they must now pass |
 | overwritten_test.go | `pastsIn` is taken out of `TestOverwritesMatchTheHistory` | As strict: the code has only moved |
+
+## Spoilt links, notices, plans in many groups, and confirmations
+
+A tester who made none of these changes read their diffs, and ran the tests.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/transport/link_test.go | The test of a slow path waits for the link's count of bytes, and not the socket's | The old test read a counter that is gone. Stricter: each segment must now be decrypted, with the same frame and ticks |
+| the same | The unmarked test of a spoilt record sleeps 20 ms instead of reading that counter | Stricter in its limit, 10 ticks for 20, and it tries frames too. It no longer proves that the bytes came before each tick, so on a stalled machine it could pass wrongly, but not fail wrongly |
+| internal/core/ledger/keptnotices_test.go | Two tests expect a statement where they had a notice's id. Three marked tests become ordinary | The old tests were right for the old list. As strict: the bound on allocations is unchanged, and the other two now assert outright what was a condition. The recruit's test no longer looks before the retirement, and also keeps out a puppet |
+| internal/core/ledger/writeall_test.go | The plan is staged by `WriteAll`, and not by a loop of `Write` | Right, since the product no longer runs that loop. As strict: the same groups and bound, and the last settling is counted. It would not notice if the replica went back to the loop |
+| internal/sync/engine/question_test.go | The asker sends a header without its signature, and not an id | The old message cannot be sent any more. Stricter: it has the old asker and three more, and demands a yes where one is due |
+| internal/sync/wire/wire_test.go, check/liar/message.go | The samples and layouts of `Notice` and `Confirm` | They only follow the formats |

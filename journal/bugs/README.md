@@ -291,7 +291,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md): a transaction commits though a cascade that arrived has removed its row
 - [concurrent-column-captures-name](concurrent-column-captures-name.md): a view silently read another column, after a concurrent change gave that the name of one in an outer query
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
-- [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read †
+- [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3
 - [console-editor-drops-returns](console-editor-drops-returns.md): the console's editor turned a text's CRLF into LF †
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
@@ -303,7 +303,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [csv-refusal-saves-part](csv-refusal-saves-part.md): an import that had saved rows was answered with a 4xx †
 - [csv-upgrade-changes-values](csv-upgrade-changes-values.md): the documented way across a change of format silently changed values
-- [cut-cancels-lost-writes](cut-cancels-lost-writes.md): `keep_through` silently cancelled the writes that a restored device's backup had lacked †
+- [cut-cancels-lost-writes](cut-cancels-lost-writes.md): `keep_through` silently cancelled the writes that a restored device's backup had lacked
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
 - [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
@@ -405,7 +405,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one
-- [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept †
+- [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept
 - [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*` †
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
@@ -517,7 +517,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again
 - [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md): a restored device's guess at its branch decided what `keep_through` cancelled
 - [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md): one peer that had gone for good kept a restored hub waiting, however many of the others were back
-- [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md): an inviter that knew itself for a copy let a second device in by a used ticket †
+- [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md): an inviter that knew itself for a copy let a second device in by a used ticket
 - [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first
 - [restored-retry-precedes-its-write](restored-retry-precedes-its-write.md): a restored device answered a retry before the write showed †
@@ -538,10 +538,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revived-delete-false-overwrite](revived-delete-false-overwrite.md): a writer was told that a delete of an earlier row had overwritten its update
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
 - [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beat one that was made while it was cancelled
-- [revocation-in-many-groups-stalls](revocation-in-many-groups-stalls.md): revoking a key that has grants in thousands of groups holds up the revoker's writes for seconds †
+- [revocation-in-many-groups-stalls](revocation-in-many-groups-stalls.md): revoking a key that has grants in thousands of groups holds up the revoker's writes for seconds
 - [revocation-ladder](revocation-ladder.md): a stolen key that can grant could still stack any number of its own branches
 - [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited
-- [revoke-misses-dropped-group](revoke-misses-dropped-group.md): a revoker who had left out a group was not told that the key's grant there lived on †
+- [revoke-misses-dropped-group](revoke-misses-dropped-group.md): a revoker who had left out a group was not told that the key's grant there lived on
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
@@ -558,7 +558,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [second-drop-overwrites-kept-work](second-drop-overwrites-kept-work.md): a second drop of a group overwrote the file in which the first had kept the only copy of a write
 - [second-join-ends-early](second-join-ends-early.md): a member's join for a wider grant ended with none of its new groups
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
-- [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md): two concurrent policy changes together barred a cancelled write that one founder had held †
+- [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md): two concurrent policy changes together barred a cancelled write that one founder had held
 - [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
 - [shared-save-ends-row-for-good](shared-save-ends-row-for-good.md): a row that was entered again in the same save as a cascade lost its counts and children, even if the delete was cancelled
 - [short-runs-never-raise-quota](short-runs-never-raise-quota.md): a replica that never ran for two minutes could refuse a valid operation for good
@@ -573,7 +573,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write †
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
-- [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing †
+- [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing
 - [sqlite-export-converts-any](sqlite-export-converts-any.md): `export --sqlite` turned text in a STRICT table's ANY column into numbers
 - [sqlite-export-omits-groups](sqlite-export-omits-groups.md): `export --sqlite` left out whole groups, and said nothing
 - [sqlite-export-under-old-wal](sqlite-export-under-old-wal.md): `export --sqlite` over an earlier report left its `-wal`, so SQLite read the old rows
@@ -583,13 +583,13 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
-- [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes †
+- [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes
-- [sync-ends-well-after-link-breaks](sync-ends-well-after-link-breaks.md): `sync` said "In sync" as soon as the peer that it was waiting for went away †
+- [sync-ends-well-after-link-breaks](sync-ends-well-after-link-breaks.md): `sync` said "In sync" as soon as the peer that it was waiting for went away
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage`
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
@@ -600,7 +600,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [thiefs-clock-fakes-cause](thiefs-clock-fakes-cause.md): a row that only a thief's clock had removed loses its counts and children when it is typed in again
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
-- [ticket-readmits-key-revoked-elsewhere](ticket-readmits-key-revoked-elsewhere.md): another group's ticket let a revoked key back in, though its device knew of the revocation †
+- [ticket-readmits-key-revoked-elsewhere](ticket-readmits-key-revoked-elsewhere.md): another group's ticket let a revoked key back in, though its device knew of the revocation
 - [tickets-list-misses-use](tickets-list-misses-use.md): a restored inviter listed a used ticket as open, with nobody joined
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
 - [timeless-restore-unnoticed](timeless-restore-unnoticed.md): a restore that skips unchanged files and keeps no times is not noticed, if the backup was made in a run that was then killed
@@ -621,8 +621,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
-- [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged †
-- [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away †
+- [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
+- [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
@@ -630,7 +630,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
-- [witness-falls-with-granter](witness-falls-with-granter.md): a revoked volunteer read the root again when its witness's grant fell with its granter's †
+- [witness-falls-with-granter](witness-falls-with-granter.md): a revoked volunteer read the root again when its witness's grant fell with its granter's
 - [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait
 - [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column

@@ -14,4 +14,4 @@
 
 **Cost.** The message has changed, and takes about 270 bytes for each head instead of 32. Whoever holds an operation can still learn whether a replica has it, which groups.md now lists. A proof has no signature, so a group cannot be dropped while one of its heads here is a proof that no linked peer would let the device read.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, dropped a group with twelve concurrent writers, and one whose last operation was a proof. Both were confirmed. No changed client was tried.

@@ -15,4 +15,4 @@
 **Cost.** The cut is also refused if that branch is a thief's. Two restores set no flag, so their lost writes look like any thief's branch, and only the dry run shows them:
 one from a copy of the whole folder, and one from a backup that has none of the device's writes in that partition.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 16 cuts on real processes, after one or two restores, with a kill, a sync or writes in a second group in between. Each that would have cancelled lost writes before a named operation was refused. Naming every branch kept them all, and a restore that had lost nothing caused no refusal.

@@ -16,4 +16,4 @@ To repeat the marks would have needed no refusal, but one that never came would 
 
 **Cost.** A founder must sync the groups first, even if the earlier change forbids nothing there. If a marked operation is lost for good, one policy change must be made with `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, had the marked write revoked or barred before a second founder fetched it, over a link and in a file. The refusal never lasted. But `--accept-old-disk` waives the check for the whole run, also for changes that arrive later, and the kept task was then cancelled with no warning.

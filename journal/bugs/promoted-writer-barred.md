@@ -19,4 +19,4 @@ A bar would then depend on revocations, and on grants that the operation does no
 
 **Cost.** Such a device spends the higher grant's allowance first.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, promoted a device whose writes need two lower roles, and wrote until its allowances were spent. It went back to the lower grants, and the log verified. But its rows use up the allowance from which it makes grants, so an enrolment that used to succeed was refused until a top-up.

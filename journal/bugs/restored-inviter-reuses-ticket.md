@@ -14,4 +14,4 @@
 
 **Cost.** Moving an inviter's folder to another disk or machine voids its open tickets too, as well as any that it issues before it has first caught up or served there.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester looked for false copies on real processes. A restart, a kill and a renamed folder kept the tickets. But `chmod -R`, `chown -R` or a backup by hard links makes a stopped folder count as a copy, and since this fix that voids its open tickets.

@@ -16,4 +16,4 @@ With 6,000 groups on real processes, the revocation then took 0.9 s, and a write
 
 **Cost.** The plan is still signed under the lock, in time that grows with the groups. If the key's cancelled work is the head of each group, every replica goes back from each head to its parents there: see [cancelled-heads-scan-log](cancelled-heads-scan-log.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, revoked by time a key with a grant in the root and in each of 300 groups, killed the revoker, and withdrew all 301 revocations. The rows were right at each step, a second replica agreed on the cut, and the logs verified.

@@ -16,4 +16,4 @@ That device cannot end the grant itself: a revocation names its grants, and is w
 
 **Cost.** Such a device is warned at every revocation, whether or not the key has another grant. If it has one, that is live until a second device acts.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked from a narrowed device on real processes: by `replace`, with a group that was opened after the narrowing, and with one whose opener was revoked or cancelled. Each gave the warning.

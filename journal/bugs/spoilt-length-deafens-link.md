@@ -14,4 +14,4 @@
 
 **Cost.** Large frames take 1.4% more bytes. One link over loopback carries about 500 MB a second of them, where it carried 840. A spoilt link counts as synced for up to 25 s, as a swallowed one does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, had a relay lose the end of a write, and flip a bit of a length. The writes crossed on a new link in 24 s each time. A write of 60 KB crossed at 2,600 bytes a second on one link.

@@ -16,4 +16,4 @@ On real processes the slowest write fell from 5.2 s to 0.04 s in the smaller cas
 
 **Cost.** A plan still reads each standing revocation in the key's groups, under the lock.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, had a coordinator with 64 grants make the 500 revocations itself, and kept them. Its revocation took 0.3 s, and the slowest write 0.12 s.

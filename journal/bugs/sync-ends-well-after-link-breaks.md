@@ -14,4 +14,4 @@
 
 **Cost.** `sync` fails after `--wait` if such a member leaves for good, even where others have brought all that it had. A second run does not wait for it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran about 330 overlapping syncs among five real processes, and none failed for a peer that had left. One whose source was killed midway failed, as it should. The cost does arise with no fault: of two phones that sync at once, the slower fails if the other finishes and stops, though the hub has brought it everything.

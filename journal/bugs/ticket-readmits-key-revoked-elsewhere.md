@@ -14,4 +14,4 @@
 
 **Cost.** A device that has read its revocation, and not yet the withdrawal of that, is refused until it has synced. `joined.json` also has the ids of the tickets that the device has spent, so that it may still repeat one of those joins.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, had a volunteer read its revocation, and then cancelled both that and its grant by revoking its coordinator. Another coordinator's ticket still let it in, as it should.

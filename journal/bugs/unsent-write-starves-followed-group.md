@@ -14,4 +14,4 @@
 
 **Cost.** A narrowed device learns about six seconds later that its write in a group that it has left is cancelled. From then on, and on a link whose handover has stalled, its own groups still wait behind what it may read of that group's backlog.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester, on real processes, cancelled a narrowed device's unsent write, in the root and in the group that it had left, and withdrew that early, late and across a kill. The write always reached the hub within 3 s, and `sync` and `drop` then succeeded.
