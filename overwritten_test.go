@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -593,5 +594,35 @@ func TestAStreamThatResumesAfterARevivalNamesNoSecondWinner(t *testing.T) {
 	carry(t, second, me)
 	if all, resumed := overwrites(t, me, 0), overwrites(t, me, seen); len(all) != 1 || len(resumed) != 0 {
 		t.Errorf("a replay tells of %v, and the resumed stream then of %v", all, resumed)
+	}
+}
+
+// The restored device fetches the winner, its own write in the north, and then one in the south.
+func TestAStreamThatResumesBetweenTwoFetchedGroupsMissesNoOverwrite(t *testing.T) {
+	c := newCounty(t)
+	ctx := t.Context()
+	device, dir := c.enrol("lead", "*")
+	must(0, device.Close())
+	copied := t.TempDir() + "/copy"
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	offline := tidewatch.Options{Offline: true, AcceptOldDisk: true}
+	device, restored := c.open(dir, offline), c.open(copied, offline)
+	mine := *must(device.Exec(ctx, `UPDATE tasks SET title = 'mine' WHERE org = 'north'`)).Op
+	time.Sleep(5 * time.Millisecond) // so that the clocks tell the writes apart
+	must(c.hub.Exec(ctx, `UPDATE tasks SET title = 'theirs' WHERE org = 'north'`))
+	carry(t, c.hub, restored)
+	carry(t, device, restored)
+	fetched := must(restored.Status()).Position
+	must(addTask(t, device, "south", "later"))
+	carry(t, device, restored)
+	for batch, err := range restored.Changes(ctx, 0) {
+		must(0, err)
+		for _, change := range batch {
+			if change.Position > fetched {
+				t.Fatal("the stream has left the north's write behind, and has not told of its overwrite")
+			} else if change.Overwritten && change.Op == mine {
+				return
+			}
+		}
 	}
 }

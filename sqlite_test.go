@@ -523,7 +523,7 @@ func TestChangesInATriggerCountsItsWriteToAView(t *testing.T) {
 func TestAStatementAfterAPragmaIsRefusedAndNotDropped(t *testing.T) {
 	t.Parallel()
 	db, _ := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`, `INSERT INTO t VALUES ('k')`)
-	for _, pragma := range []string{"foreign_keys = ON", "busy_timeout = 5", "main.cache_size = -2000", "journal_mode('wal')", "defer_foreign_keys = ON"} {
+	for _, pragma := range []string{"foreign_keys = ON", "busy_timeout == 5", "main.cache_size = -2000", "journal_mode('wal')", "defer_foreign_keys = ON"} {
 		must(db.Exec(t.Context(), "; PRAGMA "+pragma+";; -- alone"))
 		_, err := db.Exec(t.Context(), "PRAGMA "+pragma+"; INSERT INTO t VALUES ('l')")
 		wantCode(t, tidewatch.ErrSyntax, err)

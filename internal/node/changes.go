@@ -239,29 +239,32 @@ func (c *Cursor) turningPoints() []replica.Pos {
 }
 
 // noteFetched is for this device's writes between told and the goal that were fetched, as after a restore. Unlike a write
-// that was made here, such a one need not have seen what precedes it in the log. So all of that counts as revived after the last.
+// that was made here, such a one need not have seen what precedes it in the log. So all of that counts as revived after the last in its partition.
 func (c *Cursor) noteFetched() {
 	log := c.to.Log()
-	fetched, partitions := revival{}, map[string]bool{}
+	byPartition := map[string]*revival{}
+	var last replica.Pos
 	for p, e := range log.Entries(c.told+1, c.to.Position()) {
 		isFetched := !ledger.IsWrittenHere(e.Mark) && log.KeyOf(e.Author) == c.node.key
 		if isFetched && e.Kind == op.KindRows && !c.cancelled.Has(p) {
-			fetched.at, partitions[log.PartitionOf(e.Author)] = p, true
+			byPartition[log.PartitionOf(e.Author)], last = &revival{at: p}, p
 		}
 	}
-	if fetched.at == 0 {
+	if last == 0 {
 		return
 	}
-	for p, e := range log.Entries(1, fetched.at) {
-		if e.Kind == op.KindRows && partitions[log.PartitionOf(e.Author)] {
-			fetched.ops = append(fetched.ops, p)
+	for p, e := range log.Entries(1, last) {
+		if r := byPartition[log.PartitionOf(e.Author)]; r != nil && p < r.at && e.Kind == op.KindRows {
+			r.ops = append(r.ops, p)
 		}
 	}
-	place, isTaken := slices.BinarySearchFunc(c.revivals, fetched.at, func(r revival, at replica.Pos) int { return cmp.Compare(r.at, at) })
-	if isTaken {
-		c.revivals[place].ops = append(c.revivals[place].ops, fetched.ops...)
-	} else {
-		c.revivals = slices.Insert(c.revivals, place, fetched)
+	for _, fetched := range byPartition {
+		place, isTaken := slices.BinarySearchFunc(c.revivals, fetched.at, func(r revival, at replica.Pos) int { return cmp.Compare(r.at, at) })
+		if isTaken {
+			c.revivals[place].ops = append(c.revivals[place].ops, fetched.ops...)
+		} else {
+			c.revivals = slices.Insert(c.revivals, place, *fetched)
+		}
 	}
 }
 

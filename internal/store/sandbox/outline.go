@@ -164,7 +164,7 @@ func parsePragma(sql string) (p pragma) {
 }
 
 // pragmaForm is the grammar of a pragma, with "w" for each word or value.
-var pragmaForm = regexp.MustCompile(`^;*ww(\.w)?(=[-+]?w|\([-+]?w\))?(;|$)`)
+var pragmaForm = regexp.MustCompile(`^;*ww(\.w)?(==?[-+]?w|\([-+]?w\))?(;|$)`)
 
 // checkPragma refuses a pragma that is malformed, or that anything follows. Most pragmas never reach SQLite, which would notice that.
 func checkPragma(sql string) error {
