@@ -508,3 +508,66 @@ func TestNoDepthOfATreeMakesAThiefsCascadeFinal(t *testing.T) {
 	w.revoke(thief)
 	w.want(`[[405]]`, selectRetypedStep)
 }
+
+const folders = `CREATE TABLE folders (id TEXT PRIMARY KEY, up TEXT REFERENCES folders ON DELETE CASCADE, n COUNTER NOT NULL DEFAULT 0);
+	CREATE TABLE files (id TEXT PRIMARY KEY, folder TEXT REFERENCES folders ON DELETE CASCADE);`
+
+// Each of a and b has been the other's parent, though they never formed a cycle.
+func TestARowUnderAReorderedTreeInheritsNothing(t *testing.T) {
+	play(t, found(t, folders), `
+		INSERT INTO folders (id, up) VALUES ('b', NULL), ('a', 'b')
+		UPDATE folders SET up = NULL WHERE id = 'a'
+		UPDATE folders SET up = 'a' WHERE id = 'b'
+		INSERT INTO folders VALUES ('x', 'a', 40)
+		INSERT INTO files VALUES ('secret', 'x')
+		UPDATE folders SET up = 'b' WHERE id = 'x'
+		DELETE FROM folders WHERE id = 'a'
+		INSERT INTO folders VALUES ('x', NULL, 1)
+		SELECT n, (SELECT count(*) FROM files) FROM folders => [[1 0]]`)
+}
+
+func TestARowUnderAReorderedTreeComesBackFromAThiefsCascade(t *testing.T) {
+	w := newFloodTown(t, examples.Flood+folders+`CREATE POLICY p ON folders USING (has_role('coordinator'));`)
+	play(t, w.hq, `
+		INSERT INTO folders (id) VALUES ('trash'), ('home'), ('a'), ('b')
+		UPDATE folders SET up = 'b' WHERE id = 'a'
+		UPDATE folders SET up = 'trash' WHERE id = 'a'
+		UPDATE folders SET up = 'a' WHERE id = 'b'
+		UPDATE folders SET up = 'home' WHERE id = 'b'
+		INSERT INTO folders VALUES ('x', 'a', 40)
+		INSERT INTO files VALUES ('thesis', 'x')
+		UPDATE folders SET up = 'b' WHERE id = 'x'
+		DELETE FROM folders WHERE id = 'trash'`)
+	thief := w.enrol("coordinator")
+	w.exec(thief, `DELETE FROM folders WHERE id = 'home'`)
+	w.carry(thief, w.hq)
+	w.exec(w.hq, `INSERT INTO folders VALUES ('x', NULL, 0)`)
+	w.revoke(thief.Key())
+	w.want(`[[40 "thesis"]]`, `SELECT n, files.id FROM folders JOIN files ON folder = folders.id`)
+}
+
+func TestReloadingATreeCostsNoMoreEachTime(t *testing.T) {
+	w := newFloodTown(t, examples.Flood+folders+`CREATE POLICY p ON folders USING (has_role('coordinator'));`)
+	cora := w.enrol("coordinator")
+	spent := func() int64 {
+		return must(cora.Query(t.Context(), `SELECT spent FROM tidewatch_grants WHERE key = author()`)).Rows[0][0].Int()
+	}
+	reload := func() (cost int64) {
+		const count = `WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 20) `
+		before := spent()
+		w.exec(cora, `DELETE FROM folders WHERE id = 'top'`)
+		w.exec(cora, `INSERT INTO folders (id) VALUES ('top')`)
+		w.exec(cora, count+`INSERT INTO folders SELECT 'a' || i, 'top', 1 FROM s`)
+		w.exec(cora, count+`INSERT INTO folders SELECT 'b' || i, 'a' || i, 1 FROM s`)
+		return spent() - before
+	}
+	reload()
+	second := reload()
+	for range 10 {
+		if cost := reload(); cost > second+second/10 {
+			t.Fatalf("the first reload cost %d bytes, and a later one %d", second, cost)
+		}
+	}
+	w.carry(cora, w.hq)
+	w.want(`[[40]]`, `SELECT sum(n) FROM folders`)
+}

@@ -40,6 +40,10 @@ With generations it needed three more excuses, which are gone. To search further
 
     go test ./internal/testing/scenario -run AsIfThieves -first 1000 -seeds 2000
 
+`TestRowsThatCascadesRemovedAreEnteredAgainAsInSQLite`, beside it, has what the judge lacks: trees that change shape, long histories of few keys, and wrong clocks. It compares the tables with SQLite's after each write and each revocation.
+
+    go test ./internal/testing/scenario -run CascadesRemoved -first 1000 -seeds 120 -tree-writes 800
+
 ## What it costs
 
 - The format of a change. A reference takes 13 bytes, and 12 more for each further key that has inserted the parent. A cause takes 32 bytes for each operation that a transaction mentions.

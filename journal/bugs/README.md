@@ -266,7 +266,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: found after the review
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
-- [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again †
+- [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
 - [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form
@@ -493,10 +493,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name †
+- [reloading-a-tree-stalls-replica](reloading-a-tree-stalls-replica.md): deleting a tree and loading it again soon stalls the replica, and drains the writer's allowance †
 - [remade-table-fails-trial](remade-table-fails-trial.md): a sound trigger refused every write once a table that it uses was renamed and then made anew †
 - [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
 - [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column
 - [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text
+- [reordered-tree-revives-deleted-rows](reordered-tree-revives-deleted-rows.md): a row under ancestors that had changed places gets its old counts and children back †
 - [repair-lets-thief-lure](repair-lets-thief-lure.md): after a repair or a restore, a thief's longer branch took over the owner's next write
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
@@ -636,4 +638,5 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacked a column that was added later
+- [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md): a row that devices with wrong clocks have often entered again gets its old count †
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

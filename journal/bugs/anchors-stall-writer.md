@@ -12,4 +12,4 @@
 
 **Cost.** A few keys that fill that bound can make the row inherit, as in [many-keys-row-inherits](many-keys-row-inherits.md), if the honest write that removed it has an anchor too. The bound is for each row, so a transaction that enters many such rows pays for each.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester filled that bound with honest devices whose clocks were wrong: [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md).

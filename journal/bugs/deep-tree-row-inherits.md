@@ -17,3 +17,4 @@ A condition still has a bound on its terms, so a chain in which over 256 operati
 Only its allowance bounds how long a chain a liar builds. The old bound was on the height alone, so a liar could already do the same with a wide graph.
 
 **Attempts to break it.** A tester entered rows again under a chain, a ladder and a ring of 25,000 rows on real processes, then revoked the deleter, killed the replica, withdrew the revocation and joined a fresh one. Every count was right, and the insert took about a second.
+Another found that its handling of cycles was wrong, and it has been replaced: [reordered-tree-revives-deleted-rows](reordered-tree-revives-deleted-rows.md).

@@ -14,4 +14,8 @@ Inheriting is the lesser harm, so the alternative is dropped, and the limit was 
 That was built for foreign keys inside a primary key, where it mended the bottles, and was taken out again for the reasons in [stale-insert-adds-up](stale-insert-adds-up.md).
 [stale-insert-merges-by-column](stale-insert-merges-by-column.md) says what stands in the way for the others.
 
+The bounds on the writer's work no longer apply to the writes that prevail now: see [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md). The bound on terms is another matter, since it is in the format.
+One more kind of term was reasoned about, and not built: that no write which the insert has seen, other than a named one, is live and sets the foreign key. The fold could evaluate that from the row's own history, and it would pass both tests.
+But the same keys could then move the row's parent instead, and a term about another row's history has the costs of [option 3](../stamps-and-theft.md#options).
+
 **Test.** `TestBugManyRevokedKeysMakeARetypedRowInherit` and `TestBugManyRevokedKeysMakeARetypedTaskInherit` in bug_many_keys_row_inherits_test.go, which are expected to fail.

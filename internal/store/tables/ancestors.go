@@ -1,24 +1,33 @@
 package tables
 
+import "slices"
+
 // A row may have any number of hidden ancestors, and the delete that removed it may be at the very top.
 // So they are searched without recursion, and all that is kept of each is its key and its condition.
 // The fold has already visited each of them once, to hide it.
+//
+// A row's former parents count as well, so ancestors form cycles even where rows never did. Their
+// conditions are the least fixed point of removals.hidden, which a worklist finds, as in data-flow
+// analysis. Each starts at never and only gains, so at no time does it hold when it should not.
 
-// An ancestry works out removals.hidden once for each hidden ancestor. Rows in a cycle hide one
-// another, and so share one condition. It finds those by Tarjan's algorithm.
+// mostPasses is how often an ancestor is worked out for the sake of alternatives that do not hold now.
+const mostPasses = 4
+
+// An ancestry works out removals.hidden for hidden ancestors. It takes parents first, so only a row in a cycle needs a second pass.
 type ancestry struct {
-	// conditions is by row. One of a row that is still in stack lacks what the rest of its cycle adds.
-	conditions map[string]condition
-	stack      []string       // the rows whose cycles are not yet complete
-	heights    map[string]int // of those, in stack
-	path       []climb        // from the first ancestor to the one that is being worked out
+	rows  map[string]*ancestor
+	path  []*ancestor // from the first ancestor to the one that is being worked out
+	stale []*ancestor // the worklist: rows whose parents have gained since their last pass
 }
 
-// A climb is a row whose condition is not known yet.
-type climb struct {
-	key    string
-	lowest int      // the least height that the row is known to reach
-	needs  []string // hidden parents whose conditions it has asked for in vain
+// An ancestor is a row that does not show, and that a cause depends on.
+type ancestor struct {
+	key      string
+	hidden   condition
+	needs    []string    // the parents that it has asked about, and that had not been met
+	children []*ancestor // those that have asked about it
+	passes   int
+	isDue    bool // it is in the path or in the worklist
 }
 
 // hiddenAncestor holds while a row is hidden that does not show now.
@@ -27,67 +36,65 @@ func (r *removals) hiddenAncestor(key string) condition {
 	if len(a.path) > 0 {
 		return a.ask(key)
 	}
-	if !a.hasMet(key) {
-		a.enter(key)
-	}
-	for len(a.path) > 0 && r.fold.db.err == nil {
-		top := &a.path[len(a.path)-1]
+	a.meet(key)
+	for len(a.path)+len(a.stale) > 0 && r.fold.db.err == nil {
+		if len(a.path) == 0 {
+			a.path, a.stale = append(a.path, a.stale[0]), a.stale[1:]
+		}
+		top := a.path[len(a.path)-1]
 		if last := len(top.needs) - 1; last >= 0 {
-			parent := top.needs[last]
+			a.meet(top.needs[last])
 			top.needs = top.needs[:last]
-			if !a.hasMet(parent) {
-				a.enter(parent)
-			}
 			continue
 		}
 		c := r.hidden(r.parent(top.key).loadedRow)
-		if len(top.needs) == 0 { // Otherwise c is void, and the row is tried again after those.
+		if len(top.needs) == 0 { // Otherwise the row is tried again after those.
 			a.leave(c)
 		}
 	}
-	return a.conditions[key]
+	return a.rows[key].hidden
 }
 
-func (a *ancestry) hasMet(key string) bool {
-	_, found := a.conditions[key]
-	return found
-}
-
-// ask gives what is known of a parent of the row that is being worked out.
-func (a *ancestry) ask(parent string) condition {
-	top := &a.path[len(a.path)-1]
-	if !a.hasMet(parent) {
-		top.needs = append(top.needs, parent)
+// meet has a row worked out next, unless it has been met before.
+func (a *ancestry) meet(key string) {
+	if a.rows == nil {
+		a.rows = map[string]*ancestor{}
 	}
-	if height, found := a.heights[parent]; found {
-		top.lowest = min(top.lowest, height)
+	if a.rows[key] == nil {
+		a.rows[key] = &ancestor{key: key, isDue: true}
+		a.path = append(a.path, a.rows[key])
 	}
-	return a.conditions[parent]
 }
 
-func (a *ancestry) enter(key string) {
-	if a.conditions == nil {
-		a.conditions, a.heights = map[string]condition{}, map[string]int{}
+// ask gives what is known so far of a parent of the row that is being worked out.
+func (a *ancestry) ask(key string) condition {
+	top, parent := a.path[len(a.path)-1], a.rows[key]
+	if parent == nil {
+		top.needs = append(top.needs, key)
+		return never
 	}
-	a.conditions[key], a.heights[key] = never, len(a.stack)
-	a.path = append(a.path, climb{key: key, lowest: len(a.stack)})
-	a.stack = append(a.stack, key)
+	if last := len(parent.children) - 1; last < 0 || parent.children[last] != top {
+		parent.children = append(parent.children, top)
+	}
+	return parent.hidden
 }
 
-// leave records the condition of the row that was being worked out.
+// leave ends a pass over the row that was being worked out.
 func (a *ancestry) leave(c condition) {
 	top := a.path[len(a.path)-1]
 	a.path = a.path[:len(a.path)-1]
-	a.conditions[top.key] = c
-	height := a.heights[top.key]
-	if top.lowest < height {
-		child := &a.path[len(a.path)-1]
-		child.lowest = min(child.lowest, top.lowest)
+	before := top.hidden
+	top.hidden = before.or(c)
+	top.passes++
+	top.isDue = false
+	if !slices.ContainsFunc(top.hidden, before.lacks) {
 		return
 	}
-	for _, key := range a.stack[height:] {
-		a.conditions[key] = c
-		delete(a.heights, key)
+	hasComeToHold := top.hidden.holdsNow() && !before.holdsNow()
+	for _, child := range top.children {
+		if !child.isDue && (child.passes < mostPasses || hasComeToHold && !child.hidden.holdsNow()) {
+			child.isDue = true
+			a.stale = append(a.stale, child)
+		}
 	}
-	a.stack = a.stack[:height]
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
@@ -206,5 +207,72 @@ func TestReplacingARowUnderAReusedParentReadsNoHistory(t *testing.T) {
 	}
 	if few, many := work(20), work(2000); many > 2*few {
 		t.Errorf("a REPLACE takes %.0f allocations after 20 others, and %.0f after 2,000", few, many)
+	}
+}
+
+// Another key has loaded the tree each time. The work of entering its last row again is measured in allocations.
+func TestWorkingOutACauseStaysCheapAsATreeIsReloaded(t *testing.T) {
+	r := founded(t, `CREATE TABLE a (id INTEGER PRIMARY KEY);
+		CREATE TABLE b (id INTEGER PRIMARY KEY, a INTEGER REFERENCES a ON DELETE CASCADE);
+		CREATE TABLE c (id INTEGER PRIMARY KEY, b INTEGER REFERENCES b ON DELETE CASCADE)`)
+	key, up := []op.Value{op.Int(1)}, []op.Set{{Column: 1, Value: op.Int(1)}}
+	leaf := op.Rows{{Table: 2, Verb: op.Insert, Key: key, Sets: up}}
+	now := int64(0)
+	write := func(rows op.Rows) {
+		now++
+		tx := Transaction{Author: founder.Key(), Catalog: r.ledger.Catalog(), Basis: r.tables.Position(), TimeMs: now, Edits: []merge.Edit{{Change: rows[0]}}}
+		must(r.ledger.Write(founder, now, must(r.tables.Stamp(tx)).Rows))
+		r.commit()
+	}
+	reopen := func() {
+		write(op.Rows{{Verb: op.Insert, Key: key}})
+		write(op.Rows{{Table: 1, Verb: op.Insert, Key: key, Sets: up}})
+	}
+	reopen()
+	for range 12 {
+		write(leaf)
+		write(op.Rows{{Verb: op.Delete, Key: key}})
+		reopen()
+	}
+	const most = 10_000
+	if work := testing.AllocsPerRun(1, func() { r.stamp(leaf, now) }); work > most {
+		t.Errorf("one row takes %.0f allocations", work)
+	}
+}
+
+// Each key enters a parent and its child, and deletes the parent. The work of entering the child again is measured in allocations.
+func TestWorkingOutACauseIsNotQuadraticInTheLivesOfAParent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under an emulator")
+	}
+	key, up := []op.Value{op.Int(1)}, []op.Set{{Column: 1, Value: op.Int(1)}}
+	work := func(keys int, column string) float64 {
+		r, granter := forged(t, `CREATE ROLE clerk GRANTED BY founder;
+			CREATE TABLE p (id INTEGER PRIMARY KEY);
+			CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER, FOREIGN KEY (`+column+`) REFERENCES p ON DELETE CASCADE);
+			CREATE POLICY anything ON p USING (has_role('clerk'));
+			CREATE POLICY anything ON c USING (has_role('clerk'))`)
+		child := op.Change{Table: 1, Verb: op.Insert, Key: key, Sets: up}
+		for i := range keys {
+			clerk, grant := granter.Enrol(ledgertest.Signer("lives", fmt.Sprint(i)), "clerk", "*")
+			r.admit(grant)
+			parent := clerk.Next(op.Rows{{Verb: op.Insert, Key: key, Entry: op.Again}})
+			p := r.admit(parent)
+			named, depth := child, r.ledger.Log().Entry(p).Depth
+			named.References = []op.Seen{op.MakeSeen(op.Dot{Tag: op.Anyone, Depth: depth})}
+			r.admit(clerk.Next(op.Rows{named}))
+			r.admit(clerk.Next(op.Rows{{Verb: op.Delete, Key: key}}))
+		}
+		r.commit()
+		return testing.AllocsPerRun(1, func() {
+			if rows, _ := r.stamp(op.Rows{child}, 1); len(rows[0].Cause) == 0 {
+				t.Error("the insert has no cause")
+			}
+		})
+	}
+	for _, column := range []string{"id", "p"} {
+		if few, many := work(150, column), work(450, column); many > 3*few {
+			t.Errorf("with a foreign key in %s, three times as many keys take %.1f times the work", column, many/few)
+		}
 	}
 }

@@ -40,6 +40,11 @@ var (
 
 func (c condition) isCertain() bool { return len(c) == 1 && len(c[0]) == 0 }
 
+func (c condition) holdsNow() bool { return slices.ContainsFunc(c, alternative.holdsNow) }
+
+// lacks reports whether an alternative would add anything to the condition.
+func (c condition) lacks(a alternative) bool { return !slices.ContainsFunc(c, a.implies) }
+
 // terms is how many terms the alternatives have in all.
 func (c condition) terms() (count int) {
 	for _, a := range c {
@@ -69,46 +74,66 @@ func (a alternative) falseTerms() (count int) {
 
 // implies reports whether a has every term of b.
 func (a alternative) implies(b alternative) bool {
-	for ; len(b) > 0 && len(a) >= len(b); a = a[1:] {
-		if a[0] == b[0] {
+	for ; len(b) > 0 && len(a) >= len(b) && a[0].Pos <= b[0].Pos; a = a[1:] {
+		if a[0].Pos == b[0].Pos && a[0] == b[0] {
 			b = b[1:]
 		}
 	}
 	return len(b) == 0
 }
 
-// or holds if either does, but for what trimmed leaves out.
+// or holds if either does, but for what anyOf leaves out.
 func (c condition) or(other condition) condition {
-	either := slices.Clone(c)
-	for _, a := range other {
-		if !slices.ContainsFunc(either, a.implies) {
-			either = slices.DeleteFunc(either, func(b alternative) bool { return b.implies(a) })
-			either = append(either, a)
-		}
+	switch {
+	case len(c) == 0:
+		return other
+	case len(other) == 0:
+		return c
 	}
-	return either.trimmed()
+	return anyOf(slices.Concat(c, other))
 }
 
-// trimmed puts first the alternatives that have the fewest false terms, in place, and leaves out those that do not fit.
+// anyOf makes a condition of any number of alternatives. It puts first those that have the fewest
+// false terms, so one that holds now is always kept, and leaves out those that do not fit.
 //
 // A revocation cancels an author's operations together. So an alternative that rests on all the authors of another adds
 // little, and is left out first. Otherwise two thieves' many writes would crowd out the one that holds once they are revoked.
-func (c condition) trimmed() condition {
-	slices.SortStableFunc(c, func(a, b alternative) int {
-		return cmp.Or(cmp.Compare(a.falseTerms(), b.falseTerms()), cmp.Compare(len(a), len(b)), cmp.Compare(a.latest(), b.latest()))
-	})
-	if len(c) <= limit.CauseAlternatives {
-		return c
+func anyOf(alternatives []alternative) condition {
+	if len(alternatives) <= 1 {
+		return alternatives
 	}
 	var distinct, spare condition
-	for _, a := range c {
-		if slices.ContainsFunc(distinct, a.hasAuthorsOf) {
-			spare = append(spare, a)
-		} else {
+	for _, a := range bestFirst(alternatives) {
+		switch {
+		case len(distinct) == limit.CauseAlternatives:
+			return distinct
+		case !slices.ContainsFunc(distinct, a.hasAuthorsOf):
 			distinct = append(distinct, a)
+		case len(distinct)+len(spare) < limit.CauseAlternatives && distinct.lacks(a) && spare.lacks(a):
+			spare = append(spare, a)
 		}
 	}
-	return append(distinct, spare...)[:limit.CauseAlternatives]
+	return append(distinct, spare[:min(len(spare), limit.CauseAlternatives-len(distinct))]...)
+}
+
+// bestFirst sorts a copy of some alternatives. Each comes after those that it implies.
+func bestFirst(alternatives []alternative) []alternative {
+	type rank struct {
+		falseTerms, terms, place int
+		latest                   Pos
+	}
+	ranks := make([]rank, len(alternatives))
+	for i, a := range alternatives {
+		ranks[i] = rank{a.falseTerms(), len(a), i, a.latest()}
+	}
+	slices.SortFunc(ranks, func(a, b rank) int {
+		return cmp.Or(a.falseTerms-b.falseTerms, a.terms-b.terms, cmp.Compare(a.latest, b.latest), a.place-b.place)
+	})
+	sorted := make([]alternative, len(ranks))
+	for i, r := range ranks {
+		sorted[i] = alternatives[r.place]
+	}
+	return sorted
 }
 
 // latest is the position of the last operation that the alternative mentions. A cut is likeliest to cancel that one.
@@ -121,27 +146,36 @@ func (a alternative) latest() Pos {
 
 // hasAuthorsOf reports whether, for each term of b, a says the same of some operation by that author.
 func (a alternative) hasAuthorsOf(b alternative) bool {
-	type claim struct {
-		author            uint32
-		cancelled, isTrue bool
+	for _, t := range b {
+		isAlike := func(u term) bool { return u.author == t.author && u.Cancelled == t.Cancelled && u.isTrue == t.isTrue }
+		if !slices.ContainsFunc(a, isAlike) {
+			return false
+		}
 	}
-	claims := make(map[claim]bool, len(a))
-	for _, t := range a {
-		claims[claim{t.author, t.Cancelled, t.isTrue}] = true
-	}
-	return !slices.ContainsFunc(b, func(t term) bool { return !claims[claim{t.author, t.Cancelled, t.isTrue}] })
+	return true
 }
 
-// and holds if both do, but for the alternatives that would be too long.
-func (c condition) and(other condition) (both condition) {
+// and holds if both do, but for the alternatives that would be too long, and what anyOf leaves out.
+func (c condition) and(other condition) condition {
+	switch {
+	case c.isCertain():
+		return other
+	case other.isCertain():
+		return c
+	}
+	var both []alternative
 	for _, a := range c {
+		if !other.lacks(a) {
+			both = append(both, a)
+			continue
+		}
 		for _, b := range other {
 			if terms, possible := a.and(b); possible {
-				both = both.or(condition{terms})
+				both = append(both, terms)
 			}
 		}
 	}
-	return both
+	return anyOf(both)
 }
 
 func (a alternative) and(b alternative) (both alternative, possible bool) {
@@ -160,7 +194,7 @@ func (a alternative) inOrder() (_ alternative, possible bool) { return alternati
 
 // with adds terms, which may be in any order, to a copy of a.
 func (a alternative) with(terms []term) (both alternative, possible bool) {
-	both = slices.Clone(a)
+	both = append(make(alternative, 0, len(a)+len(terms)), a...)
 	for _, t := range terms {
 		place, found := slices.BinarySearchFunc(both, t, compareTerms)
 		switch {
@@ -175,16 +209,18 @@ func (a alternative) with(terms []term) (both alternative, possible bool) {
 
 // choose is ifTrue while a term is true, and otherwise ifFalse.
 func choose(t term, ifTrue, ifFalse condition) condition {
-	return guarded(t, ifTrue, ifFalse).or(guarded(t.opposite(), ifFalse, ifTrue))
+	return anyOf(append(guarded(t, ifTrue, ifFalse), guarded(t.opposite(), ifFalse, ifTrue)...))
 }
 
 // guarded adds a term to each alternative of c, but for those that imply another condition.
-func guarded(t term, c, other condition) (result condition) {
+func guarded(t term, c, other condition) (result []alternative) {
 	for _, a := range c {
-		if slices.ContainsFunc(other, a.implies) {
-			result = result.or(condition{a})
-		} else {
-			result = result.or(condition{a}.and(condition{{t}}))
+		possible := true
+		if other.lacks(a) {
+			a, possible = a.and(alternative{t})
+		}
+		if possible {
+			result = append(result, a)
 		}
 	}
 	return result

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -26,13 +27,15 @@ const (
 	chainEnds     = 4       // of one author's writes to a slot, so many first and last ones are weighed singly
 	mostLifts     = 4       // anchors by which one write could overtake another
 	mostWeighings = 1 << 15 // of a write, or one of its anchors, against another write to its row
+	mostWork      = 1 << 22 // in one transaction: see isSpent
 	mostOpBytes   = 8 << 20
 	mostParents   = 10_000 // that are kept loaded
 )
 
 // A removals works out the causes for one transaction.
 type removals struct {
-	fold *fold
+	fold   *fold
+	writer uint64 // the tag of the transaction's author
 	// endedHere reports whether a change that the tables do not show yet ends the references of one kind to a row.
 	endedHere func(row stampKey, plain bool) bool
 
@@ -40,6 +43,7 @@ type removals struct {
 	broken  map[reference]condition // by writes to the parent itself
 
 	ancestry ancestry
+	work     int // how often areEnded has weighed an ending, about
 
 	ops     map[Pos]rowsOp
 	opBytes int
@@ -48,9 +52,10 @@ type removals struct {
 // A loadedRow is a private copy of a row's merge state.
 type loadedRow struct {
 	merge.Row
-	table *table
-	key   string
-	moves map[merge.Stamp]merge.Move // nil until staysAfter needs it
+	table   *table
+	key     string
+	inserts []merge.Insert
+	moves   map[merge.Stamp]merge.Move // nil until staysAfter needs it
 
 	weighings int // by staysAfter
 }
@@ -65,23 +70,31 @@ type reference struct {
 // A parentRow is a row that references point at, with the writes that decide whether they hold.
 type parentRow struct {
 	*loadedRow
-	inserts []merge.Insert
-	endings []ending // live ones first
+	endings    []ending
+	lastDelete merge.Stamp // of the live ones
 }
 
 // An ending is a delete, or an insert of a key that had been used.
 type ending struct {
 	merge.Insert
 	isDelete bool
+	holds    condition // while it is live and, if its entry is op.Again, its cause holds
 }
 
 // A stretch is some of one author's writes, one after another, which are weighed as if they were the last.
 type stretch struct{ first, last merge.Stamp }
 
+// isSpent reports whether the transaction has had its share of work. From then on only the references
+// that rows have now are weighed, and not those that another verdict would give them.
+func (r *removals) isSpent() bool { return r.work > mostWork }
+
 // load takes a key without the table's number.
 func (r *removals) load(t *table, key string) *loadedRow {
 	row := &loadedRow{table: t, key: string(t.layout.appendKey(nil, nil)) + key}
 	r.fold.db.ok(asDamage(row.Decode(r.fold.rows.peek(row.key))))
+	inserts, err := row.Inserts(&r.fold.own.archive, r.fold.own)
+	r.fold.db.ok(asDamage(err))
+	row.inserts = inserts
 	return row
 }
 
@@ -100,8 +113,17 @@ func (r *removals) termOf(t merge.Term) term {
 // live holds while the operation at p is live.
 func (r *removals) live(p Pos) condition { return condition{{r.termOf(merge.Term{Pos: p})}} }
 
-// cancelled holds while the operation at p is not live.
+// isOwnAndLive reports whether the operation at p is live, and is the writer's.
+func (r *removals) isOwnAndLive(p Pos) bool {
+	return r.fold.own.Live(p) && r.fold.own.Origin(p).Author == r.writer
+}
+
+// cancelled holds while the operation at p is not live. It makes no provision for the writer's own
+// live work, since a cut that cancels that cancels this insert too, and then its cause does not matter.
 func (r *removals) cancelled(p Pos) condition {
+	if r.isOwnAndLive(p) {
+		return never
+	}
 	return condition{{r.termOf(merge.Term{Pos: p, Cancelled: true})}}
 }
 
@@ -140,6 +162,11 @@ func (r *removals) stretches(writes []merge.Stamp) (stretches []stretch) {
 	return stretches
 }
 
+// stretchIsCancelled holds while the first and last writes of a stretch are not live.
+func (r *removals) stretchIsCancelled(s stretch) condition {
+	return r.cancelled(s.first.Pos).and(r.cancelled(s.last.Pos))
+}
+
 // eachIsCancelledOr holds while each of some writes is cancelled or gone. Of one author's
 // writes, a later one must be gone only if the earlier ones are.
 func (r *removals) eachIsCancelledOr(writes []merge.Stamp, gone func(merge.Stamp) condition) condition {
@@ -148,7 +175,7 @@ func (r *removals) eachIsCancelledOr(writes []merge.Stamp, gone func(merge.Stamp
 		if len(c) == 0 {
 			return never
 		}
-		c = c.and(gone(s.last).or(r.cancelled(s.first.Pos).and(r.cancelled(s.last.Pos))))
+		c = c.and(gone(s.last).or(r.stretchIsCancelled(s)))
 	}
 	return c
 }
@@ -211,31 +238,47 @@ func (r *removals) prevailing(row *loadedRow, slot int, of func(merge.Stamp) con
 	if row.Exists() && !slices.Contains(writes, row.Winner(merge.Existence)) {
 		reset = row.Winner(merge.Existence)
 	}
-	var earlier []merge.Stamp
-	for i, s := range r.stretches(writes) {
-		own := never
-		if !reset.After(s.last, r.fold.own) {
-			own = of(s.last)
+	stretches := r.stretches(writes)
+	lasts := lastsOf(stretches)
+	owns, stays := make([]condition, len(lasts)), make([]condition, len(lasts))
+	for i, write := range slices.Backward(lasts) { // The latest matter most, so they are weighed first.
+		prevails := write == row.Winner(slot)
+		if !reset.After(write, r.fold.own) && (prevails || !r.isSpent()) {
+			owns[i], stays[i] = of(write), r.staysAfter(row, write, prevails, lasts[:i])
 		}
-		if stays := r.staysAfter(row, s.last, earlier...); !stays.isCertain() {
-			own = own.and(stays.or(c))
-		}
+	}
+	for i, s := range stretches {
+		own := owns[i].and(stays[i].or(c))
 		switch {
 		case i == 0:
 			c = own
+		case r.isOwnAndLive(s.last.Pos) && row.isInsert(s.last): // See cancelled. A move may have needed another grant.
+			c = anyOf(guarded(r.termOf(merge.Term{Pos: s.last.Pos}), own, c))
 		case s.first != s.last:
 			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), own, c.and(r.cancelled(s.first.Pos)))
 		default:
 			c = choose(r.termOf(merge.Term{Pos: s.last.Pos}), own, c)
 		}
-		earlier = append(earlier, s.last)
 	}
 	return c
 }
 
+func (row *loadedRow) isInsert(write merge.Stamp) bool {
+	return slices.ContainsFunc(row.inserts, func(insert merge.Insert) bool { return insert.Stamp == write })
+}
+
+func lastsOf(stretches []stretch) []merge.Stamp {
+	lasts := make([]merge.Stamp, len(stretches))
+	for i, s := range stretches {
+		lasts[i] = s.last
+	}
+	return lasts
+}
+
 // staysAfter holds while a write follows those of some earlier ones that are live. It may owe
 // that place to an anchor on a thief's write, and then loses it with the thief's revocation.
-func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, earlier ...merge.Stamp) condition {
+// The write that prevails now is always weighed, since the cause would not hold without it.
+func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, prevails bool, earlier []merge.Stamp) condition {
 	log := r.fold.own
 	if row.moves == nil {
 		var err error
@@ -246,7 +289,7 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, earlier ...merg
 	if !isMoved {
 		return always
 	}
-	if row.weighings > mostWeighings {
+	if row.weighings > mostWeighings && !prevails {
 		return never
 	}
 	follows := func(rival merge.Stamp, time int64) bool {
@@ -323,10 +366,23 @@ func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value
 		return r.isBroken(fk, values, op.Seen(entries[0].Note))
 	}
 	named := make(map[merge.Stamp]op.Seen, len(entries))
+	var dots []op.Dot
 	for _, e := range entries {
 		named[e.Stamp] = op.Seen(e.Note)
+		if r.fold.own.Live(e.Pos) {
+			dots = named[e.Stamp].AppendDots(dots)
+		}
 	}
-	return r.eachIsCancelledOr(stampsOf(entries), func(write merge.Stamp) condition { return r.isBroken(fk, values, named[write]) })
+	namedNow := op.MakeSeen(dots...)
+	return r.eachIsCancelledOr(stampsOf(entries), func(write merge.Stamp) condition {
+		switch {
+		case !r.isSpent():
+			return r.isBroken(fk, values, named[write])
+		case r.fold.own.Live(write.Pos):
+			return r.isBroken(fk, values, namedNow)
+		}
+		return never
+	})
 }
 
 // hiddenByColumns holds while the reference is broken that the last live write to a foreign key made.
@@ -415,26 +471,29 @@ func (r *removals) parent(key string) *parentRow {
 func (r *removals) loadParent(t *table, key string) *parentRow {
 	log := r.fold.own
 	parent := &parentRow{loadedRow: r.load(t, key)}
-	inserts, err := parent.Inserts(&log.archive, log)
-	r.fold.db.ok(asDamage(err))
 	deletes, err := parent.Deletes(&log.archive, log)
 	r.fold.db.ok(asDamage(err))
-	parent.inserts = inserts
 
 	// Each kind has its own share, so that an author's many inserts do not crowd out its deletes.
 	byStamp := map[merge.Stamp]merge.Insert{}
 	var kinds [op.Replace + 1][]merge.Stamp
-	for _, insert := range inserts {
+	for _, insert := range parent.inserts {
 		byStamp[insert.Stamp], kinds[insert.Entry] = insert, append(kinds[insert.Entry], insert.Stamp)
 	}
 	for _, s := range r.stretches(stampsOf(deletes)) {
-		parent.endings = append(parent.endings, ending{merge.Insert{Stamp: s.last}, true})
+		parent.endings = append(parent.endings, ending{merge.Insert{Stamp: s.last}, true, r.live(s.last.Pos)})
 	}
+	slices.Reverse(parent.endings) // The latest deletes are weighed first.
 	for _, s := range append(r.stretches(kinds[op.Again]), r.stretches(kinds[op.Replace])...) {
-		parent.endings = append(parent.endings, ending{Insert: byStamp[s.last]})
+		e := ending{Insert: byStamp[s.last], holds: r.live(s.last.Pos)}
+		if e.Entry == op.Again {
+			e.holds = e.holds.and(r.conditionOf(parent.Alternatives(e.Cause, log)))
+		}
+		parent.endings = append(parent.endings, e)
 	}
-	isCancelled := func(e ending) int { return int(boolValue(!log.Live(e.Pos)).Int()) }
-	slices.SortStableFunc(parent.endings, func(a, b ending) int { return cmp.Compare(isCancelled(a), isCancelled(b)) })
+	if i := slices.IndexFunc(parent.endings, func(e ending) bool { return e.isDelete && log.Live(e.Pos) }); i >= 0 {
+		parent.lastDelete = parent.endings[i].Stamp
+	}
 	return parent
 }
 
@@ -453,44 +512,78 @@ func (r *removals) isNotAdmitted(parent *parentRow, ref reference) condition {
 	if parent.Exists() && len(parent.inserts) == 1 && len(named) == 1 && len(parent.endings) == 0 {
 		return never // Without that one insert, a new child would be hidden as well.
 	}
-	var isNotFirst condition
+	var starts []alternative
 	for _, e := range parent.endings {
 		if len(others) > 0 && (e.Entry != op.Replace || !ref.plain) {
-			isNotFirst = isNotFirst.or(r.live(e.Pos))
+			starts = append(starts, r.live(e.Pos)...)
 		}
 	}
-	ended := r.eachIsCancelledOr(named, func(insert merge.Stamp) condition { return r.isEnded(parent, insert, ref.plain) })
-	return ended.and(r.eachIsCancelledOr(others, func(merge.Stamp) condition { return isNotFirst }))
+	ended := r.areEnded(parent, named, ref.plain)
+	return ended.and(anyOf(append(starts, r.eachIsCancelledOr(others, func(merge.Stamp) condition { return never })...)))
 }
 
-// isEnded holds while one of a parent's inserts is ended for references of one kind.
-func (r *removals) isEnded(parent *parentRow, insert merge.Stamp, plain bool) (c condition) {
-	log := r.fold.own
-	origin := log.Origin(insert.Pos)
-	for _, e := range parent.endings {
-		switch {
-		case e.isDelete && e.After(insert, log):
-			c = c.or(r.live(e.Pos).and(r.staysAfter(parent.loadedRow, e.Stamp, insert)))
-		case e.Entry == op.Replace && !plain && e.Ends.Covers(origin):
-			c = c.or(r.live(e.Pos))
-		case e.Entry == op.Again && e.Ends.Covers(origin):
-			c = c.or(r.live(e.Pos).and(r.conditionOf(parent.Alternatives(e.Cause, log))))
+// areEnded holds while each of some inserts of a parent is cancelled, or is ended for references of one kind.
+//
+// An ending that covers one insert covers the earlier ones too, unless they were concurrent. So each ending is
+// taken once, at the latest insert up to which it covers them all, and an alternative seldom needs two.
+func (r *removals) areEnded(parent *parentRow, inserts []merge.Stamp, plain bool) condition {
+	stretches := r.stretches(inserts)
+	lasts := lastsOf(stretches)
+	origins := make([]op.Origin, len(lasts))
+	for i, insert := range lasts {
+		origins[i] = r.fold.own.Origin(insert.Pos)
+	}
+	covers := func(e ending, i int) bool {
+		if e.isDelete {
+			return e.After(lasts[i], r.fold.own)
+		}
+		return (e.Entry == op.Again || !plain) && e.Ends.Covers(origins[i])
+	}
+	r.work += len(parent.endings) * (len(lasts) + limit.CauseAlternatives)
+	reaches := make([]int, len(parent.endings)) // how many of the earliest inserts each ending covers
+	for j, e := range parent.endings {
+		for reaches[j] < len(lasts) && covers(e, reaches[j]) {
+			reaches[j]++
 		}
 	}
-	return c
+	var all []alternative
+	laterAreGone := always
+	for i := len(lasts) - 1; i >= 0 && len(laterAreGone) > 0; i-- {
+		var ofAll, ofThis []alternative
+		for j, e := range parent.endings {
+			switch {
+			case reaches[j] == i+1:
+				ofAll = append(ofAll, r.ends(parent, e, lasts[:i+1])...)
+			case reaches[j] < i && covers(e, i):
+				ofThis = append(ofThis, r.ends(parent, e, lasts[i:i+1])...)
+			}
+		}
+		all = append(all, laterAreGone.and(anyOf(ofAll))...)
+		laterAreGone = laterAreGone.and(anyOf(append(ofThis, r.stretchIsCancelled(stretches[i])...)))
+	}
+	return anyOf(append(all, laterAreGone...))
 }
 
-func (r *removals) conditionOf(alternatives [][]merge.Term) (c condition) {
+// ends holds while an ending does end some inserts that it covers.
+func (r *removals) ends(parent *parentRow, e ending, inserts []merge.Stamp) condition {
+	if !e.isDelete {
+		return e.holds
+	}
+	return e.holds.and(r.staysAfter(parent.loadedRow, e.Stamp, e.Stamp == parent.lastDelete, inserts))
+}
+
+func (r *removals) conditionOf(alternatives [][]merge.Term) condition {
+	var possible []alternative
 	for _, terms := range alternatives {
 		a := make(alternative, len(terms))
 		for i, t := range terms {
 			a[i] = r.termOf(t)
 		}
-		if a, possible := a.inOrder(); possible {
-			c = c.or(condition{a})
+		if a, isPossible := a.inOrder(); isPossible {
+			possible = append(possible, a)
 		}
 	}
-	return c
+	return anyOf(possible)
 }
 
 // spell gives a condition's operations their ids.

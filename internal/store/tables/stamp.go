@@ -111,7 +111,7 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 		tables: t, tx: tx, stamped: make(map[stampKey]stagedRow, len(tx.Edits)),
 		inserts: map[stampKey]op.Seen{}, causes: map[int]condition{},
 	}
-	s.removals = &removals{fold: t.fold, endedHere: s.endedHere}
+	s.removals = &removals{fold: t.fold, writer: op.OriginOf(tx.Author, op.ID{}, 0).Author, endedHere: s.endedHere}
 	return s
 }
 
