@@ -161,7 +161,8 @@ func stalledAt(s tidewatch.Status, state tidewatch.SyncState, patience time.Dura
 	}
 	for _, key := range state.Awaited {
 		if !slices.ContainsFunc(s.Peers, func(p tidewatch.Peer) bool { return p.Key == key }) {
-			message := fmt.Sprintf("the peer %s left before this device had all that it had; to sync with the others alone, run this again", key.Short())
+			message := fmt.Sprintf("the peer %s has left, and this device cannot tell whether it has all that the peer had; "+
+				"to sync with the others alone, run this again", key.Short())
 			return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
 		}
 	}

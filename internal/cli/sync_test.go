@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,6 +153,14 @@ func TestSyncDoesNotForgetAPeerWhoseLinkBreaks(t *testing.T) {
 		t.Fatalf("the office is back, and the state is %+v", state)
 	}
 	f.wantNotes(f.phone, 4)
+}
+
+// Another peer may have brought all that the absent one had.
+func TestSyncSaysOnlyThatItCannotTellWhatAnAbsentPeerHad(t *testing.T) {
+	err := stalledAt(tidewatch.Status{Synced: true}, tidewatch.SyncState{Awaited: []tidewatch.Key{{1}}}, time.Second)
+	if !strings.Contains(err.Error(), "cannot tell") {
+		t.Errorf("the error is %q", err)
+	}
 }
 
 func TestSyncGoesOnWhileItsWritesAreGoingOut(t *testing.T) {

@@ -593,6 +593,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes
 - [sync-ends-well-after-link-breaks](sync-ends-well-after-link-breaks.md): `sync` said "In sync" as soon as the peer that it was waiting for went away
+- [sync-fails-when-sender-finishes](sync-fails-when-sender-finishes.md): `sync` said that it lacked what a departed peer had, when another peer had brought it all †
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage`
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
