@@ -1,6 +1,6 @@
 # promoted-writer-barred: a stricter policy cancels the offline writes of a device that holds the role which it asks for
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester of the rules for rows and schemas, on real processes.
 
@@ -8,15 +8,14 @@
 
 **Cause.** A writer uses its oldest grant that suffices, for P92, and a policy change judges a write by the grants that it uses.
 
-**Fix.** In part. Row changes now use a higher grant that includes the chosen one, if the founders made it (`promoted` in ledger/cite.go). No thief can have planted that. The tester's case is of that kind, and passes.
+**Fix.** A policy change also counts the author's *standby* grants (ledger/excuses.go, and "Liveness" in docs/protocol.md). Those are the grants whose makers had not seen the change, and that would leave the write live if it had used them.
+That covers every grant in the write's past or in the change's, needs no search of the graph, and adds nothing to an operation. A planted grant takes nothing away, and what it has let through falls with its maker.
+A revocation's cut now also covers the work for which a grant could stand by, so that someone who leaves keeps it.
+An earlier, partial fix had the writer use a promotion by the founders. It is gone.
 
-**What was tried.** The rest was only reasoned. It is a promotion by anyone else, or a second role that does not include the first.
-The writer cannot mend it: a promotion and a planted grant are the same bytes, and a write that used one would fall with its maker, against P92.
-A policy change could count every grant that the author held in the write's past, but only while that grant is live for that write, or a revoked role would get a thief past any policy.
-A bar would then depend on revocations, and on grants that the operation does not name. Now it depends on schema changes alone. That was not built.
+**Test.** `TestAPolicyBarsNoWriteThatALeadsPromotionAllows` in internal/core/ledger/policy_test.go fails without the fix, and so do the tests in excuses_test.go: revocations, withdrawals, a thief's promotion, dry runs, past views and groups.
 
-**Test.** `TestBugAPolicyBarsAWriteThatALeadsPromotionAllows` in internal/core/ledger/bug_promoted_writer_barred_test.go is expected to fail. `TestAPolicyBarsNoWriteThatTheFoundersPromotionAllows` in policy_test.go fails without the partial fix.
-
-**Cost.** Such a device spends the higher grant's allowance first.
+**Cost.** It changes which operations are live. A barred write can come back when a concurrent grant arrives, and that is not worked out on a copy first.
+The barred writes of a key with several roles or scopes are read again at each start, and when its grants change. Each change of authority looks at the grants of every key that has a barred write.
 
 **Attempts to break it.** A tester, on real processes, promoted a device whose writes need two lower roles, and wrote until its allowances were spent. It went back to the lower grants, and the log verified. But its rows use up the allowance from which it makes grants, so an enrolment that used to succeed was refused until a top-up.

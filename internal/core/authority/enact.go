@@ -62,7 +62,7 @@ func sign(on bool) int {
 
 // putGrant makes a grant, or unmakes it. Maker is the id of its operation.
 func (s *State) putGrant(g Grant, maker op.ID, made bool) {
-	if s.foreseeing && s.accounts.latest.get(g.ID) == 0 && s.proofs.get(g.ID) == nil {
+	if s.foreseeing && s.accounts.latest.get(g.ID) == 0 && s.proofs.get(g.ID) == nil && !s.watched(g.Key) {
 		return // No verdict rests on it.
 	}
 	s.touchAt(g.ID, g.Rank)

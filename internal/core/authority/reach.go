@@ -190,6 +190,15 @@ func (s *State) Allows(o Op) bool {
 	return true
 }
 
+// A Reach is the operations of one chain that a grant would leave live, if they used it. Equal ones have the same operations.
+type Reach struct{ reach reach }
+
+// Reach is that of a grant on a chain of its key's.
+func (s *State) Reach(g GrantID, c Chain) Reach { return Reach{s.reach(g, c)} }
+
+// Reaches reports whether a Reach has an operation of its chain.
+func (s *State) Reaches(r Reach, o Op) bool { return s.contains(r.reach, o) }
+
 // Kept is the last operations, ascending, that all of a grant's revocations keep on a chain.
 // There are none if it has no revocation.
 func (s *State) Kept(g GrantID, c Chain) []Pos {

@@ -223,10 +223,13 @@ func (h *walkHeap) Pop() any {
 	return nil
 }
 
-// Foresee is the verdicts that there would be under an assumption, whose acts' positions must follow
+// Foresee finds the verdicts that there would be under an assumption, whose acts' positions must follow
 // the log's last. It changes nothing, and the result has no true hash. It gives up if that
 // takes more work than making or unmaking so many grants.
-func (s *State) Foresee(a Assumption, budget int) (foreseen Verdicts, done bool) {
+//
+// Unless it gives up, it calls inspect with the verdicts, while the state is as they say. Of the grants
+// that nothing has used, only those of the watched keys are then up to date.
+func (s *State) Foresee(a Assumption, budget int, watched func(op.Key) bool, inspect func(Verdicts)) (done bool) {
 	point := s.Savepoint()
 	log, changes := s.log, s.changes
 	s.log, s.sums.paused, s.foreseeing = foreseenLog{log, a.Acts}, true, true
@@ -234,14 +237,18 @@ func (s *State) Foresee(a Assumption, budget int) (foreseen Verdicts, done bool)
 		budget -= work
 		return budget < 0
 	}
+	s.watched = watched
 	s.assume(a)
-	foreseen = s.Verdicts()
+	foreseen := s.Verdicts()
 	done = !s.stopped
+	if done {
+		inspect(foreseen)
+	}
 	s.log, s.sums.paused, s.foreseeing = log, false, false
-	s.stop, s.stopped = nil, false
+	s.stop, s.stopped, s.watched = nil, false, nil
 	s.Rollback(point)
 	s.changes = changes
-	return foreseen, done
+	return done
 }
 
 // A foreseenLog is a log, and some acts that are to follow it.

@@ -47,6 +47,7 @@ type State struct {
 	pendingMarks map[op.Mark]bool
 
 	foreseeing bool                        // only the verdicts matter, and all will be rolled back
+	watched    func(op.Key) bool           // while foreseeing, the keys whose unused grants matter too
 	hidden     bitmap.Set                  // in a past view, the barriers that do not count
 	revision   revision                    // the work that the Settle in progress has left
 	reaches    table[reachKey, knownReach] // see spared
@@ -280,6 +281,17 @@ func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] { return s.current.firsts
 
 // RevokedGrants yields a key's revoked grants, the last to be revoked first.
 func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.backward(k) }
+
+// MadeGrants lists a key's live and revoked grants, in order of arrival.
+func (s *State) MadeGrants(k op.Key) (grants []Grant) {
+	ids := slices.AppendSeq(slices.Collect(s.LiveGrants(k)), s.RevokedGrants(k))
+	slices.Sort(ids)
+	for _, id := range ids {
+		g, _ := s.Grant(id)
+		grants = append(grants, g)
+	}
+	return grants
+}
 
 // HasGroup reports whether a live operation in the root has made a grant with that scope.
 func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }

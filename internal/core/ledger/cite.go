@@ -97,12 +97,6 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 			return nil, p.refusal(short)
 		}
 	}
-	if d.Body.Kind() == op.KindRows && len(candidates) > 1 {
-		promoted := l.promoted(uses, candidates, p.isShort)
-		if higher, err := earliestSufficient(promoted, allows); err == nil {
-			uses = higher
-		}
-	}
 	if len(uses) > limit.Uses {
 		return nil, fmt.Errorf("%w: the operation needs %d grants, and may use %d; split it", op.ErrTooLarge, len(uses), limit.Uses)
 	}
@@ -111,22 +105,6 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 		refs[i] = l.ref(g.ID)
 	}
 	return refs, nil
-}
-
-// promoted replaces each of some grants by the highest that includes it, among those that the founders have
-// made and that can pay. A concurrent policy change judges a write by the grants that it uses, and may ask
-// for the higher role. Anyone else's promotion may be a thief's.
-func (l *Ledger) promoted(uses, candidates []authority.Grant, isShort func(authority.Grant) bool) []authority.Grant {
-	c, promoted := l.catalog(), slices.Clone(uses)
-	for _, g := range candidates {
-		for i, used := range promoted {
-			isAbove := c.Outranks(g.Role, used.Role) && c.Covers(g.Scope, used.Scope)
-			if isAbove && slices.Contains(l.cachedOp(g.ID.Pos()).Uses, authority.Founders) && !isShort(g) {
-				promoted[i] = g
-			}
-		}
-	}
-	return promoted
 }
 
 // plantedLast reorders some grants, which are in order of arrival, so that one which a thief has

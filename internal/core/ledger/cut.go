@@ -100,7 +100,39 @@ func (p *planner) cutOf(g authority.Grant) cut {
 			p.warn("key %s is suspended, so the work that this has cancelled stays so; to bring some back, name the operations to keep, or a time", p.target.Short())
 		}
 	}
+	for _, chain := range p.standbyChains(g) {
+		partition := l.log.PartitionOf(chain)
+		if _, isUsed := c[partition]; !isUsed {
+			c[partition] = p.keptOn(chain)
+		}
+	}
 	return c
+}
+
+// standbyChains is the key's chains on which a grant works, and gives more than one that has been used there.
+// A policy change, which may not have arrived, may permit that work only for the sake of this grant.
+func (p *planner) standbyChains(g authority.Grant) []oplog.Author {
+	l := p.l
+	if p.usedOn == nil {
+		p.usedOn, p.standbyOn = map[oplog.Author][]authority.Grant{}, map[authority.Terms][]oplog.Author{}
+		for _, used := range l.authority.MadeGrants(p.target) {
+			for chain := range l.authority.Accounts(used.ID) {
+				p.usedOn[oplog.Author(chain)] = append(p.usedOn[oplog.Author(chain)], used)
+			}
+		}
+	}
+	chains, known := p.standbyOn[g.Terms]
+	if known {
+		return chains
+	}
+	givesLess := func(used authority.Grant) bool { return !includes(l.catalog(), []authority.Grant{used}, g) }
+	for _, chain := range l.chainsOfKey(p.target) {
+		if g.WorksIn(l.log.PartitionOf(chain)) && slices.ContainsFunc(p.usedOn[chain], givesLess) {
+			chains = append(chains, chain)
+		}
+	}
+	p.standbyOn[g.Terms] = chains
+	return chains
 }
 
 // checkUnfollowed is for a grant that reaches into groups of which the device can keep nothing. The default
@@ -144,11 +176,12 @@ type grantUse struct {
 // inHistory is the last operation on each of a chain's branches that is no leftover, or zero. It adds to leftOut.
 func (p *planner) inHistory(chain oplog.Author) []Pos {
 	l, partition := p.l, p.l.log.PartitionOf(chain)
+	neverReturns := l.now.barredForGood()
 	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
 		if !l.now.Leftover.Has(at) {
 			return false
 		}
-		if !l.now.bars.all.Has(at) { // What a policy bars never comes back.
+		if !neverReturns.Has(at) {
 			for _, g := range l.source.Op(at).Uses {
 				use := grantUse{g, partition}
 				p.leftOut[use] = max(p.leftOut[use], at)

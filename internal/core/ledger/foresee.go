@@ -55,7 +55,7 @@ func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast
 		return bitmap.Set{}, f
 	}
 	f.bars = trial.settle(&trial.source, l.findings)
-	foreseen, done := l.foresee(f, grants)
+	foreseen, done := l.foresee(f, &trial.source, grants)
 	if !done {
 		return bitmap.Set{}, f
 	}
@@ -70,7 +70,7 @@ func (l *Ledger) ForecastBeyond(grants int, bodies ...op.Body) *Forecast {
 		return nil
 	}
 	f := l.forecastOf(acts, nil, l.now.bars)
-	if _, done := l.foresee(f, grants); done {
+	if _, done := l.foresee(f, &l.source, grants); done {
 		return nil
 	}
 	return f
@@ -116,13 +116,16 @@ func (l *Ledger) forecastOf(next []*act, marks map[op.Mark]Pos, barred bars) *Fo
 }
 
 // foresee is the view that there would be if a forecast came true, unless that is more work
-// than so many grants. The ledger must be settled.
-func (l *Ledger) foresee(f *Forecast, grants int) (foreseen View, done bool) {
+// than so many grants. The ledger must be settled, and the source must have the forecast's policy changes.
+func (l *Ledger) foresee(f *Forecast, s *source, grants int) (foreseen View, done bool) {
 	foreseen = l.now
-	verdicts, done := foreseen.verdicts, true
-	if len(f.assumed.Acts) > 0 || len(f.assumed.Marks) > 0 {
-		verdicts, done = l.authority.Foresee(f.assumed, grants)
+	j := &policyJudge{source: s, bars: f.bars}
+	foreseen.setVerdicts(foreseen.verdicts, l.authority, j, false)
+	if len(f.assumed.Acts) == 0 && len(f.assumed.Marks) == 0 {
+		return foreseen, true
 	}
-	foreseen.setVerdicts(verdicts, f.bars)
+	done = l.authority.Foresee(f.assumed, grants, foreseen.excuses.holders(s), func(verdicts authority.Verdicts) {
+		foreseen.setVerdicts(verdicts, l.authority, j, true)
+	})
 	return foreseen, done
 }

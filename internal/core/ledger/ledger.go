@@ -390,15 +390,17 @@ func (l *Ledger) settle() {
 	l.adoptOffer()
 	before := l.now
 	next := before
-	next.setVerdicts(l.authority.Verdicts(), l.policy.settle(&l.source, l.findings))
+	verdicts := l.authority.Verdicts()
 	next.changes = l.authority.Changes()
+	j := &policyJudge{source: &l.source, bars: l.policy.settle(&l.source, l.findings)}
+	next.setVerdicts(verdicts, l.authority, j, next.changes != before.changes)
 	next.Len, next.Catalog = l.source.length, l.catalog()
 	revised := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)
 	next.history = l.reviseHistory(before.history, next.Cancelled, revised)
 	next.Leftover = next.history.leftover
 	next.forks = l.listForks(&before, &next)
 
-	if l.anyUnsettledActs() || next.changes != before.changes || !bitmap.Same(next.bars.all, before.bars.all) {
+	if l.anyUnsettledActs() || next.changes != before.changes || !bitmap.Same(next.barred, before.barred) {
 		next.Generation = l.view.Generation + 1
 	}
 	next.source, next.controlOps = l.source, l.log.ControlOps()

@@ -51,7 +51,7 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 		if err := l.markHeads(&d, &room); err != nil {
 			return d, err
 		}
-		spared = l.endangeredAmong(l.now.Leftover.Minus(l.now.bars.all), v, every)
+		spared = l.endangeredAmong(l.now.Leftover.Minus(l.now.barredForGood()), v, every)
 	}
 	if v.RaisesAllowance() {
 		raised = l.awaitingRaise(v, every)

@@ -204,5 +204,5 @@ func (l *Ledger) restore(c *checkpoint) {
 		Len: c.length, Catalog: l.catalog(), Leftover: c.history.leftover,
 		history: c.history, changes: l.authority.Changes(), source: *s, controlOps: l.log.ControlOps(),
 	}
-	l.now.setVerdicts(l.authority.Verdicts(), c.bars)
+	l.now.setVerdicts(l.authority.Verdicts(), l.authority, &policyJudge{source: s, bars: c.bars}, true)
 }

@@ -72,9 +72,13 @@ func (l *Ledger) PrefixView(length Pos) (*Past, error) {
 }
 
 // TurningPoints lists, ascending, the operations after a position whose coming could change the
-// verdicts on earlier ones. They are the barriers, and those that fit the mark of an earlier barrier.
+// verdicts on earlier ones. They are the barriers, those that fit the mark of an earlier barrier, and the makers of standby grants.
 func (l *Ledger) TurningPoints(after Pos) []Pos {
-	points := slices.DeleteFunc(l.authority.LateMarks(), func(p Pos) bool { return p <= after })
+	points := l.authority.LateMarks()
+	for _, c := range l.view.excuses.chains {
+		points = append(points, c.makers...)
+	}
+	points = slices.DeleteFunc(points, func(p Pos) bool { return p <= after })
 	acts := l.log.ControlOps()
 	first, _ := slices.BinarySearch(acts, after+1)
 	for _, p := range acts[first:] {
@@ -119,8 +123,11 @@ func (p *Past) View(ctx context.Context) (View, error) {
 		}
 	}
 	p.authority.Rewind(hidden, s.unseen)
+	// Other changes count here, so the excuses are found afresh, while the state still has the grants that only from holds.
+	j := p.judge()
+	v.excuses = excuses{}.revised(j, p.authority, true)
 	p.authority.Omit(omitted)
-	v.setVerdicts(p.authority.Verdicts(), p.bars())
+	v.setVerdicts(p.authority.Verdicts(), p.authority, j, false)
 	v.Cancelled = v.Cancelled.Union(notAt)
 	v.absent, v.hidden = notAt, bitmap.Set{}.With(hidden, nil)
 	if len(p.at) > 0 {
@@ -148,17 +155,17 @@ func (p *Past) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
 	return p.span.outside(ctx, version)
 }
 
-// bars is what the policy changes in from bar, where their marks have come.
-func (p *Past) bars() bars {
+// judge has what the policy changes in from bar, where their marks have come.
+func (p *Past) judge() *policyJudge {
+	j := &policyJudge{source: p.source, bars: p.now.bars}
 	if len(p.from) == 0 || len(p.now.bars.by) == 0 {
-		return p.now.bars
+		return j
 	}
 	type place struct {
 		change    int
 		partition string
 	}
 	known := map[place]bool{}
-	j := policyJudge{source: p.source, bars: p.now.bars}
 	j.counts = func(change *schemaOp, partition string) bool {
 		counts, ok := known[place{change.number, partition}]
 		if !ok {
@@ -168,7 +175,8 @@ func (p *Past) bars() bars {
 		}
 		return counts
 	}
-	return j.rewind()
+	j.rewind()
+	return j
 }
 
 // frozenChains is a chainIndex for a snapshot of the log.

@@ -25,7 +25,7 @@ import (
 // It affects the write if it takes away the very policy that allowed it, which takes reading
 // the write. What no change affects is barred by none of them, and by no set of them.
 
-// bars is what the policy changes bar. It is immutable.
+// bars is what the policy changes bar, by the grants that each write uses: see excuses.go for the others. It is immutable.
 type bars struct {
 	by       map[int]bar // by the schemaOp's number
 	affected bitmap.Set  // the writes that some change which they had not seen affects
@@ -479,8 +479,8 @@ func (w *write) isPermitted(permits permission) bool {
 	return true
 }
 
-// rewind is what is barred if only the changes count that counts accepts.
-func (j *policyJudge) rewind() bars {
+// rewind leaves what is barred if only the changes count that counts accepts.
+func (j *policyJudge) rewind() {
 	s := j.source
 	by := map[int]bar{}
 	for number, bar := range j.by {
@@ -496,5 +496,4 @@ func (j *policyJudge) rewind() bars {
 		j.judge(j.affected, func(Pos, *schemaOp) bool { return false })
 	}
 	j.sum()
-	return j.bars
 }

@@ -430,3 +430,8 @@ func TestAPolicyBarsNoWriteThatTheFoundersPromotionAllows(t *testing.T) {
 	g := newGroup()
 	promotedWritesOffline(t, g, g.founder)
 }
+
+func TestAPolicyBarsNoWriteThatALeadsPromotionAllows(t *testing.T) {
+	g := newGroup()
+	promotedWritesOffline(t, g, g.lead)
+}

@@ -96,7 +96,7 @@ func (l *Ledger) doubtsAbout(a *act, before *View) (doubts []string) {
 	if !schemas.hasAll(change.past) {
 		doubts = append(doubts, "it was drafted without the latest changes to the schema")
 	}
-	if barred := l.now.bars.all.Minus(before.bars.all).Len(); barred > 0 {
+	if barred := l.now.barred.Minus(before.barred).Len(); barred > 0 {
 		doubts = append(doubts, fmt.Sprintf("it does not descend from all that this replica holds, and would cancel for good %d of those operations, which its policies forbid", barred))
 	}
 	if change.version.IsBarrier() && !l.followsAllOf(schema.EveryScope) {

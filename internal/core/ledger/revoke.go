@@ -76,6 +76,9 @@ type planner struct {
 	named  cut                    // the operations of keep.Through
 	chains map[oplog.Author][]Pos // what keptOn has answered
 
+	usedOn    map[oplog.Author][]authority.Grant // the grants that each of the key's chains has used; nil until it is needed
+	standbyOn map[authority.Terms][]oplog.Author // what standbyChains has answered
+
 	leftOut map[grantUse]Pos // the last leftover that the default cut leaves out, of those that may come back
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
@@ -357,7 +360,7 @@ func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
 	for _, a := range acts {
 		named = append(named, revokedBy(a)...)
 	}
-	after, _ := l.foresee(l.forecastOf(acts, nil, l.now.bars), math.MaxInt)
+	after, _ := l.foresee(l.forecastOf(acts, nil, l.now.bars), &l.source, math.MaxInt)
 	return effectBetween(l.now, after, named), l.failure()
 }
 

@@ -105,7 +105,11 @@ func (s *Speculation) Run(ctx context.Context) (bitmap.Set, error) {
 		return bitmap.Set{}, ctx.Err()
 	}
 	s.after = s.before
-	s.after.setVerdicts(verdicts, s.bars)
+	j := &policyJudge{source: s.source, bars: s.bars}
+	if s.policies != nil {
+		j.source = &s.policies.source
+	}
+	s.after.setVerdicts(verdicts, s.state, j, true)
 	return s.after.Cancelled, s.source.failure()
 }
 

@@ -38,6 +38,8 @@ type View struct {
 	controlOps  []Pos // the acts, ascending; there may be more than Len allows
 	verdicts    authority.Verdicts
 	bars        bars
+	excuses     excuses
+	barred      bitmap.Set   // the writes that policy changes cancel, as Cancelled has them
 	barredCosts *barredCosts // nil if nothing has ever been cancelled
 	history     history
 	forks       forkList
@@ -48,11 +50,15 @@ type View struct {
 	changes uint64 // the authority's count of them
 }
 
-func (v *View) setVerdicts(verdicts authority.Verdicts, b bars) {
-	if !bitmap.Same(verdicts.Cancelled, v.verdicts.Cancelled) || !bitmap.Same(b.all, v.bars.all) {
-		v.Cancelled, v.barredCosts = verdicts.Cancelled.Union(b.all), new(barredCosts)
+// setVerdicts takes a settled state's verdicts and a judge's bars. Unless grantsChanged is set,
+// the state's grants and revocations are those that the view had.
+func (v *View) setVerdicts(verdicts authority.Verdicts, state *authority.State, j *policyJudge, grantsChanged bool) {
+	x := v.excuses.revised(j, state, grantsChanged)
+	barred := x.left
+	if !bitmap.Same(verdicts.Cancelled, v.verdicts.Cancelled) || !bitmap.Same(barred, v.barred) {
+		v.Cancelled, v.barredCosts = verdicts.Cancelled.Union(barred), new(barredCosts)
 	}
-	v.verdicts, v.bars = verdicts, b
+	v.verdicts, v.bars, v.excuses, v.barred = verdicts, j.bars, x, barred
 	v.Lapsed, v.AuthorityHash = verdicts.Lapsed, verdicts.Hash()
 }
 
@@ -78,7 +84,7 @@ func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(
 // Every write changes it, so it is the ledger's count now, and not as of the view.
 func (v View) Spent(g authority.GrantID) uint64 {
 	var barred map[grantChain]uint64
-	if v.bars.all.Len() > 0 {
+	if v.barred.Len() > 0 {
 		v.barredCosts.once.Do(func() { v.barredCosts.sums = v.sumBarred() })
 		barred = v.barredCosts.sums
 	}
@@ -99,7 +105,7 @@ type grantChain struct {
 
 func (v *View) sumBarred() map[grantChain]uint64 {
 	sums := map[grantChain]uint64{}
-	for p := range v.bars.all.Minus(v.verdicts.Cancelled).All() {
+	for p := range v.barred.Minus(v.verdicts.Cancelled).All() {
 		o := v.source.Op(p)
 		for _, g := range o.Uses {
 			sums[grantChain{g, o.Chain}] += o.Cost

@@ -34,22 +34,46 @@ func (j *judge) live(n *node) bool {
 			return j.live(n.parents[0])
 		}
 		for _, g := range n.Uses {
-			if !j.live(j.h.byID[g.Op]) {
-				return false
-			}
-			kept := false
-			for _, r := range j.standingRevocations(g) {
-				if !j.keeps(r, n) && !j.waitsFor(r, n) {
-					return false
-				}
-				kept = kept || j.keeps(r, n)
-			}
-			if !kept && j.suspended(g, n.Partition) {
+			if !j.upholds(g, n) {
 				return false
 			}
 		}
 		return !j.barred(n)
 	})
+}
+
+// upholds is the definition of that name in "Liveness".
+func (j *judge) upholds(g op.GrantRef, n *node) bool {
+	if !j.live(j.h.byID[g.Op]) {
+		return false
+	}
+	kept := false
+	for _, r := range j.standingRevocations(g) {
+		if !j.keeps(r, n) && !j.waitsFor(r, n) {
+			return false
+		}
+		kept = kept || j.keeps(r, n)
+	}
+	return kept || !j.suspended(g, n.Partition)
+}
+
+// standbys is the roles and scopes of n's standby grants against some policy barriers.
+func (j *judge) standbys(n *node, barriers []*node) (held []schema.Held) {
+	for _, maker := range j.h.nodes {
+		grants, _ := maker.Body.(op.Grants)
+		for i, made := range grants {
+			if made.Key != n.Author || !j.seen[maker.ID] {
+				continue
+			}
+			ref := op.GrantRef{Op: maker.ID, Index: uint32(i)}
+			isUnaware := slices.ContainsFunc(barriers, func(v *node) bool { return !maker.past.has(v) })
+			if isUnaware && j.h.works(ref, n.Partition) && j.upholds(ref, n) {
+				g, _ := j.h.grant(ref)
+				held = append(held, g.Held)
+			}
+		}
+	}
+	return held
 }
 
 func (j *judge) standingRevocations(g op.GrantRef) (standing []*node) {
@@ -159,7 +183,8 @@ func (j *judge) barred(n *node) bool {
 	rows, _ := n.Body.(op.Rows)
 	forbid := func(barriers ...*node) bool {
 		c := j.h.catalog(barriersOf(append(barriers, n)))
-		return slices.ContainsFunc(rows, func(ch op.Change) bool { return !c.Permits(n.catalog, &ch, n.Author, j.h.held(n)) })
+		held := append(j.h.held(n), j.standbys(n, barriers)...)
+		return slices.ContainsFunc(rows, func(ch op.Change) bool { return !c.Permits(n.catalog, &ch, n.Author, held) })
 	}
 	var concurrent []*node
 	for _, v := range j.barriers {
