@@ -39,6 +39,9 @@ type Revocation struct {
 	// in a partition with no named operation, that may have been written before those that are named.
 	// So it is if it would cancel a branch that a restored device passed over by a guess.
 	CancelUnordered bool
+	// Partial lets a device revoke although it has left out a group that it manages, and so cannot end
+	// a grant that the key may have there. Without it, that is refused.
+	Partial bool
 }
 
 // A Rename gives a device a name, under each of its grants that this device outranks.

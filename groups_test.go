@@ -443,7 +443,7 @@ func TestTheDefaultCutIsRefusedWhereItWouldKeepNothingOfAGroup(t *testing.T) {
 	revocation := tidewatch.Revocation{Key: leaver.Key()}
 	_, err := founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})
 	wantCode(t, tidewatch.ErrForbidden, err)
-	revocation.KeepLive = true
+	revocation.KeepLive, revocation.Partial = true, true
 	if result := must(founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})); result.Warning == "" {
 		t.Error("the chosen cut does not warn")
 	}

@@ -213,6 +213,20 @@ func (r *Replica) RevokeKeepingLive(key string) (*Result, error) {
 	return resultOf(r.db.Revoke(context.Background(), tidewatch.Revocation{Key: k, KeepLive: true}))
 }
 
+// RevokePartially is Revoke for a device that has left out some of the groups that it manages, where the other two
+// are refused. Any grant that the key has in those groups stays live. With 0, it keeps what RevokeKeepingLive does.
+func (r *Replica) RevokePartially(key string, sinceMillis int64) (*Result, error) {
+	k, err := tidewatch.ParseKey(key)
+	if err != nil {
+		return nil, coded(err)
+	}
+	revocation := tidewatch.Revocation{Key: k, Partial: true, KeepLive: sinceMillis == 0}
+	if sinceMillis != 0 {
+		revocation.Since = time.UnixMilli(sinceMillis)
+	}
+	return resultOf(r.db.Revoke(context.Background(), revocation))
+}
+
 func within(millis int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), time.Duration(millis)*time.Millisecond)
 }

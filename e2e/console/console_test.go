@@ -452,3 +452,22 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func TestAPartialRevocationMustBeChosen(t *testing.T) {
+	page := browser.New(t)
+	hq := found(t, examples.FloodGroups)
+	phone := hq.enrol("coordinator")
+	dir, s := t.TempDir(), must(hq.Status())
+	must(hq.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "coordinator", Scope: "south"}))
+	must(hq.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "lead", Scope: "*"}))
+	lead := start(t, dir, tidewatch.Options{DB: s.DB, Peers: s.Addrs, Follow: []string{"north"}})
+	page.Open(lead.link()).Press("Grants")
+	page.Press("Revoke " + phone.Key().Short())
+	page.Press("It was stolen")
+	page.Press("Nothing")
+	page.See("nothing was revoked")
+	page.Press("Only in the groups")
+	page.See("would be revoked", "revoke it also from a device that follows them")
+	page.Press("Revoke")
+	page.See("Latest revocations")
+}

@@ -155,3 +155,21 @@ func TestTheAppSendsNoTimeThatHasBeenCleared(t *testing.T) {
 	phone.Press("Water: added 1")
 	phone.See("Nothing here will be undone")
 }
+
+// The lead's phone has left out the south, where Vera has a grant too.
+func TestTheAppSaysThatARevocationIsPartial(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.FloodGroups)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south", Name: "Vera Lind"}))
+	lead, dir := w.enrol(w.hq, "lead", "*", "Lena")
+	must(0, lead.Close())
+	start(t, "tidewatch", "serve", "--dir", dir, "--no-discovery", "--follow", "north", "--app", "../../examples/field/dist")
+	phone := b.NewTab().Phone("light").Open(start(t, "tidewatch", "app", "--dir", dir).URL)
+	for _, name := range []string{"People", "Vera Lind", "Stolen, lost or leaving", "It was stolen", "None: undo everything"} {
+		phone.Press(name)
+	}
+	phone.See("in the groups that you follow")
+	phone.Press("Revoke it in my groups only")
+	phone.See("It may still work in the others")
+}

@@ -318,6 +318,8 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_live": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_cancelled": true, "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "partial": true, "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "partial": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_live": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_cancelled": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)

@@ -146,6 +146,7 @@ type revocation struct {
 	KeepLive        bool    `json:"keep_live"`
 	KeepCancelled   bool    `json:"keep_cancelled"`
 	CancelUnordered bool    `json:"cancel_unordered"`
+	Partial         bool    `json:"partial"`
 }
 
 // A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an
@@ -185,7 +186,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	}
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
-		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered,
+		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, Partial: in.Partial,
 		KeepNone: in.KeepNone, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,
 	}
 	if in.Since.given != nil {

@@ -51,6 +51,7 @@ type cutFlags struct {
 	since           string
 	none, all, live bool
 	cancelUnordered bool
+	partial         bool
 }
 
 func addCutFlags(cmd *cobra.Command) *cutFlags {
@@ -66,6 +67,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
 	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what an earlier revocation has cancelled")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
+	flags.BoolVar(&f.partial, "partial", false, "go ahead although this device has left out groups in which the key may keep a grant")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
 }
@@ -97,6 +99,9 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 	body := client.Object{"key": args[0]}
 	if f.cancelUnordered {
 		body["cancel_unordered"] = true
+	}
+	if f.partial {
+		body["partial"] = true
 	}
 	switch {
 	case f.given("keep-through"):

@@ -9,11 +9,14 @@ Her next write in the south showed on every replica, against P86.
 
 **Cause.** The plan checked for unfollowed groups only under the grants that it knew of. A grant that was made in such a group is just what it cannot know of.
 
-**Fix.** The plan, and so the dry run too, warns whenever the revoker manages a group that it has left out or has not fetched again, and says to revoke the key from a follower too (`checkUnseenGrants` in ledger/revoke.go).
-That device cannot end the grant itself: a revocation names its grants, and is written in their group. A refusal would leave a thief the grants that are known as well.
+**Fix.** A revocation is refused, with nothing saved, whenever the revoker manages a group that it has left out or has not fetched again (`checkUnseenGrants` in ledger/revoke.go). So one that succeeds has ended all that P86 says.
+With `partial` it ends the grants that are known, at once and offline, and warns of the rest. The refusal names that flag. The console offers it as a box to tick.
+The volunteers' app offers it in place of its usual button, and afterwards no longer says that the phone is shut out everywhere. The first fix was only the warning, which a script does not read.
 
-**Test.** `TestARevokerIsToldOfTheGroupsWhoseGrantsItCannotSee` in internal/core/ledger/revoke_test.go fails without the fix, with an empty warning.
+That device cannot end the grant itself. An operation in the root that ended a key's grants unseen would have no cut for their work: it would cancel all of it, or none of the thief's.
 
-**Cost.** Such a device is warned at every revocation, whether or not the key has another grant. If it has one, that is live until a second device acts.
+**Test.** `TestARevokerWhoCannotSeeSomeGrantsMustAcceptAPartialRevocation` in internal/core/ledger/revoke_test.go fails without the fix, since the plan succeeds.
+
+**Cost.** Such a device needs `partial` for every revocation, whether or not the key has another grant. If it has one, that is live until a second device acts.
 
 **Attempts to break it.** A tester revoked from a narrowed device on real processes: by `replace`, with a group that was opened after the narrowing, and with one whose opener was revoked or cancelled. Each gave the warning.

@@ -134,7 +134,11 @@ export type Cut =
   | { keep_live: true; keep_through?: never; since?: never; keep_none?: never; keep_cancelled?: never }
   | { keep_cancelled: true; keep_through?: never; since?: never; keep_none?: never; keep_live?: never };
 
-export type Revocation = { key: Key } & Cut;
+export type Revocation = Cut & {
+  key: Key;
+  /** Go ahead although the replica has left out a group that it manages, where the key may keep a grant. */
+  partial?: boolean;
+};
 
 export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
 

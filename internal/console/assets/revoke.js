@@ -78,6 +78,8 @@ export function revoke(key) {
   const radio = (name) => h("input", { type: "radio", name });
   const [stolen, leaving, again, until, none] = ["why", "why", "why", "cut", "cut"].map(radio);
   const replace = h("input", { type: "checkbox" });
+  const partial = h("input", { type: "checkbox" });
+  const partly = h("fieldset", { hidden: true }, h("label", partial, "Only in the groups that this device follows"));
   const since = h("input", {
     type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
     oninput: () => { until.checked = true; },
@@ -97,7 +99,16 @@ export function revoke(key) {
     cuts.hidden = !stolen.checked;
     const cut = chosenCut();
     if (!cut) return null;
-    return replace.checked && !options.dry_run ? post("/v1/replacements", { key, ...cut, ...options, qr: true }) : post("/v1/revocations", { key, ...cut, ...options });
+    const body = { key, ...cut, partial: partial.checked || undefined, ...options };
+    if (replace.checked && !options.dry_run) return post("/v1/replacements", { ...body, qr: true });
+    return post("/v1/revocations", body).catch(async (error) => {
+      // The choice is offered only if it would overcome the refusal.
+      if (error.code === "forbidden") {
+        await post("/v1/revocations", { key, ...cut, partial: true, dry_run: true });
+        partly.hidden = false;
+      }
+      throw error;
+    });
   }
 
   confirm("Revoke a device", "Revoke", act, [
@@ -107,6 +118,7 @@ export function revoke(key) {
       h("label", leaving, "It is leaving, and all its work so far stays"),
       h("label", again, "It was revoked before, and only what that left live stays")),
     cuts,
+    partly,
     h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
   ], { done: (answer) => answer.ticket && showTicket(answer) });
 }

@@ -30,6 +30,8 @@ type Keep struct {
 	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work that may have
 	// been written before those that are named: in a partition with none of them, or on a branch that a guess passed over.
 	CancelUnordered bool
+	// Partial accepts a plan that cannot know of the key's grants in some of the revoker's groups.
+	Partial bool
 }
 
 // A cut has the last operations to keep, by partition, each list ascending.
@@ -146,7 +148,7 @@ func (p *planner) checkUnfollowed() {
 		return
 	}
 	// This outranks a refusal that asks for a choice, since no choice could keep that work.
-	p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To revoke it here all the same, give keep_live (--keep-live)", schema.ErrForbidden, reason)
+	p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To revoke it here all the same, give keep_live and partial (--keep-live --partial)", schema.ErrForbidden, reason)
 }
 
 // checkLeftovers refuses a default cut that leaves out work under a grant. Cuts intersect, so this one would

@@ -116,23 +116,34 @@ func (p *planner) plan() error {
 		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, p.target.Short())
 	}
-	p.checkUnseenGrants()
 	p.end(theirs)
+	p.checkUnseenGrants()
 	if !p.isAffordable() {
 		p.endOnlyLive(theirs)
 	}
 	return p.keepNotices()
 }
 
-// checkUnseenGrants warns if the revoker could end grants in groups that it does not keep up with, and so cannot
-// know of. It is no reason to refuse, since that would leave a thief the grants that are known too.
+// checkUnseenGrants refuses the plan if the revoker could end grants in groups that it does not keep up with,
+// and so cannot know of. If the revoker has accepted that, it only warns.
 func (p *planner) checkUnseenGrants() {
+	c := p.l.catalog()
 	unseen := slices.DeleteFunc(p.l.groupsLeftOut(), func(group string) bool {
-		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool { return own.WorksIn(group) })
+		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
+			isBelow := func(r *schema.Role) bool { return c.Outranks(own.Role, r.ID) }
+			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
+		})
 	})
-	if len(unseen) > 0 {
-		p.warn("this device has left out %d of the groups that it manages, such as %q, and any grant that key %s has been given there may still be live; "+
-			"revoke it also from a device that follows them", len(unseen), unseen[0], p.target.Short())
+	if len(unseen) == 0 {
+		return
+	}
+	reason := fmt.Sprintf("this device has left out %d of the groups that it manages, such as %q, and cannot end a grant that key %s may have there",
+		len(unseen), unseen[0], p.target.Short())
+	if p.keep.Partial {
+		p.warn("%s; revoke it also from a device that follows them", reason)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
+			schema.ErrForbidden, reason)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -571,7 +572,7 @@ func TestARevocationByTimeGoesByFirstReceiptOnEachBranch(t *testing.T) {
 }
 
 // The volunteer has a grant in the north, and may have one in the south.
-func TestARevokerIsToldOfTheGroupsWhoseGrantsItCannotSee(t *testing.T) {
+func TestARevokerWhoCannotSeeSomeGrantsMustAcceptAPartialRevocation(t *testing.T) {
 	for name, c := range map[string]struct {
 		scope             string
 		follow, unfetched []string
@@ -590,7 +591,11 @@ func TestARevokerIsToldOfTheGroupsWhoseGrantsItCannotSee(t *testing.T) {
 		r := g.replica(t)
 		r.SetFollower(revoker.Key(), c.follow)
 		r.SetUnfetched(c.unfetched)
-		plan := must(r.PlanRevocation(revoker.Key(), volunteer.Key(), ledger.Keep{None: true}))
+		_, err := r.PlanRevocation(revoker.Key(), volunteer.Key(), ledger.Keep{None: true})
+		if errors.Is(err, schema.ErrForbidden) != c.isWarned {
+			t.Errorf("%s: a whole revocation gives %v", name, err)
+		}
+		plan := must(r.PlanRevocation(revoker.Key(), volunteer.Key(), ledger.Keep{None: true, Partial: true}))
 		if strings.Contains(plan.Warning, `"south"`) != c.isWarned || len(plan.Revocations) != 1 {
 			t.Errorf("%s: the plan has %d revocations, and warns %q", name, len(plan.Revocations), plan.Warning)
 		}

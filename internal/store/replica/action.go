@@ -41,6 +41,9 @@ type Revocation struct {
 	// in a partition with no named operation, that may have been written before those that are named.
 	// So it is if it would cancel a branch that a restored device passed over by a guess.
 	CancelUnordered bool
+	// Partial lets a device revoke although it has left out a group that it manages, and so cannot end
+	// a grant that the key may have there. Without it, that is refused.
+	Partial bool
 }
 
 // An Action is a write that is not to rows. Exactly one of its first six fields is set.
@@ -220,7 +223,7 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ pla
 		return plan{}, fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
 			ErrBadRequest, rev.Since.Format(time.RFC3339))
 	}
-	keep := ledger.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered}
+	keep := ledger.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial}
 	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
 		return plan{}, err
 	}

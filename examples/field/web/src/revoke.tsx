@@ -24,13 +24,15 @@ function needsChoice(cut: Cut, error: unknown): boolean {
   return isOpen && error instanceof TidewatchError && error.code === "constraint";
 }
 
+const isForbidden = (error: unknown): error is TidewatchError => error instanceof TidewatchError && error.code === "forbidden";
+
 export function Revoke({ person }: { person: Person }) {
   const db = useTidewatch();
   const [attempt, problem, busy] = useAttempt();
   const [reason, setReason] = useState<Reason>();
   const [cut, setCut] = useState<Cut>();
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
-  const [effect, setEffect] = useState<Effect>();
+  const [effect, setEffect] = useState<Effect & { partial?: true }>();
   const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
   const [done, setDone] = useState<{ ticket?: Ticket }>();
 
@@ -38,14 +40,23 @@ export function Revoke({ person }: { person: Person }) {
     setEffect(undefined);
     setForbidden(undefined);
     let current = true;
+    // A phone that has left out some of its groups may revoke only in the others.
+    async function tryOut(cut: Cut) {
+      try {
+        return await db.dryRun({ revoke: { key: person.key, ...cut } });
+      } catch (error) {
+        if (!isForbidden(error)) throw error;
+        return { ...await db.dryRun({ revoke: { key: person.key, ...cut, partial: true } }), partial: true as const };
+      }
+    }
     async function preview(cut: Cut) {
       try {
-        const effect = await db.dryRun({ revoke: { key: person.key, ...cut } });
+        const effect = await tryOut(cut);
         if (current) setEffect(effect);
       } catch (error) {
         if (!current) return;
         if (needsChoice(cut, error)) setRefused((first) => first ?? cut);
-        else if (error instanceof TidewatchError && error.code === "forbidden") setForbidden(error.message);
+        else if (isForbidden(error)) setForbidden(error.message);
         else throw error;
       }
     }
@@ -56,8 +67,9 @@ export function Revoke({ person }: { person: Person }) {
   if (done) {
     return (
       <>
-        <p className="banner good">
-          The old phone is shut out{effect?.cancelled ? `, and ${count(effect.cancelled, "change")} undone` : ""}.
+        <p className={`banner ${effect?.partial ? "warn" : "good"}`}>
+          The old phone is shut out{effect?.partial && " of the groups that you follow"}{effect?.cancelled ? `, and ${count(effect.cancelled, "change")} undone` : ""}.
+          {effect?.partial && " It may still work in the others, so revoke it from a phone that follows them too."}
           {done.ticket && ` The phone that scans this takes over as ${nameOf(person)}, with their tasks.`}
         </p>
         {done.ticket && <TicketCode ticket={done.ticket} />}
@@ -82,8 +94,13 @@ export function Revoke({ person }: { person: Person }) {
     );
   }
   async function revoke() {
-    const revocation = { key: person.key, ...cut };
-    if (reason !== "leaving") return setDone({ ticket: await db.replace({ ...revocation, seconds: 12 * 3600 }) });
+    const revocation = { key: person.key, ...cut, partial: effect?.partial };
+    try {
+      if (reason !== "leaving") return setDone({ ticket: await db.replace({ ...revocation, seconds: 12 * 3600 }) });
+    } catch (error) {
+      // No ticket can be made for a role in a group that this phone has left out. That must not spare a thief.
+      if (!revocation.partial || !isForbidden(error)) throw error;
+    }
     await db.revoke(revocation);
     setDone({});
   }
@@ -103,10 +120,12 @@ export function Revoke({ person }: { person: Person }) {
       {effect && (
         <p className={`banner ${effect.cancelled ? "warn" : "off"}`}>
           {effect.cancelled ? `${count(effect.cancelled, "change")} will be undone on every device` : "Nothing here will be undone"},
-          and nothing more from this phone will count.
+          and nothing more from this phone will count{effect.partial && " in the groups that you follow"}.
         </p>
       )}
-      <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>Revoke this phone</button>
+      <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>
+        {effect?.partial ? "Revoke it in my groups only" : "Revoke this phone"}
+      </button>
     </>
   );
 }
