@@ -342,3 +342,49 @@ func TestAKeyThatWasRevokedInAnotherGroupSpendsNoTicket(t *testing.T) {
 	}
 	must(c.open(t.TempDir(), tidewatch.Options{}).Join(ctx, ticket))
 }
+
+// The revocation is in the south. The inviter does not follow that, and the device has been offline.
+func TestATicketDoesNotReadmitAKeyThatHasNotHeardOfItsRevocation(t *testing.T) {
+	c, ctx := newCounty(t), t.Context()
+	inviter, _ := c.enrol("coordinator", "north")
+	revoked, dir := c.enrol("volunteer", "south")
+	key := revoked.Key()
+	must(0, revoked.Close())
+	must(c.hub.Revoke(ctx, tidewatch.Revocation{Key: key}))
+	later := must(c.hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
+	must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
+
+	ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	if _, err := c.open(dir, tidewatch.Options{Offline: true}).Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
+		t.Errorf("the revoked key's join gives %v", err)
+	}
+}
+
+// The inviter has heard of a revocation in the south, which leaves the device a member.
+func TestATicketAdmitsAKeyWhoseRevocationDoesNotEndItsMembership(t *testing.T) {
+	for _, reason := range []string{"withdrawn", "granted anew"} {
+		t.Run(reason, func(t *testing.T) {
+			c, ctx := newCounty(t), t.Context()
+			inviter, _ := c.enrol("coordinator", "north")
+			southerner, _ := c.enrol("coordinator", "south")
+			device, _ := c.enrol("volunteer", "south")
+			revocation := must(c.hub.Revoke(ctx, tidewatch.Revocation{Key: device.Key()}))
+			if reason == "withdrawn" {
+				must(c.hub.Do(ctx, tidewatch.Action{Withdraw: revocation.Op}))
+			} else {
+				c.grant(device.Key(), "volunteer", "south")
+			}
+			later := must(c.hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
+			must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
+			carry(t, c.hub, southerner)
+			carry(t, southerner, device)
+
+			// A witness that has the revocation before its withdrawal issues a notice, and corrects that afterwards.
+			ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+			eventually(t, "the device has joined", func() bool {
+				_, err := device.Join(ctx, ticket)
+				return err == nil
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -133,20 +135,18 @@ func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {
 
 // enrol answers a request from anyone at all, who has proved that it holds peer.
 func (n *Node) enrol(peer op.Key, request []byte) []byte {
-	var secret invite.Secret
-	if len(request) < len(secret) || !peer.Usable() {
+	secret, name, claims, isWellFormed := readEnrolRequest(request)
+	if !isWellFormed || !peer.Usable() {
 		return invite.Reply(invite.Enrolment{}, invite.ErrWrong)
 	}
-	copy(secret[:], request)
-	name := string(request[len(secret):])
 	if replica.CheckName(name) != nil {
 		name = "" // an honest device has checked it
 	}
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
-		if n.wasRevoked(peer) {
-			if err := n.invites.Refuse(secret, peer); err != nil {
-				return invite.Enrolment{}, err
-			}
+		// The claims take time to check, so that is done only for someone who has a ticket.
+		refusal := n.invites.Refuse(secret, peer)
+		if refusal != nil && (!errors.Is(refusal, invite.ErrRevoked) || n.wasRevoked(peer, claims)) {
+			return invite.Enrolment{}, refusal
 		}
 		return n.invites.Redeem(time.Now(), secret, peer, name, n.honour)
 	})
@@ -161,8 +161,36 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 	return invite.Reply(e, err)
 }
 
-func (n *Node) wasRevoked(k op.Key) bool {
-	revoked, _ := locked(n, func() (bool, error) { return n.replica.Ledger.WasRevoked(k), nil })
+// enrolRequest is the secret and the name, and then a zero byte and the claims if this device has any.
+func (n *Node) enrolRequest(secret invite.Secret, name string) []byte {
+	request := append(secret[:], name...)
+	claims, _ := locked(n, func() ([]ledger.Claim, error) { return n.replica.Ledger.Claims(n.key), nil })
+	if len(claims) > 0 {
+		request = append(request, 0)
+	}
+	for _, c := range claims {
+		request = append(request, c[:]...)
+	}
+	return request
+}
+
+func readEnrolRequest(request []byte) (secret invite.Secret, name string, claims []ledger.Claim, isWellFormed bool) {
+	const claimBytes = len(ledger.Claim{})
+	if len(request) < len(secret) {
+		return secret, "", nil, false
+	}
+	text, rest, _ := bytes.Cut(request[len(secret):], []byte{0})
+	if len(rest)%claimBytes != 0 || len(rest)/claimBytes > limit.TicketClaims {
+		return secret, "", nil, false
+	}
+	for c := range slices.Chunk(rest, claimBytes) {
+		claims = append(claims, ledger.Claim(c))
+	}
+	return invite.Secret(request), string(text), claims, true
+}
+
+func (n *Node) wasRevoked(k op.Key, claims []ledger.Claim) bool {
+	revoked, _ := locked(n, func() (bool, error) { return n.history.Notices().WasRevoked(k, claims), nil })
 	return revoked
 }
 
@@ -258,10 +286,10 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket, name string) (invite.E
 		}
 		// An inviter of another group cannot see a revocation that this device has read. To repeat a join makes no grant.
 		isRepeat := slices.Contains(readJoined(n.folder).Tickets, t.Secret.ID())
-		if !isRepeat && n.wasRevoked(n.key) {
+		if !isRepeat && n.wasRevoked(n.key, nil) {
 			return e, invite.ErrRevoked
 		}
-		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, append(t.Secret[:], name...))
+		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, n.enrolRequest(t.Secret, name))
 		if err != nil && time.Now().After(t.Expires) {
 			return e, t.Expired()
 		} else if err != nil {

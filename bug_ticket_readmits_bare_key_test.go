@@ -2,15 +2,17 @@ package tidewatch_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// The revocation is in the south. The inviter does not follow that, and the device has been offline.
-func TestBugATicketReadmitsAKeyThatHasNotHeardOfItsRevocation(t *testing.T) {
-	knownbug.Expect(t, "ticket-readmits-unaware-key")
+// The revocation is in the south. The inviter does not follow that, and only the key is left of the device's folder.
+func TestBugATicketReadmitsARevokedKeyThatHasLostItsLog(t *testing.T) {
+	knownbug.Expect(t, "ticket-readmits-bare-key")
 	c, ctx := newCounty(t), t.Context()
 	inviter, _ := c.enrol("coordinator", "north")
 	revoked, dir := c.enrol("volunteer", "south")
@@ -21,7 +23,9 @@ func TestBugATicketReadmitsAKeyThatHasNotHeardOfItsRevocation(t *testing.T) {
 	must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
 
 	ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
-	if _, err := c.open(dir, tidewatch.Options{Offline: true}).Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
+	bare := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(bare, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	if _, err := c.open(bare, tidewatch.Options{Offline: true}).Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
 		t.Errorf("the revoked key's join gives %v", err)
 	}
 }
