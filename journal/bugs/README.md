@@ -475,6 +475,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
 - [promoted-writer-barred](promoted-writer-barred.md): a stricter policy cancels the offline writes of a device that holds the role which it asks for †
+- [promoted-writer-spends-granting-allowance](promoted-writer-spends-granting-allowance.md): a promoted device's rows used up the allowance that it needed for enrolments †
 - [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one

@@ -133,3 +133,12 @@ func TestSomeoneWhoLeavesKeepsTheWorkThatHerPromotionPermits(t *testing.T) {
 	r.Add(founder.Do(g.founder.Signer, op.Schema{Text: text}))
 	wantCancelled(t, r)
 }
+
+// Only the higher grant can pay for an enrolment.
+func TestAPromotedDeviceWritesRowsUnderItsOlderGrant(t *testing.T) {
+	g := newGroup()
+	member := g.enrol(g.founder, "member", "volunteer", "a")
+	enrolment := g.last()
+	g.enrol(g.founder, "member", "coordinator", "a")
+	wantUses(t, g.replica(t).Do(member.Signer, report("a", "1", 1)), enrolment)
+}
