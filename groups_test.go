@@ -20,7 +20,7 @@ import (
 
 // A county is a database with the groups north and south, each with a task, and its founder's replica.
 type county struct {
-	dir string // the hub's, if newHub made it
+	dir string // the hub's
 	t   *testing.T
 	id  tidewatch.ID
 	hub *tidewatch.DB
@@ -29,7 +29,7 @@ type county struct {
 func newCounty(t *testing.T) *county {
 	t.Parallel()
 	dir := t.TempDir()
-	c := &county{t: t, id: must(tidewatch.Init(dir, examples.FloodGroups))}
+	c := &county{t: t, dir: dir, id: must(tidewatch.Init(dir, examples.FloodGroups))}
 	c.hub = c.open(dir, tidewatch.Options{})
 	must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'gym', 'Gym', 50, 1, 100, 'open')`))
 	for _, group := range []string{"north", "south"} {
@@ -500,6 +500,28 @@ func TestATimeFromBeforeTheFolderWasFilledWarns(t *testing.T) {
 		effect := must(db.DryRun(t.Context(), tidewatch.Action{Revoke: &revocation}))
 		if strings.Contains(effect.Warning, "first filled") != warns {
 			t.Errorf("it cancels %d operations, and its warning is %q", effect.Cancelled, effect.Warning)
+		}
+	}
+}
+
+// The hub's policy change marks a task in the south. Another folder of the founder's holds the change, and not the task.
+func TestOnlyItsOwnOptionGivesUpWorkThatAPolicyChangeHasKept(t *testing.T) {
+	c := newCounty(t)
+	northerner, _ := c.enrol("volunteer", "north")
+	must(c.hub.Exec(t.Context(), `CREATE POLICY extra ON shelters USING (has_role('lead'))`))
+	change := must(c.hub.Exec(t.Context(), `CREATE OR REPLACE POLICY extra ON shelters USING (has_role('steward'))`))
+	must(northerner.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*change.Op}}))
+
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "key"), must(os.ReadFile(filepath.Join(c.dir, "key"))), 0o600))
+	founder := c.open(dir, tidewatch.Options{Offline: true, AcceptOldDisk: true})
+	carry(t, northerner, founder)
+	for _, givesUp := range []bool{false, true} {
+		must(0, founder.Close())
+		founder = c.open(dir, tidewatch.Options{Offline: true, AcceptOldDisk: true, GiveUpLostWork: givesUp})
+		_, err := founder.Exec(t.Context(), `DROP POLICY extra ON shelters`)
+		if givesUp && err != nil || !givesUp && !errors.Is(err, tidewatch.ErrConstraint) {
+			t.Errorf("with GiveUpLostWork %v, the change gives %v", givesUp, err)
 		}
 	}
 }

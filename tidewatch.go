@@ -168,6 +168,9 @@ type Options struct {
 	// peers are gone for good, or the work cannot wait. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
+	// GiveUpLostWork lets a founder change a policy although the folder, as it is opened, lacks work in a group
+	// that the last such change has kept. Set it only if that work is lost for good: it may be cancelled if it turns up.
+	GiveUpLostWork bool
 	// AfterOwnSave, if set, is called when operations of this device's own have been saved, before anybody
 	// learns of them. It is for keeping a record by which to set Copied, and must not use the DB.
 	AfterOwnSave func()
@@ -223,6 +226,7 @@ func Open(dir string, o Options) (*DB, error) {
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: o.AfterOwnSave,
+		GiveUpLostWork: o.GiveUpLostWork,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

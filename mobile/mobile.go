@@ -59,6 +59,8 @@ type Options struct {
 	// tidewatch.Options says what each gains, why it is off and when to turn it on. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied, AcceptOldDisk bool
+	// GiveUpLostWork is that of tidewatch.Options, and is for founders.
+	GiveUpLostWork bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
 	// at once, and Execute waits only until a write cannot fork its chain.
 	//
@@ -94,7 +96,7 @@ func Open(dir string, options *Options) (*Replica, error) {
 		Listen: strings.Fields(options.Listen), Peers: strings.Fields(options.Peers),
 		Follow:      strings.FieldsFunc(options.Follow, func(r rune) bool { return r == '\n' }),
 		NoDiscovery: options.NoDiscovery, Offline: options.Paused,
-		Copied: options.Copied, AcceptOldDisk: options.AcceptOldDisk,
+		Copied: options.Copied, AcceptOldDisk: options.AcceptOldDisk, GiveUpLostWork: options.GiveUpLostWork,
 	}
 	var err error
 	if options.Database != "" {

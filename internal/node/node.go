@@ -90,6 +90,8 @@ type Config struct {
 	AfterOwnSave  func() // see oplog.Options
 	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
+	GiveUpLostWork bool // see Ledger.WaiveMarks
+
 	syncSaveGap   time.Duration // in place of lastSyncSaveGap, for a test
 	rebuildTables bool
 	leaf          bool // as SetLeaf last said
@@ -174,7 +176,7 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.AcceptOldDisk {
+	if c.GiveUpLostWork {
 		r.Ledger.WaiveMarks()
 	}
 	n := newNode(c, r, snapshot)

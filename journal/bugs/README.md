@@ -454,6 +454,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [offer-tells-of-unread-groups](offer-tells-of-unread-groups.md): a peer could learn whether a replica held an operation that it might not read
 - [offline-command-forgets-drop](offline-command-forgets-drop.md): after a drop, a command without serve took the group for followed and empty, and hid or cancelled its rows everywhere
 - [old-cut-evicts-request-ids](old-cut-evicts-request-ids.md): damage in an old part of the log made a replica forget thousands of its latest request ids
+- [old-disk-flag-cancels-marked-work](old-disk-flag-cancels-marked-work.md): a founder who ran with --accept-old-disk cancelled work that a policy change had kept †
 - [old-inviter-seems-away](old-inviter-seems-away.md): a join through an inviter of an older build said that no peer had answered †
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation

@@ -14,6 +14,6 @@ To repeat the marks would have needed no refusal, but one that never came would 
 
 **Test.** `TestAPolicyChangeWaitsForWhatTheLastOneKept` in internal/core/ledger/policy_test.go fails without the fix, since the task is cancelled.
 
-**Cost.** A founder must sync the groups first, even if the earlier change forbids nothing there. If a marked operation is lost for good, one policy change must be made with `--accept-old-disk`.
+**Cost.** A founder must sync the groups first, even if the earlier change forbids nothing there. If a marked operation is lost for good, one policy change must be made with `--give-up-lost-work`.
 
 **Attempts to break it.** A tester, on real processes, had the marked write revoked or barred before a second founder fetched it, over a link and in a file. The refusal never lasted. But `--accept-old-disk` waives the check for the whole run, also for changes that arrive later, and the kept task was then cancelled with no warning.

@@ -39,7 +39,7 @@ type Ledger struct {
 	notices  *Notices  // nil unless NewNotices has been called
 	accepted []op.ID   // see Accept
 
-	waivesMarks bool // see WaiveMarks
+	waivedVersions int // see WaiveMarks
 
 	// These include what is staged.
 	source    source

@@ -66,27 +66,27 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 
 func mayBar(v *schema.Version) bool { return v.IsBarrier() || v.Raise != 0 }
 
-// WaiveMarks lets the device change a policy though it lacks operations that the last such change has marked.
-// They may be lost for good.
-func (l *Ledger) WaiveMarks() { l.waivesMarks = true }
+// WaiveMarks lets the device change a policy though it lacks operations that are marked by the changes which it
+// holds now. They may be lost for good. Nobody has said that of the marks of a change which comes later.
+func (l *Ledger) WaiveMarks() { l.waivedVersions = len(l.source.schemas.all) }
 
 // checkEarlierMarks refuses a policy change while the log lacks something that the last one has marked.
 // A change judges by all the policies in its past, and keeps only what it marks itself. So it would
 // cancel work that the last one has kept. That one has answered in the same way for those in its own past.
 func (l *Ledger) checkEarlierMarks() error {
-	if l.waivesMarks {
-		return nil
-	}
 	var followed versionSet
 	for _, change := range slices.Backward(l.source.schemas.all) {
 		if !change.version.IsBarrier() || followed.has(change.number) {
 			continue
 		}
 		followed = followed.union(change.past)
+		if change.number < l.waivedVersions {
+			continue
+		}
 		for _, group := range slices.Sorted(maps.Keys(change.marks)) {
 			if _, come := l.locateAll(change.marks[group]); !come {
 				return fmt.Errorf("%w: this device lacks work in the group %q that an earlier change of a policy has kept, and this change could cancel it; "+
-					"sync with a hub or a member of that group first. If that work is lost for good, start this device with --accept-old-disk", schema.ErrConstraint, group)
+					"sync with a hub or a member of that group first. If that work is lost for good, restart this device with --give-up-lost-work", schema.ErrConstraint, group)
 			}
 		}
 	}

@@ -391,6 +391,13 @@ func TestAPolicyChangeWaitsForWhatTheLastOneKept(t *testing.T) {
 	second.Do(founder.Signer, op.Schema{Text: unrelated})
 	wantCancelled(t, second)
 
+	// What was given up before the tightening came does not cover it.
+	early := ledgertest.New(t, genesis, opener)
+	early.WaiveMarks()
+	early.Add(tightening)
+	_, err = early.Write(founder.Signer, early.Now, op.Schema{Text: unrelated})
+	wantErr(t, err, schema.ErrConstraint)
+
 	// If the task is lost for good, one founder says so, and the others need not.
 	resigned := ledgertest.New(t, genesis, opener, tightening)
 	resigned.WaiveMarks()
