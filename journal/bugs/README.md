@@ -407,6 +407,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept
 - [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*` †
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
+- [leftover-barred-after-widening](leftover-barred-after-widening.md): a change of a policy that had never allowed a cancelled write helped to bar it †
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
 - [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups †
 - [live-query-dies-on-pause](live-query-dies-on-pause.md): a live query ended for good if its replica was suspended while it ran

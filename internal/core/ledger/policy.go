@@ -222,16 +222,10 @@ func (s *source) inPartitions(missed bitmap.Set, matters func(partition string) 
 // endangeredAmong is the writes among ps that a version which is not in the log could bar, alone or with a concurrent one.
 // It leaves out those that are spared by the versions that it follows.
 func (l *Ledger) endangeredAmong(ps bitmap.Set, v *schema.Version, follows versionSet) bitmap.Set {
-	s, narrows := &l.source, map[versionSet]bool{}
+	s := &l.source
 	candidates := func(yield func(Pos) bool) {
 		for p, e := range s.entries(ps.All()) {
-			past := s.versions(e.Mark)
-			if _, known := narrows[past]; !known {
-				narrows[past] = v.Narrows(s.schemas.latestFirst(past))
-			}
-			// A write that lacks other versions may also be forbidden by what v inherits from those.
-			mayBeForbidden := narrows[past] || !s.schemas.hasAll(past)
-			if e.Kind == op.KindRows && mayBeForbidden && !s.isSpared(p, follows) && !yield(p) {
+			if e.Kind == op.KindRows && !s.isSpared(p, follows) && !yield(p) {
 				return
 			}
 		}

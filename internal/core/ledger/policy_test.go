@@ -442,3 +442,29 @@ func TestAPolicyBarsNoWriteThatALeadsPromotionAllows(t *testing.T) {
 	g := newGroup()
 	promotedWritesOffline(t, g, g.lead)
 }
+
+// One founder folds two policies into the one that did not allow a write. The other holds that write as a leftover, and changes the same policy.
+func TestAPolicySparesTheLeftoversThatItsConcurrentWideningWouldAllow(t *testing.T) {
+	const text = `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE t (id INT PRIMARY KEY);
+		CREATE POLICY low ON t USING (has_role('member') AND id < 5);
+		CREATE POLICY high ON t USING (has_role('member') AND id >= 5);`
+	for name, change := range map[string]string{
+		"tightened": `CREATE OR REPLACE POLICY high ON t USING (has_role('member') AND id >= 6)`,
+		"restated":  `CREATE OR REPLACE POLICY high ON t USING (has_role('member') AND id >= 5)`,
+		"dropped":   `DROP POLICY high ON t`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			genesis := ledgertest.Genesis(text, 1, signer("founder"))
+			founder := ledgertest.Founder(signer("founder"), genesis)
+			member, enrolment := founder.Enrol(signer("member"), "member", "*")
+			write := member.Next(op.Rows{{Table: 0, Verb: op.Insert, Key: []op.Value{op.Int(1)}}})
+			revocation := founder.Revoke(member)
+			holder, other := ledgertest.New(t, genesis, enrolment, write, revocation), ledgertest.New(t, genesis, enrolment, revocation)
+			holder.Do(founder.Signer, op.Schema{Text: change})
+			holder.Add(other.Do(founder.Signer, op.Schema{Text: `CREATE OR REPLACE POLICY high ON t USING (has_role('member')); DROP POLICY low ON t`}))
+			holder.Do(founder.Signer, withdraw(revocation))
+			wantCancelled(t, holder)
+		})
+	}
+}

@@ -35,12 +35,17 @@ func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Hel
 	return err == nil && (to == nil || to.allows(moved, author, held))
 }
 
-// TakesAway reports whether some policy of v's own past allows a change that is valid under own, and no longer
-// does with v. Another may still allow it, but a concurrent version can take that one away.
+// TakesAway reports whether v replaces or drops a policy of its own past, on the table of a change that is valid under own,
+// so that this policy does not allow the change. It need not have allowed it before: a concurrent version can widen
+// the same policy and drop the others, and a change must satisfy both replacements.
 func (v *Version) TakesAway(past, own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	table, _, _ := past.restate(own, ch)
+	if table == nil || isFounder(held) {
+		return false
+	}
 	remaining := v.with(own).policiesAllowing(own, ch, author, held)
-	isLost := func(id policyID) bool { return !slices.Contains(remaining, id) }
-	return !isFounder(held) && slices.ContainsFunc(past.policiesAllowing(own, ch, author, held), isLost)
+	isLost := func(p *Policy) bool { return v.wordings[p.id] != nil && !slices.Contains(remaining, p.id) }
+	return slices.ContainsFunc(table.Policies, isLost)
 }
 
 func (c *Catalog) policiesAllowing(own *Catalog, ch *op.Change, author op.Key, held []Held) (ids []policyID) {
