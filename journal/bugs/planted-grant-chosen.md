@@ -16,7 +16,13 @@ In each, the thief's revocation cancels honest work. (4) A renewer that fetched 
 
 **Why no fix is possible.** This is for the first two cases, where nobody has said which grant is meant. Two keys, A and B, each give the volunteer a grant, and her first is spent. In one history A is stolen, and in the other B is.
 The operations are the same bytes in both, and arrive in the same order, since a thief can run the honest code. Her next write must use B's grant in the first and A's in the second. Using both lets either revocation cancel it.
-A rule by which a write lived while any one of its grants did would not help either, since a thief can plant more grants than a write can name. Refusing to write would let any coordinator of her group stop her, by a grant alone, until someone with a ticket is within reach.
+Refusing to write would let any coordinator of her group stop her, by a grant alone, until someone with a ticket is within reach.
+
+Nor can any rule of liveness save all her work. With nobody stolen she may spend both grants, so let her write two allowances while offline, and then let either key be revoked.
+One grant is left, and P89 lets it carry one allowance. So half of what she was told was saved is cancelled, whichever grants those writes name.
+
+That does not rule out a smaller loss. While she has written less than one allowance, the other grant could take over the writes, as a [standby](promoted-writer-barred.md) does against a policy, without being named.
+That was not built. Her later writes under that grant would then overspend it and be cancelled in their turn, and a peer could no longer tell from an operation's own grants whether to take it, on which P118 rests.
 
 The same holds in the fourth case where neither grant includes the other, or the thief's came more than an hour sooner: that is what a device looks like whom the thief enrolled. The dry run of the thief's revocation lists the work that would be cancelled.
 

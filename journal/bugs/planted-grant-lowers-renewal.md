@@ -8,7 +8,10 @@
 
 **Fix.** In part. There is no doubt if an operation of the renewer's or of the founders' descends from the enrolment and not from the lesser grant, though it is in a partition that could have named that (`witnessesOf` in ledger/renew.go). The first such operation of each of their chains is tried. It is in the history, so it outlasts a restore.
 
-**Why no fix is possible.** This is for what is left, where no key that the renewer can trust wrote in between. A lead makes a key a coordinator, and a coordinator concurrently makes it a volunteer. If the coordinator is the thief, the renewal should be of the greater role. If the lead is, and the key is its accomplice, renewing that role makes the thief's grant outlast the thief. The bytes and their order are the same, and what the key itself has used is the accomplice's to choose. The lesser role with a warning is the outcome that one more command mends.
+**What was tried.** No choice of role is right for what is left, where no key that the renewer can trust wrote in between. A lead makes a key a coordinator, and a coordinator concurrently makes it a volunteer. If the coordinator is the thief, the renewal should be of the greater role. If the lead is, and the key is its accomplice, renewing that role makes the thief's grant outlast the thief. The bytes and their order are the same, and what the key itself has used is the accomplice's to choose. The lesser role with a warning is the outcome that one more command mends.
+
+That proof holds only while a grant depends on nothing but its maker's grants. A new kind, which lived only while the operation that made the original did, would be right in both histories.
+It was only reasoned. It would change the operation, the order in which verdicts are revised, and what credentials and notices must show to a replica outside the group, all to save one command where no work is lost.
 
 **Test.** `TestBugAPlantedGrantLowersARenewal` in internal/core/ledger/bug_planted_grant_lowers_renewal_test.go is expected to fail. `TestAWitnessedEnrolmentIsRenewedInFull` in planted_test.go fails without the partial fix with 'a top-up renews "volunteer"'. `TestAWitnessInTheRootSaysNothingOfAGroup` holds its limit.
 
