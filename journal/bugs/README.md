@@ -476,7 +476,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
 - [progress-blocks-close](progress-blocks-close.md): an import whose progress function stalls hangs Close
-- [promoted-writer-barred](promoted-writer-barred.md): a stricter policy cancels the offline writes of a device that holds the role which it asks for †
+- [promoted-writer-barred](promoted-writer-barred.md): a stricter policy cancels the offline writes of a device that holds the role which it asks for
 - [promoted-writer-spends-granting-allowance](promoted-writer-spends-granting-allowance.md): a promoted device's rows used up the allowance that it needed for enrolments †
 - [proved-write-forgotten](proved-write-forgotten.md): a copy could answer though a peer that had gone had proved that it lacked a write of its own
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
@@ -608,7 +608,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
 - [ticket-readmits-key-revoked-elsewhere](ticket-readmits-key-revoked-elsewhere.md): another group's ticket let a revoked key back in, though its device knew of the revocation
-- [ticket-readmits-key-revoked-elsewhere](ticket-readmits-key-revoked-elsewhere.md): another group's ticket let a revoked key back in, though its device knew of the revocation †
 - [ticket-readmits-unaware-key](ticket-readmits-unaware-key.md): another group's ticket lets a revoked key back in, if its device has not heard of the revocation †
 - [tickets-list-misses-use](tickets-list-misses-use.md): a restored inviter listed a used ticket as open, with nobody joined
 - [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md): ALTER CHECK was saved over rows that failed the new wording
