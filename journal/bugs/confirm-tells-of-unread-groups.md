@@ -14,4 +14,5 @@
 
 **Cost.** The message has changed, and takes about 270 bytes for each head instead of 32. Whoever holds an operation can still learn whether a replica has it, which groups.md now lists. A proof has no signature, so a group cannot be dropped while one of its heads here is a proof that no linked peer would let the device read.
 
-**Attempts to break it.** A tester, on real processes, dropped a group with twelve concurrent writers, and one whose last operation was a proof. Both were confirmed. No changed client was tried.
+**Attempts to break it.** A tester, on real processes, dropped a group with twelve concurrent writers, and one whose last operation was a proof. Both were confirmed.
+Another sent forged headers as a stranger, a member of another group and two former members. None was told of an operation that it could not read without its true signature, and a flood of 1,024 headers at a time did not slow writes.

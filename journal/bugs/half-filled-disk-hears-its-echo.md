@@ -21,3 +21,4 @@ A folder that began with an import counts as whole in its groups, even if the fi
 A device that has nothing of a group is still synced with a peer that has nothing either, as with any device that has been offline.
 
 **Attempts to break it.** A tester found that the reproduction holds, and so does a hub that is cut off while it fetches a dropped group again. But the echo remains in a group with no known source, as after the founder's restore from its key, and where the new device began with an import. A half-filled folder that loses `peers.json` answers. And the fix caused a wait: a founder who holds nothing of such a group, and passes by while it is still starting, leaves all its members unsynced and new ones waiting.
+Another forged `Standing`. A key that is known to be revoked can have a half-filled group taken for whole. And a key with no right to a group with no known source can mark it as begun, so that its new members wait.

@@ -16,3 +16,4 @@
 What only the lost folder had stays lost: the retry gets a warning in place of the first answer's `results`, and a request that wrote nothing runs afresh. A thief who has a copy of the key, and can guess an id, can have that request taken for a retry.
 
 **Attempts to break it.** A tester retried writes, grants, names, revocations, withdrawals and replacements in two groups, after two restores and a restart, and with `stale` during the download. None wrote again. Four things broke: a retry wrote again if the key had forked; one made while its group was dropped or not followed said for good that nothing was written; a stale read just after a retry lacked its row; and no version had been raised, so the build before stopped syncing at the first receipt, and took it for damage in a log.
+Another forged receipts on five kinds of operation, by file and by link. Malformed ones were refused, a tag under another key counted for nothing, and absurd outcomes under the device's own key did no harm beyond the cost above.

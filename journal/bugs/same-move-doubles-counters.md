@@ -18,3 +18,4 @@ What the later device had added under the old key is lost, like any update under
 The counts still add up where the two moves cannot be known for one: if the statement that changes the key also changes a counter, if the row goes by way of a third key, or if the devices hold different first inserts of it.
 
 **Attempts to break it.** A tester raced random changes of key on three devices. Replicas agreed in four orders of arrival, after a revocation and its withdrawal, and after a rebuild. But the later device is not told that its additions are lost, which this fix caused, and the counts still double if both devices correct both parents of a row. A row that is moved and then added to takes three of a transaction's 10,000 changes, where it took two.
+Another forged sources in 12 random histories. Replicas agreed in several orders, after a revocation, a rebuild and a withdrawal, and a revoked key's sources left nothing. But a thief's back-dated insert of the old key, which only one mover had, doubles the count for good. And 40,000 sources in one row let a member slow every write to half a second.

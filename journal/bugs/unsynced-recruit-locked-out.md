@@ -16,4 +16,5 @@ It falls with its issuer, because a revoker keeps a notice only if the list is t
 **Cost.** The format of a notice changes, on the wire and in the file `notices`: it has one more byte, and 16 for each kept operation. So a witness's room fills sooner.
 A notice has room for 4,096. If a key has made grants in more operations than that, the holders of the rest must still show the revocation.
 
-**Attempts to break it.** A tester ran twelve stories on real processes, with default, tight and empty cuts, second revocations, withdrawals, a proposal, a replacement, a retired issuer and a kill. The outsider let the recruit read just when its grant was live. Forged and very long lists were not tried.
+**Attempts to break it.** A tester ran twelve stories on real processes, with default, tight and empty cuts, second revocations, withdrawals, a proposal, a replacement, a retired issuer and a kill. The outsider let the recruit read just when its grant was live.
+Another forged false, short and long lists. An equal's counted for nothing, and a superior's fell with it. But witnesses repeat a thief's list, so four revocations with made-up lists fill their room for good, where it took over 500. Keys that are revoked later can then read the root.

@@ -17,4 +17,5 @@ One entry then serves every issuer whose grant the revocation ends or cancels. A
 
 **Cost.** The entries of a revocation's list mean something else, though its layout is the same. A thief's cancelled puppets can repeat a listed statement, which is true, within the thief's share of the room for notices.
 
-**Attempts to break it.** A tester ran eight stories on real processes, with witnesses that were retired or fell with their granters, withdrawals, a second revocation and a kill. The outsider let the volunteer read just when its grant was live. No notice was forged.
+**Attempts to break it.** A tester ran eight stories on real processes, with witnesses that were retired or fell with their granters, withdrawals, a second revocation and a kill. The outsider let the volunteer read just when its grant was live.
+Another forged notices with false lists. The liar's revocation kept none of them.
