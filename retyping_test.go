@@ -571,3 +571,32 @@ func TestReloadingATreeCostsNoMoreEachTime(t *testing.T) {
 	w.carry(cora, w.hq)
 	w.want(`[[40]]`, `SELECT sum(n) FROM folders`)
 }
+
+func TestARetypedRowInheritsNothingThoughAThiefHadRevivedItsParent(t *testing.T) {
+	w := newFloodTown(t, examples.Flood+folders+`CREATE POLICY p ON folders USING (has_role('coordinator'));`)
+	w.exec(w.hq, `INSERT INTO folders VALUES ('top', NULL, 0), ('a', 'top', 0), ('x', 'a', 40)`)
+	w.exec(w.hq, `DELETE FROM folders WHERE id = 'top'`)
+	thief := w.enrol("coordinator")
+	w.exec(thief, `INSERT INTO folders (id) VALUES ('a')`)
+	w.carry(thief, w.hq)
+	w.exec(w.hq, `INSERT INTO folders VALUES ('x', NULL, 1)`)
+	w.revoke(thief.Key())
+	w.want(`[["x" 1]]`, `SELECT id, n FROM folders`)
+}
+
+// The transaction that enters x again also takes its old parent from under a folder, and deletes that.
+func TestARowComesBackFromAThiefThoughItsParentWasMovedAsItWasRetyped(t *testing.T) {
+	w := newFloodTown(t, examples.Flood+folders+`CREATE POLICY p ON folders USING (has_role('coordinator'));`)
+	w.exec(w.hq, `INSERT INTO folders VALUES ('top', NULL, 0), ('a', 'top', 0), ('x', 'a', 40)`)
+	thief := w.enrol("coordinator")
+	w.exec(thief, `REPLACE INTO folders VALUES ('a', 'top', 0)`)
+	w.carry(thief, w.hq)
+	play(t, w.hq, `
+		BEGIN
+		UPDATE folders SET up = NULL WHERE id = 'a'
+		DELETE FROM folders WHERE id = 'top'
+		INSERT INTO folders VALUES ('x', NULL, 1)
+		COMMIT`)
+	w.revoke(thief.Key())
+	w.want(`[[41]]`, `SELECT n FROM folders WHERE id = 'x'`)
+}

@@ -4,7 +4,7 @@ import "slices"
 
 // A row may have any number of hidden ancestors, and the delete that removed it may be at the very top.
 // So they are searched without recursion, and all that is kept of each is its key and its condition.
-// The fold has already visited each of them once, to hide it.
+// The fold has already visited each of them once, to hide it or to enter it again.
 //
 // A row's former parents count as well, so ancestors form cycles even where rows never did. Their
 // conditions are the least fixed point of removals.hidden, which a worklist finds, as in data-flow
@@ -20,7 +20,7 @@ type ancestry struct {
 	stale []*ancestor // the worklist: rows whose parents have gained since their last pass
 }
 
-// An ancestor is a row that does not show, and that a cause depends on.
+// An ancestor is a row that a cause depends on, and that does not show or may have been revived.
 type ancestor struct {
 	key      string
 	hidden   condition
@@ -30,7 +30,7 @@ type ancestor struct {
 	isDue    bool // it is in the path or in the worklist
 }
 
-// hiddenAncestor holds while a row is hidden that does not show now.
+// hiddenAncestor holds while an ancestor is hidden.
 func (r *removals) hiddenAncestor(key string) condition {
 	a := &r.ancestry
 	if len(a.path) > 0 {

@@ -38,6 +38,8 @@ type removals struct {
 	writer uint64 // the tag of the transaction's author
 	// endedHere reports whether a change that the tables do not show yet ends the references of one kind to a row.
 	endedHere func(row stampKey, plain bool) bool
+	// writtenHere reports whether such a change writes a row, which may then have another parent than the tables say.
+	writtenHere func(row stampKey) bool
 
 	parents map[string]*parentRow
 	broken  map[reference]condition // by writes to the parent itself
@@ -450,10 +452,18 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 		broken = r.isNotAdmitted(parent, ref)
 		r.broken[ref] = broken
 	}
-	if parent.Shown {
+	if parent.Shown && !r.mayHaveBeenRevived(parent) {
 		return broken
 	}
 	return broken.or(r.hiddenAncestor(parent.key))
+}
+
+// mayHaveBeenRevived reports whether a row that shows is worth asking about all the same. Another
+// author has entered it again, and once that is cancelled an earlier cascade may hide it.
+func (r *removals) mayHaveBeenRevived(parent *parentRow) bool {
+	isByAnother := func(e ending) bool { return !e.isDelete && r.fold.own.Live(e.Pos) && !r.isOwnAndLive(e.Pos) }
+	return !r.isSpent() && slices.ContainsFunc(parent.endings, isByAnother) &&
+		!r.writtenHere(stampKey{parent.table.ID, parent.key[keyPrefix:]})
 }
 
 // parent takes a key with the table's number.

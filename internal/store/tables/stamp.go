@@ -99,6 +99,7 @@ type stamper struct {
 	tx       Transaction
 	stamped  map[stampKey]stagedRow // the rows that it has changed
 	inserts  map[stampKey]op.Seen   // see insertsSeen
+	edited   map[stampKey]bool      // all the rows that it will change, or nil until writtenHere needs them
 	removals *removals
 	anchors  int               // how many its changes have so far
 	causes   map[int]condition // by the place of their changes
@@ -111,7 +112,7 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 		tables: t, tx: tx, stamped: make(map[stampKey]stagedRow, len(tx.Edits)),
 		inserts: map[stampKey]op.Seen{}, causes: map[int]condition{},
 	}
-	s.removals = &removals{fold: t.fold, writer: op.OriginOf(tx.Author, op.ID{}, 0).Author, endedHere: s.endedHere}
+	s.removals = &removals{fold: t.fold, writer: op.OriginOf(tx.Author, op.ID{}, 0).Author, endedHere: s.endedHere, writtenHere: s.writtenHere}
 	return s
 }
 
@@ -119,6 +120,17 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 func (s *stamper) endedHere(k stampKey, plain bool) bool {
 	s.noteReliance(k)
 	return s.known(k).ended.For(plain)
+}
+
+// writtenHere is that of removals.
+func (s *stamper) writtenHere(k stampKey) bool {
+	if s.edited == nil {
+		s.edited = map[stampKey]bool{}
+		for _, e := range s.tx.Edits {
+			s.edited[stampKeyOf(s.tx.Catalog.TableByNumber(e.Table).ID, e.Key)] = true
+		}
+	}
+	return s.edited[k] || s.tables.stamped[k].depth != 0
 }
 
 // noteReliance is told of each row whose writes a cause depends on.

@@ -116,9 +116,12 @@ func (f *forest) write(sql string) bool {
 	return true
 }
 
-// theft has a thief delete a row. Some of the rows that are then missing are typed in again, and the thief is revoked.
+// theft has a thief write at random, and delete a row. Some of the rows that are then missing are typed in again, and the thief is revoked.
 func (f *forest) theft(thief string) {
 	f.say("founder: grant %s member *", thief)
+	for range f.rng.IntN(20) {
+		f.say("%s: %s", thief, f.anyWrite())
+	}
 	f.say("%s: DELETE FROM a WHERE id = %d", thief, 1+f.rng.IntN(f.keys))
 	for range f.keys {
 		sql := fmt.Sprintf("INSERT INTO %s VALUES (%d, NULL, 1)", pick(f.rng, "a", "b"), 1+f.rng.IntN(f.keys))
