@@ -747,3 +747,11 @@ A tester who made none of these changes read their diffs, and ran the tests.
 | internal/core/ledger/writeall_test.go | The plan is staged by `WriteAll`, and not by a loop of `Write` | Right, since the product no longer runs that loop. As strict: the same groups and bound, and the last settling is counted. It would not notice if the replica went back to the loop |
 | internal/sync/engine/question_test.go | The asker sends a header without its signature, and not an id | The old message cannot be sent any more. Stricter: it has the old asker and three more, and demands a yes where one is due |
 | internal/sync/wire/wire_test.go, check/liar/message.go | The samples and layouts of `Notice` and `Confirm` | They only follow the formats |
+
+## Links between members of many groups
+
+A tester who did not make this change read its diff.
+
+| files | change | verdict |
+| --- | --- | --- |
+| groups_rights_test.go, internal/testing/sim/manygroups_test.go | The subtest of 270 groups is renamed, the helper takes a number of groups, and a marked test becomes ordinary | The old name is no longer true, since 270 groups fit on one link. No assertion or limit changed. The second link is now tested only in the simulator, with 1,100 groups |

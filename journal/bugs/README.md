@@ -336,7 +336,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
 - [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
-- [empty-except-exports-all](empty-except-exports-all.md): `export --except ""` wrote every group †
+- [empty-except-exports-all](empty-except-exports-all.md): `export --except ""` wrote every group
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
@@ -363,7 +363,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
 - [first-serve-on-full-disk-fails](first-serve-on-full-disk-fails.md): `serve` did not start on a full disk if it had never run there †
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
-- [foreign-key-check-sees-nothing](foreign-key-check-sees-nothing.md): `PRAGMA foreign_key_check` passed a transaction with a broken deferred key †
+- [foreign-key-check-sees-nothing](foreign-key-check-sees-nothing.md): `PRAGMA foreign_key_check` passed a transaction with a broken deferred key
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
 - [forked-restore-repeats-request](forked-restore-repeats-request.md): after a restore, a retry wrote again if its first write was on another branch
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
@@ -405,7 +405,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one
 - [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept
-- [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*` †
+- [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*`
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [leftover-barred-after-widening](leftover-barred-after-widening.md): a change of a policy that had never allowed a cancelled write helped to bar it †
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
@@ -415,7 +415,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [loans-slow-saves](loans-slow-saves.md): a thief with many puppets can slow a replica's saves by enlarging the file `loans`
 - [long-causes-stop-fold](long-causes-stop-fold.md): a few megabytes of crafted causes stop the fold, or fill the disk
 - [long-history-fakes-cause](long-history-fakes-cause.md): a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
-- [long-queue-ends-links](long-queue-ends-links.md): on a slow line with a long queue, links kept ending, and a large write never crossed †
+- [long-queue-ends-links](long-queue-ends-links.md): on a slow line with a long queue, links kept ending, and a large write never crossed
 - [loosened-check-still-unseen](loosened-check-still-unseen.md): what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children
 - [loss-record-decays](loss-record-decays.md): a bad bit in `salvage.json` made a repair forget what it had lost, or wait for what never was
 - [lost-address-keeps-link](lost-address-keeps-link.md): a device that lost its address kept its dead links for 40 seconds
@@ -423,7 +423,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-groups-not-traded](many-groups-not-traded.md): two members of dozens of groups, who knew of none of each other's grants there, traded only some of them
-- [many-groups-slow-on-phones](many-groups-slow-on-phones.md): on phones' lines, two members of 600 groups who know none of each other's grants take over a minute to converge †
+- [many-groups-slow-on-phones](many-groups-slow-on-phones.md): on phones' lines, two members of 600 groups who know none of each other's grants take over a minute to converge
 - [many-groups-still-slow](many-groups-still-slow.md): two members of 600 groups, who knew none of each other's grants, took over 30 s to converge
 - [many-heads-without-their-grant](many-heads-without-their-grant.md): a new volunteer's 600 writes took minutes to arrive if the list left their grant out
 - [mark-search-unbounded](mark-search-unbounded.md): the parent rule's search for a mark took no account of its budget
@@ -431,7 +431,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
-- [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads †
+- [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
 - [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked †
@@ -495,9 +495,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refusal-precedes-its-cause](refusal-precedes-its-cause.md): a client was told that a key was taken, and its next read had no such row
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
-- [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name †
+- [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name
 - [reloading-a-tree-stalls-replica](reloading-a-tree-stalls-replica.md): deleting a tree and loading it again soon stalls the replica, and drains the writer's allowance †
-- [remade-table-fails-trial](remade-table-fails-trial.md): a sound trigger refused every write once a table that it uses was renamed and then made anew †
+- [remade-table-fails-trial](remade-table-fails-trial.md): a sound trigger refused every write once a table that it uses was renamed and then made anew
 - [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
 - [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column
 - [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text
@@ -505,7 +505,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repair-lets-thief-lure](repair-lets-thief-lure.md): after a repair or a restore, a thief's longer branch took over the owner's next write
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
-- [replace-cascades-into-unseen-groups](replace-cascades-into-unseen-groups.md): a replacement by one group's coordinator removes another group's rows †
+- [replace-cascades-into-unseen-groups](replace-cascades-into-unseen-groups.md): a replacement by one group's coordinator removes another group's rows
 - [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child
 - [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count
 - [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE
@@ -597,7 +597,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting
 - [swallowed-link-outlasts-promise](swallowed-link-outlasts-promise.md): replicas took 41 seconds to converge when a relay swallowed their link's bytes
 - [sync-ends-well-after-link-breaks](sync-ends-well-after-link-breaks.md): `sync` said "In sync" as soon as the peer that it was waiting for went away
-- [sync-fails-when-sender-finishes](sync-fails-when-sender-finishes.md): `sync` said that it lacked what a departed peer had, when another peer had brought it all †
+- [sync-fails-when-sender-finishes](sync-fails-when-sender-finishes.md): `sync` said that it lacked what a departed peer had, when another peer had brought it all
 - [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md): the command sync took a new link for stalled until it had carried as much as the old one ever did
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage`
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking

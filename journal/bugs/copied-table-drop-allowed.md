@@ -14,4 +14,4 @@
 
 **Cost.** Some tables that are not copied must be dropped by a migration. It remains a guess: a copy from an earlier transaction is missed if most of its columns have new names, or if it has an unrelated name and policies of its own.
 
-**Attempts to break it.** A tester looked for innocent drops that are now refused. `tags (id, name)` is, if a newer table without a policy has those two columns, and so is `post` beside `post_comment`. A migration plans the first of those drops, as the message says.
+**Attempts to break it.** A tester looked for innocent drops that are now refused. `tags (id, name)` is, if a newer table without a policy has those two columns, and so is `post` beside `post_comment`. A migration plans the first of those drops, as the message says. Another tester found that a copy through a view, into columns with new names, was missed even within one transaction.

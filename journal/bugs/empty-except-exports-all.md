@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave it `--except=`, an empty file, `{}`, `null` and `[]`. Each was refused, and no file was written.

@@ -14,4 +14,4 @@
 
 **Cost.** It does not list the rows.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester broke a key from the child's side and the parent's, and asked with a table's name and through `pragma_foreign_key_check`. None passed a broken key, and a mended one passed. It also fails if it is asked about another table.

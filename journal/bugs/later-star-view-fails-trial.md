@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 104 random histories of one device against SQLite, in which views were replaced, some with `*`, and every view read alike. A trigger also outlived a view that was dropped before a merge and made again after it.

@@ -14,4 +14,4 @@
 
 **Cost.** A path that dies just after it has brought data is given up a few seconds later: a relayed link was back 10 to 18 s after a change of address, against 10 to 16. One that loses only large packets, in one direction, is left to the heartbeat's 25 s. Only Linux has the longer timeout. A queue longer than the heartbeat allows can still end a link: behind one of 30 s, the write took 85 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester cut a busy relayed link in each direction, dropped its large packets, and paused and killed the relay. It was back within 2 s of each, and 11 to 12 s after a change of address. The 60 KB crossed a downlink of 12 kbit/s in 51 s, and such an uplink in 46 s.

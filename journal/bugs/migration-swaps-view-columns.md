@@ -14,4 +14,4 @@
 
 **Cost.** Such a migration must create the text again, or its renames be sent as SQL. That now also holds for one that renames a column in `UPDATE OF`, which used to be accepted and leave the trigger refusing every update. A text still follows its name to a thing that the migration itself makes, or that a later migration gives the name.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester sent ten kinds of rename both as migrations and as SQL. Swaps of columns and of tables are refused. But a migration was accepted, and changed a text's meaning, where the old name fell to another table's column or to an alias, as it did before the fix.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 93 random histories of three founders on real processes, with renames, drops, clashes and joins by name. No later change of a table made a sound view fail its check.

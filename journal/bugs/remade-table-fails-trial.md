@@ -14,4 +14,4 @@
 
 **Cost.** A text that fails the check stays failed until it is created again, as docs/schema.md says, where a later change could sometimes mend it. That includes one that needs the check while it does not compile, as between the drop of its table and the making of the next.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 93 random histories of three founders on real processes, with renames, drops, clashes and joins by name. The replicas agreed on every view and text, also after a kill and on a new device. A trigger also outlived a table that was dropped before a merge and made again after it.

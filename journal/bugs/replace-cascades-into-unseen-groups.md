@@ -14,4 +14,4 @@
 
 **Cost.** Only an inviter that follows every group hands over such a row.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester replaced a phone under five pairs of foreign key actions, and through a second table of the root. No row was removed. With `ON DELETE SET NULL ON UPDATE SET NULL` the other group's reference was cleared, as it was before the fix.

@@ -14,4 +14,4 @@
 
 **Cost.** With no fault at all, `sync` fails if a peer that it awaits finishes first and leaves. A second run ends well.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again. The command still fails, with the new message, and a second run ends well.
