@@ -363,7 +363,7 @@ func (k *noticeKeeper) termsOf(p Pos) revocationTerms {
 	terms, isKnown := k.terms[p]
 	if !isKnown {
 		revocation := k.ledger.source.act(p)
-		terms = revocationTerms{ends: map[op.Alias]bool{}, kept: keptInNotice(revocation)}
+		terms = revocationTerms{ends: map[op.Alias]bool{}, kept: k.ledger.keptInNotice(revocation)}
 		for _, g := range revokedBy(revocation) {
 			terms.ends[k.revokedGrant(g).alias] = true
 		}
@@ -439,7 +439,7 @@ func (k *noticeKeeper) draft(name draftName) op.Alias {
 	n := op.Notice{Group: l.source.partitionAt(p), Revocation: op.AliasOf(l.log.ID(p)), Stands: name.stands}
 	revocation := l.acts.act(&l.source, p)
 	if name.stands {
-		n.Kept = keptInNotice(revocation)
+		n.Kept = l.keptInNotice(revocation)
 	} else {
 		n.Round = 1 // It answers the notice that the revocation stood.
 	}

@@ -213,7 +213,7 @@ func (ns *Notices) review(p Pos, isNews bool) {
 	revocation := l.source.act(p)
 	about := op.Notice{Issuer: ns.signer.Key(), Group: group, Revocation: op.AliasOf(l.log.ID(p)), Stands: ns.view.stands(p)}
 	if about.Stands {
-		about.Kept = keptInNotice(revocation)
+		about.Kept = l.keptInNotice(revocation)
 	}
 	isCrowded := revocation.author != about.Issuer && ns.chainBytes(about) >= witnessBytes
 	drafts := make([]op.Notice, len(own))
@@ -249,9 +249,27 @@ func (ns *Notices) review(p Pos, isNews bool) {
 
 // keptInNotice is as much of a revocation's list as a notice repeats. With that, an outsider
 // can tell those whom the revoked key had enrolled from the puppets that it makes afterwards.
-func keptInNotice(revocation *act) []op.Alias {
+//
+// A thief can make a list up, so the notice has no more entries than the cut could keep grants and withdrawals.
+func (l *Ledger) keptInNotice(revocation *act) []op.Alias {
 	r, _ := revocation.body.(op.Revocation)
-	return slices.Clone(r.Notices[:min(len(r.Notices), limit.Grants)])
+	if len(r.Notices) == 0 {
+		return nil
+	}
+	canManage := func(id authority.GrantID) bool {
+		g, _ := l.grant(id)
+		return slices.ContainsFunc(l.catalog().Roles, func(below *schema.Role) bool { return l.catalog().Outranks(g.Role, below.ID) })
+	}
+	var most uint64
+	for _, target := range revocation.Revokes {
+		if !slices.ContainsFunc(target.Grants, canManage) {
+			continue
+		}
+		for _, tip := range target.Cut {
+			most += uint64(l.source.Seq(tip))
+		}
+	}
+	return slices.Clone(r.Notices[:min(uint64(len(r.Notices)), most, limit.Grants)])
 }
 
 // mayAnswer reports whether this device may override a notice, which can be nil. A liar could pick the last round

@@ -398,3 +398,30 @@ func TestAThiefCannotUseUpTheRoundsOfANotice(t *testing.T) {
 		}
 	}
 }
+
+// witnessAfterAThief has a thief revoke some puppets, each with a made-up list of that length. The thief is then revoked,
+// and so is the volunteer. Only the founder tells the outsider of that.
+func witnessAfterAThief(t *testing.T, thiefRole, puppetRole string, revocations, listed int) {
+	o := newOutsider(t)
+	thief := in("north", o.enrol(o.founder, "thief", thiefRole, "north"))
+	witness := o.follower(t, o.founder)
+	var madeUp []op.Alias
+	for i := range listed {
+		madeUp = append(madeUp, op.AliasOf(op.ID{byte(i), byte(i >> 8)}))
+	}
+	for i := range revocations {
+		puppet, planted := thief.Enrol(signer(fmt.Sprint("puppet", i)), puppetRole, "north")
+		witness.save(planted, thief.Next(op.Revocation{Grants: puppet.Uses, Notices: madeUp}))
+	}
+	witness.save(o.founder.Next(op.Revocation{Grants: thief.Uses}))
+	witness.save(in("north", o.coordinator).Revoke(o.volunteer))
+	o.hearFrom(witness)
+	if o.letsIn() {
+		t.Error("the revoked volunteer may read")
+	}
+}
+
+func TestMadeUpListsDoNotFillAWitnessesRoom(t *testing.T) {
+	witnessAfterAThief(t, "coordinator", "observer", 8, 4096)
+	witnessAfterAThief(t, "lead", "coordinator", 8, 4096)
+}
