@@ -269,6 +269,21 @@ func TestATransactionIsRefusedIfACascadeThatArrivesRemovesItsRow(t *testing.T) {
 	}
 }
 
+func TestATransactionIsNotRefusedForAParentThatItNoLongerPointsAt(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE TABLE t (id INTEGER PRIMARY KEY);
+		CREATE TABLE cards (id INTEGER PRIMARY KEY, board INTEGER REFERENCES t DEFERRABLE INITIALLY DEFERRED, n COUNTER);`
+	mine, theirs := twoFounded(t, schema, `INSERT INTO t VALUES (1)`)
+	play(t, theirs, `INSERT INTO t VALUES (2)`)
+	tx := must(mine.Begin(t.Context()))
+	must(tx.Exec(t.Context(), `INSERT INTO cards VALUES (1, 1, 3), (2, 9, 4)`))
+	must(tx.Exec(t.Context(), `DELETE FROM cards WHERE board NOT IN (SELECT id FROM t)`))
+	carry(t, theirs, mine)
+	if _, err := tx.Commit(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestATransactionIsRefusedIfAWriteThatItBeatsIsRevived(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

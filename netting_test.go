@@ -254,3 +254,45 @@ func TestDevicesThatMakeOneChangeOfKeyBringItsCountsOnce(t *testing.T) {
 	runRaces(t, schema, rows, correct+"\nUPDATE t SET n = 30", query, []race{{correct, `[[30]]`}})
 	runRaces(t, schema, rows, correct+"\nDELETE FROM t", query, []race{{correct, `[[40]]`}})
 }
+
+func TestDevicesThatMakeTheSameChangesOfKeyBringTheCountsOnce(t *testing.T) {
+	const (
+		schema = `CREATE TABLE t (shelter TEXT, item TEXT, n COUNTER, PRIMARY KEY (shelter, item));`
+		first  = `UPDATE t SET shelter = lower(shelter)`
+		second = `UPDATE t SET item = lower(item)`
+	)
+	runRaces(t, schema, `INSERT INTO t VALUES ('School', 'Cots', 40)`, first+"\n"+second, `SELECT n FROM t`, []race{
+		{first + `; ` + second, `[[40]]`},
+		{second + `; ` + first, `[[40]]`},
+		{first + `; CREATE TABLE other (v TEXT); ` + second, `[[40]]`},
+		{`REPLACE INTO t VALUES ('School', 'Cots', 40); CREATE TABLE other (v TEXT); ` + first + `; ` + second, `[[40]]`},
+	})
+}
+
+// A thief has moved a card, or its list, onto a board. So only its write has the cascade remove that card.
+func TestARowThatIsEnteredAgainWithItsCascadeGetsItsCountsBackFromAThief(t *testing.T) {
+	const (
+		schema = `CREATE TABLE boards (id TEXT PRIMARY KEY);
+			CREATE TABLE lists (id INTEGER PRIMARY KEY, board TEXT REFERENCES boards ON DELETE CASCADE);
+			CREATE TABLE t (id INTEGER PRIMARY KEY, list INTEGER REFERENCES lists ON DELETE CASCADE, n COUNTER);
+			CREATE POLICY members ON lists USING (has_role('member'));`
+		rows = `INSERT INTO boards VALUES ('old'), ('new')
+			INSERT INTO lists VALUES (1, 'old'), (2, 'new'), (3, 'new')
+			INSERT INTO t VALUES (1, 2, 400)`
+	)
+	for theft, removal := range map[string]string{
+		`UPDATE t SET list = 1`:                       `DELETE FROM lists WHERE id = 1`,
+		`UPDATE lists SET board = 'old' WHERE id = 2`: `DELETE FROM boards WHERE id = 'old'`,
+	} {
+		t.Run(theft, func(t *testing.T) {
+			t.Parallel()
+			mine, thief := twoFounded(t, schema, rows)
+			play(t, thief, theft)
+			carry(t, thief, mine)
+			must(mine.Write(t.Context(), transactionOf(`UPDATE t SET n = n + 0; `+removal+`; INSERT INTO t VALUES (1, 3, 5)`)))
+			play(t, mine, `SELECT n FROM t => [[5]]`)
+			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			play(t, mine, `SELECT n FROM t => [[405]]`)
+		})
+	}
+}

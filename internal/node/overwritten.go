@@ -67,6 +67,7 @@ type rowChange struct {
 	// opening is the change's own operation if it is an insert. For one of this device's updates it is
 	// the last insert of the row that is known to precede it, or zero.
 	opening oplog.Pos
+	source  uint64 // see op.Change
 }
 
 type columnWrite struct {
@@ -424,13 +425,28 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 		if recounts && w.mentionsNews(raw.Cause) {
 			w.recaused[overwrite{own.stamp.Pos, stamp.Pos}] = true
 		}
-		if w.supersedes(&change, own) || recounts {
+		if w.dropsCounts(&change, own) || w.supersedes(&change, own) || recounts {
 			beaten = append(beaten, own.stamp.Pos)
 		}
 		watched.inserted, watched.opening = own.inserted, own.opening
 	}
 	w.sweep(string(raw.Key))
 	return beaten
+}
+
+// dropsCounts reports whether an earlier insert makes the same change of key as own, and brings other counts.
+// Those of own are then left out, so it takes them from own.
+func (w *overwriteWatch) dropsCounts(c *rowChange, own *ownChange) bool {
+	isSameMove := c.table == own.table && c.source != 0 && c.source == own.source
+	if !isSameMove || c.stamp.After(own.stamp, idsOf{log: w.log}) {
+		return false
+	}
+	isAddition := func(write columnWrite) bool { return write.add }
+	differs := slices.ContainsFunc(own.columns, func(mine columnWrite) bool { return mine.add && !slices.Contains(c.columns, mine) })
+	if differs {
+		own.columns = slices.DeleteFunc(own.columns, isAddition)
+	}
+	return differs
 }
 
 // startsAfresh takes from own the counts that an insert leaves out, and reports whether there were any. It does so
@@ -503,7 +519,7 @@ func (w *overwriteWatch) partitionAt(p oplog.Pos) string {
 }
 
 func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
-	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb}
+	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb, source: raw.Source}
 	if raw.Verb == op.Insert {
 		change.opening = stamp.Pos
 	}

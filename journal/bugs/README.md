@@ -318,6 +318,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [deep-tree-row-inherits](deep-tree-row-inherits.md): a row that is entered again under a very deep tree inherits its old counts
 - [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md): a second revocation with the default cut had every replica store a thief's cancelled work
 - [default-cut-drops-held-work](default-cut-drops-held-work.md): the default cut silently cancelled held work that another revocation had cancelled for the moment
+- [deferred-parent-locks-commit](deferred-parent-locks-commit.md): a commit blames another device for a parent that never existed †
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [destroyed-record-loses-results](destroyed-record-loses-results.md): the retry of a write whose own record had been destroyed had no `results`
 - [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
@@ -466,6 +467,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
+- [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there †
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
@@ -558,6 +560,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
 - [same-move-doubles-counters](same-move-doubles-counters.md): two devices make the same change of key, and every counter under it doubles
+- [same-move-drops-additions-untold](same-move-drops-additions-untold.md): the later of two devices that make one change of key loses its additions, and is not told †
 - [saved-back-count-goes-zero](saved-back-count-goes-zero.md): a row that is saved back by REPLACE loses its count if another device has replaced its parent
 - [schema-command-changes-literals](schema-command-changes-literals.md): what `tidewatch schema` printed into a file had other literals than the schema
 - [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert
@@ -623,6 +626,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [trigger-changes-is-outer-count](trigger-changes-is-outer-count.md): in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
+- [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double †
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen

@@ -12,6 +12,10 @@ Before that fix, such rows moved only under `ON UPDATE CASCADE`, where the edit 
 **What was tried.** Only reasoned. The inviter cannot know of an edit that has not reached it. For the edit to follow the row, a change of key would have to name the row that it continues, with new rules of merging for two moves of one row and for a move that is cancelled.
 For the inviter to repeat late edits would give them its own name and rights, so that revoking their author would not undo them.
 
+A second look, also only reasoned, came after [same-move-doubles-counters](same-move-doubles-counters.md), since an insert can now name the row that it continues. That settles only two inserts of one row. To apply the old row's updates to the new one,
+the fold would have to write a row that no policy had allowed their author to write, since policies read the key. Whoever may insert a row could also name any other as its source.
+For the editor's own device to repeat the edit keeps the right name and rights. But it would then sign writes because of a move that may be a thief's, and they would outlast that thief's revocation.
+
 That fix stays, since the old bug was worse: a new device was left for good without every row that another pointed at, with no concurrency needed.
 
 **Test.** `TestBugAHandoverDropsAConcurrentEditToARowWhoseKeyItChanges` in bug_handover_drops_edit_test.go is expected to fail.

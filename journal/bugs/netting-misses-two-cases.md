@@ -21,7 +21,7 @@ Three differences from separate transactions are meant. A child that is put back
 A `UNIQUE` value that a row held only within the transaction may not be claimed. And a clash over such a value goes to the deeper operation, and one transaction is less deep than several.
 
 **Test.** `TestAnUpdateIsSavedThoughACascadeThenRemovesItsRow`, `TestATriggersUpdateIsSavedThoughItsNextStatementCascadesOverTheRow` and `TestARowThatMovesOntoAKeyGetsNoAdditionsOfTheOldRow` in netting_test.go.
-`TestStatementsMeanInOneTransactionWhatTheyDoInSeveral`, in internal/testing/differential, is a seeded search: it races random statements, together and singly, against earlier and later writes, and compares the rows that show and those that are hidden. It fails without the fix.
+`TestStatementsMeanInOneTransactionWhatTheyDoInSeveral`, in internal/testing/differential, is a seeded search: it races random statements, together and singly, against earlier and later writes, and compares the rows that show and those that are hidden. It fails without the fix, and passes 700 seeds with it.
 
 **Cost.** What used to net to nothing is now saved, so the policies, the rule of one group and the limit of 10,000 changes apply to it, as in separate transactions. That is a write to a row which a later cascade removes,
 and the delete of a row that an earlier statement inserted. A row whose counters are written before its delete takes two changes. A counter that is saved back with another value, and then with the first, is recounted.

@@ -42,3 +42,5 @@ even if it set nothing else: see [view-hides-counter-intent](view-hides-counter-
 either show 44 after the transaction has set 40, or erase an addition that it never read.
 
 Another reviewer ran twelve transactions against the warning, and read the argument. It holds, but its way out, a statement that sets the counter alone, did not work after a `REPLACE` in the same transaction: see [recount-after-replace-lost](recount-after-replace-lost.md).
+
+The engineer who replaced the netting looked again, and found no flaw in the argument. The two apps send the same bytes after the same reads, and the other device's addition has reached neither, so no field of an operation could differ between them.

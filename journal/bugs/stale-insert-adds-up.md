@@ -34,6 +34,9 @@ A repair was reasoned about, and not built. Every `REPLACE` would sign which ins
 But whether an insert counts would then depend on every later one, and the writer's causes would have to say so. The change stream reads only the log, so it cannot know what is stale, and each `REPLACE` would still read its row's history.
 The old bug loses nothing and the new ones did, so the fix was undone.
 
+A design that stays within one row was reasoned about later, and not built. Each new insert under a reused parent would sign a cause, and end every insert whose reference names only that parent's ended inserts.
+A `REPLACE` would sign none, so it could not turn a count into 0. But it mends only the first test's case. A stale insert that is the later still stands, with its children, and brings a deleted row back. And every child of a reused parent would pay for a cause.
+
 **Test.** Those in bug_stale_insert_adds_up_test.go, which are expected to fail. The first is the reproduction. Another attempt must also pass those in nested_keys_test.go, which hold what this one broke.
 Those in reopened_parent_test.go hold that revoking a thief restores the counts and children, with or without this bug.
 `TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.

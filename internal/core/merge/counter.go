@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -205,18 +206,36 @@ func (r *Row) Repeats(ended op.Seen, a Archive, log Log) (repeats map[Stamp]bool
 	return repeats, err
 }
 
-// Identity is the insert that began the row which now has this key, or zero. Devices agree on it if they hold the same live inserts and deletes.
-func (r *Row) Identity(a Archive, log Log) (first Stamp, err error) {
+// Source names the row that now has this key, for a change of that key. A row that has moved before keeps its
+// source. Any other is named by the insert that began it. Devices agree if they hold the same live inserts and deletes.
+func (r *Row) Source(a Archive, log Log) (source uint64, err error) {
 	ended, err := r.Ended(a, log)
 	if err != nil {
-		return Stamp{}, err
+		return 0, err
 	}
 	deleted := r.Winner(deletes)
+	isPresent := func(write Stamp) bool {
+		return log.Live(write.Pos) && write.After(deleted, log) && !Covers(ended, write, log)
+	}
+	var lastMove, first Stamp
+	err = r.walk(a, log, laneOf(sources, Note), &deleted, func(write Stamp, it Item) {
+		if isPresent(write) && write.After(lastMove, log) {
+			var spelt [8]byte
+			copy(spelt[:], it.Note)
+			lastMove, source = write, binary.BigEndian.Uint64(spelt[:])
+		}
+	})
+	if err != nil || source != 0 {
+		return source, err
+	}
 	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
-		isPresent := log.Live(insert.Pos) && insert.After(deleted, log) && !Covers(ended, insert.Stamp, log)
-		if isPresent && (first.Pos == 0 || first.After(insert.Stamp, log)) {
+		if isPresent(insert.Stamp) && (first.Pos == 0 || first.After(insert.Stamp, log)) {
 			first = insert.Stamp
 		}
 	})
-	return first, err
+	if err != nil || first.Pos == 0 {
+		return 0, err
+	}
+	id := log.ID(first.Pos)
+	return binary.BigEndian.Uint64(id[:]) + uint64(first.Place), nil
 }

@@ -14,11 +14,13 @@ type Edit struct {
 	// EndsReferences says, for an insert, that a cascade removed the row which had its key, and that no child
 	// has stayed behind to point at the new one. So the new row inherits none, under any kind of foreign key.
 	EndsReferences bool
-	// From is, for an insert, the key of the row whose counts a change of key has brought here, or nil.
+	// From is, for an insert, the key that the row had when the transaction began, if its counts have moved here since.
 	From []op.Value
 	// BeforeParents lists, by number, the foreign keys that were set before the transaction's last insert
 	// of their parents, and so must not name that.
 	BeforeParents []int
+	// Outdated lists the foreign keys that no longer point where the edit has them, or whose row has gone.
+	Outdated []int
 	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
 	Unchanged []int
 }

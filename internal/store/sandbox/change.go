@@ -220,6 +220,9 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool
 		if cs.precedesParent(c, i) {
 			edit.BeforeParents = append(edit.BeforeParents, i)
 		}
+		if !c.isCurrent(i) {
+			edit.Outdated = append(edit.Outdated, i)
+		}
 	}
 	if c.verb == op.Update && len(edit.Sets) == 0 {
 		return edits

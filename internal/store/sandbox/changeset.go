@@ -71,6 +71,7 @@ type row struct {
 
 	existed    bool // a row showed when the transaction began
 	shows      bool
+	firstKey   rowID       // where the row that shows was when the transaction began, or nothing if it is new
 	references []reference // by foreign key, while the row shows
 
 	last   *change // the latest of the changes to save, or nil
@@ -130,7 +131,7 @@ func (cs *changeSet) next(t *schema.Table, values []op.Value, shows bool) *row {
 	id := idOf(t, values, t.Key)
 	last := cs.latest[id]
 	if last == nil {
-		last = &row{id: id, table: t, existed: shows, shows: shows}
+		last = &row{id: id, table: t, existed: shows, shows: shows, firstKey: id}
 		for i := range t.ForeignKeys {
 			last.references = append(last.references, reference{parent: cs.parentOf(&t.ForeignKeys[i], values)})
 		}
@@ -173,7 +174,8 @@ func (cs *changeSet) add(r *row) error {
 	return nil
 }
 
-var errTooManyChanges = fmt.Errorf("%w: a transaction may write %d rows and %d MB; split it", op.ErrTooLarge, limit.Changes, limit.OpBytes>>20)
+var errTooManyChanges = fmt.Errorf("%w: a transaction may write %d rows and %d MB, and a row that it both inserts and deletes may count twice; split it",
+	op.ErrTooLarge, limit.Changes, limit.OpBytes>>20)
 
 // move records a change of key. Began is as for insert.
 func (cs *changeSet) move(t *schema.Table, old, values []op.Value, began moment) error {
@@ -197,22 +199,19 @@ func (cs *changeSet) insert(t *schema.Table, values []op.Value, from *row, began
 		r.replace(gone.counters, values, false, false)
 	default:
 		r.enter(values)
-		if hasMoved && from.bringsFirstCounts(values) {
-			r.last.source = from.id
-		}
+		r.firstKey = ""
+	}
+	if hasMoved {
+		r.firstKey = from.previous.firstKey
+	}
+	if hasMoved && from.counters != nil {
+		r.last.source = r.firstKey
 	}
 	r.shows = true
 	r.firstInsertedAt = cmp.Or(r.firstInsertedAt, r.at)
 	r.deletedBeforeInsert, r.leftBeforeInsert = r.deletedAt, r.leftAt
 	cs.point(r, values, anyKey)
 	return cs.add(r)
-}
-
-// bringsFirstCounts reports whether a row that has just left its key is the one that had it when
-// the transaction began, and has the same counts in these values.
-func (r *row) bringsFirstCounts(values []op.Value) bool {
-	isFirst := r.existed && r.previous.leftAt == 0
-	return isFirst && r.counters != nil && slices.Equal(r.counters, countersOf(r.table, values))
 }
 
 // isSavedWithParent reports whether an insert puts back, with a count that it had, a row that a REPLACE of its parent

@@ -86,7 +86,8 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 		if !sets || l == nil {
 			continue
 		}
-		if m.touched(string(l.appendKey(nil, key)), merge.Item.StartsAfresh) || m.isGone(fk.Parent, key) {
+		hasLostParent := !slices.Contains(e.Outdated, i) && m.isGone(fk.Parent, key)
+		if hasLostParent || m.touched(string(l.appendKey(nil, key)), merge.Item.StartsAfresh) {
 			return errOvertaken("%s %.100v", c.TableByID(fk.Parent).Name, key)
 		}
 	}

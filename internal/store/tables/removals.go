@@ -40,6 +40,8 @@ type removals struct {
 	endedHere func(row stampKey, plain bool) bool
 	// writtenHere reports whether such a change writes a row, which may then have another parent than the tables say.
 	writtenHere func(row stampKey) bool
+	// isAhead says that such changes may have hidden ancestors which still show in the tables.
+	isAhead bool
 
 	parents map[string]*parentRow
 	broken  map[reference]condition // by writes to the parent itself
@@ -452,7 +454,7 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 		broken = r.isNotAdmitted(parent, ref)
 		r.broken[ref] = broken
 	}
-	if parent.Shown && !r.mayHaveBeenRevived(parent) {
+	if parent.Shown && !r.isAhead && !r.mayHaveBeenRevived(parent) {
 		return broken
 	}
 	return broken.or(r.hiddenAncestor(parent.key))

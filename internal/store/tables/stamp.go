@@ -2,7 +2,6 @@ package tables
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -86,6 +85,10 @@ type stagedRow struct {
 	deleted bool         // the last of them is a delete
 	ended   merge.Kinds  // the references to it that one of them ends, whatever else is cancelled
 
+	// isNew says that one of them has put another row under the key. Source is then that row's.
+	isNew  bool
+	source uint64
+
 	// These are the depths of the last of them, and of the last insert, or 0 if there is none.
 	depth, insertDepth uint32
 }
@@ -101,6 +104,7 @@ type stamper struct {
 	inserts  map[stampKey]op.Seen   // see insertsSeen
 	edited   map[stampKey]bool      // all the rows that it will change, or nil until writtenHere needs them
 	removals *removals
+	cascades *removals         // for the rows that the transaction itself has removed; nil until there is one
 	anchors  int               // how many its changes have so far
 	causes   map[int]condition // by the place of their changes
 
@@ -232,7 +236,7 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	case e.Prior == merge.Absent:
 		e.Entry, cause = s.entryOfAbsent(k, known, e.RemovedEarlier)
 	case e.EndsReferences:
-		e.Entry, cause = op.Again, always
+		e.Entry, cause = op.Again, s.causeOfOwnCascade(k, known)
 	case e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table):
 		e.Entry, e.Ends = op.Replace, s.withOwn(s.insertsSeen(k), known.insertDepth)
 	case e.Prior == merge.Replaced:
@@ -251,6 +255,9 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	if e.Verb == op.Insert {
 		known.insertDepth = ownDepth
 	}
+	if e.Verb == op.Insert && (e.Entry != op.Replace || e.Source != 0) {
+		known.isNew, known.source = true, e.Source
+	}
 	known.ended.Plain = known.ended.Plain || known.deleted || cause.isCertain()
 	known.ended.Cascading = known.ended.Cascading || known.ended.Plain || e.Entry == op.Replace
 	s.stamped[k] = known
@@ -259,14 +266,13 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 
 // sourceOf names a row as any other device would that changes its key. It is 0 if no other can have that row yet.
 func (s *stamper) sourceOf(k stampKey) uint64 {
-	f := s.tables.fold
-	first, err := s.stored(k).Identity(&f.own.archive, f.own)
-	f.db.ok(asDamage(err))
-	if first.Pos == 0 || first.Pos >= firstProvisional || s.tables.stamped[k].insertDepth != 0 {
-		return 0
+	if staged := s.tables.stamped[k]; staged.isNew {
+		return staged.source
 	}
-	id := f.own.ID(first.Pos)
-	return binary.BigEndian.Uint64(id[:]) + uint64(first.Place)
+	f := s.tables.fold
+	source, err := s.stored(k).Source(&f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	return source
 }
 
 // insertsSeen covers the inserts that the tables have of a row. Many children may ask for one parent's.
@@ -335,6 +341,40 @@ func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, removedEarlier bool
 		return op.Again, always // a cascade of this device's has removed it, which the tables do not show yet
 	}
 	return op.Again, s.removals.hidden(row)
+}
+
+// causeOfOwnCascade is the cause for an insert of a row that a cascade of the same transaction has removed. A thief may have
+// put the row under the deleted parent. Where the tables do not explain the cascade briefly, it is taken as certain.
+func (s *stamper) causeOfOwnCascade(k stampKey, known stagedRow) condition {
+	f := s.tables.fold
+	if known.depth != 0 || !s.stored(k).Shown {
+		return always
+	}
+	if s.cascades == nil {
+		s.cascades = s.newCascades()
+	}
+	cause := s.cascades.hidden(s.cascades.load(f.tableOf(f.catalog.TableByID(k.table)), k.key))
+	const surelyKept = limit.BodyTerms / limit.Changes // by shortenCauses
+	if essence := cause.essence(); len(essence) == 0 || essence.terms() > surelyKept {
+		return always
+	}
+	return cause
+}
+
+// newCascades gives a removals that knows of all the transaction's deletes and replacements, whatever their order.
+func (s *stamper) newCascades() *removals {
+	ended := map[stampKey]merge.Kinds{}
+	for _, e := range s.tx.Edits {
+		k := stampKeyOf(s.tx.Catalog.TableByNumber(e.Table).ID, e.Key)
+		switch {
+		case e.Verb == op.Delete:
+			ended[k] = merge.Kinds{Cascading: true, Plain: true}
+		case e.Prior == merge.Replaced && !e.EndsReferences:
+			ended[k] = merge.Kinds{Cascading: true, Plain: ended[k].Plain}
+		}
+	}
+	endedHere := func(k stampKey, plain bool) bool { return s.endedHere(k, plain) || ended[k].For(plain) }
+	return &removals{fold: s.tables.fold, writer: s.removals.writer, endedHere: endedHere, writtenHere: s.writtenHere, isAhead: true}
 }
 
 // hasWaiting reports whether a child may be waiting for a row.
