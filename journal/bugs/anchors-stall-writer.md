@@ -10,7 +10,7 @@
 
 **Test.** `TestWorkingOutACauseIsNotQuadraticInAnchoredWrites` in internal/store/tables/causes_test.go. It fails without the fix with "four times as many keys take 16 times the work".
 
-**Cost.** A few keys that fill that bound can make the row inherit, as in [many-keys-row-inherits](many-keys-row-inherits.md), if the honest write that removed it has an anchor too. The bound is for each row, so a transaction that enters many such rows pays for each.
+**Cost.** A few keys that fill that bound can make the row inherit, as in [many-keys-row-inherits](many-keys-row-inherits.md), if the honest write that removed it has an anchor too.
 
 **Attempts to break it.** A tester filled that bound with honest devices whose clocks were wrong: [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md).
-Another forged 100 keys' anchored moves of 19 rows. The transaction that entered those again took 38 s on a loaded machine, and every other write waited for it.
+Another forged 100 keys' anchored moves of 19 rows. The transaction that entered those again took 38 s on a loaded machine, and every other write waited for it: [anchored-rows-stall-replica](anchored-rows-stall-replica.md).

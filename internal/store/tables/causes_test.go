@@ -185,6 +185,39 @@ func TestWorkingOutACauseIsNotQuadraticInAnchoredWrites(t *testing.T) {
 	}
 }
 
+// The rows of the last test, but many of them in one transaction. Each must still be read, which is most of what is allocated.
+func TestATransactionsRowsShareOneBoundOnWeighingAnchoredWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under an emulator")
+	}
+	r, granter := forged(t, `CREATE ROLE clerk GRANTED BY founder;
+		CREATE TABLE p (id INTEGER PRIMARY KEY);
+		CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE);
+		CREATE POLICY anything ON c USING (has_role('clerk'))`)
+	var orphans op.Rows
+	for id := range int64(12) {
+		orphans = append(orphans, op.Change{Table: 1, Verb: op.Insert, Key: []op.Value{op.Int(id)}, Sets: []op.Set{{Column: 1, Value: op.Int(1)}}})
+	}
+	for key := range 100 {
+		liar, grant := granter.Enrol(ledgertest.Signer("anchors", fmt.Sprint(key)), "clerk", "*")
+		r.admit(grant)
+		first := liar.Next(orphans)
+		r.admit(first)
+		for i := range 2 * chainEnds {
+			moved := slices.Clone(orphans)
+			for row := range moved {
+				moved[row].Anchors = []op.Anchor{{Time: first.Op().Time, Op: first.Op().ID, To: first.Op().Time + int64(1e9+100*i+key)}}
+			}
+			r.admit(liar.Next(moved))
+		}
+	}
+	r.commit()
+	work := func(rows int) float64 { return testing.AllocsPerRun(1, func() { r.stamp(orphans[:rows], 1) }) }
+	if one, all := work(1), work(len(orphans)); all > 9*one {
+		t.Errorf("twelve rows take %.1f times the work of one", all/one)
+	}
+}
+
 // The work of folding one more REPLACE of a child is measured in allocations.
 func TestReplacingARowUnderAReusedParentReadsNoHistory(t *testing.T) {
 	work := func(earlier int) float64 {

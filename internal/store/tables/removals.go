@@ -47,7 +47,7 @@ type removals struct {
 	broken  map[reference]condition // by writes to the parent itself
 
 	ancestry ancestry
-	work     int // how often areEnded has weighed an ending, about
+	work     int // about how many endings have been weighed, and how many terms staysAfter has combined
 
 	ops     map[Pos]rowsOp
 	opBytes int
@@ -293,7 +293,7 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, prevails bool, 
 	if !isMoved {
 		return always
 	}
-	if row.weighings > mostWeighings && !prevails {
+	if (row.weighings > mostWeighings || r.isSpent()) && !prevails {
 		return never
 	}
 	follows := func(rival merge.Stamp, time int64) bool {
@@ -333,6 +333,7 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, prevails bool, 
 		if followsSigned && len(lifts) <= mostLifts {
 			isBehind = isBehind.or(r.allCancelled(lifts))
 		}
+		r.work += len(isBehind) * rivalsAreBehind.terms()
 		rivalsAreBehind = rivalsAreBehind.and(isBehind)
 	}
 	c := rivalsAreBehind
