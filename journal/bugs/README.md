@@ -266,6 +266,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: found after the review
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
+- [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s †
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
