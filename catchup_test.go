@@ -553,3 +553,22 @@ func TestAFounderThatIsRestoredFromAnExportIsPartlyRestoredUnlessItWasAlone(t *t
 		}
 	}
 }
+
+// The backup was made before the founder's first link.
+func TestACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember(t *testing.T) {
+	c, phoneDir := newHub(t, clerksNotes), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(phoneDir)), "clerk", "*")
+	must(0, c.hub.Close())
+	backup := backUp(t, c.dir)
+	c.hub = c.open(c.dir, tidewatch.Options{})
+	phone := c.open(phoneDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	await(t, phone, must(c.hub.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'own')`)))
+	must(0, c.hub.Close())
+
+	restored := c.open(backup, tidewatch.Options{Copied: true})
+	wantNoAnswer(t, restored, limit.CatchUpPatience+2*time.Second)
+	link(phone, restored)
+	wantAnswer(t, restored)
+	wantRows(t, `[[1]]`, must(restored.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}

@@ -1,6 +1,7 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -392,4 +393,151 @@ func TestAGroupThatWasGainedCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T
 	wantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
 	link(laptop, c.hub)
 	eventually(t, "it can revoke", func() bool { return second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})) == nil })
+}
+
+func exportOf(t *testing.T, db *tidewatch.DB) []byte {
+	var file bytes.Buffer
+	must(0, db.Export(t.Context(), &file, tidewatch.Holdings{}))
+	return file.Bytes()
+}
+
+// importInto does what the command does in a folder that no serve has open.
+func (c *county) importInto(dir string, file []byte) error {
+	db := c.open(dir, tidewatch.Options{Offline: true})
+	_, err := db.Import(c.t.Context(), bytes.NewReader(file), 0, nil)
+	return errors.Join(err, db.Close())
+}
+
+func wantCutShort(t *testing.T, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Fatalf("the import of half a file ends with %v", err)
+	}
+}
+
+// passBy runs a folder beside some replicas for a moment, as a copy that waits for an absent peer.
+func (c *county) passBy(dir string, others ...*tidewatch.DB) {
+	options := tidewatch.Options{Copied: true, Peers: []string{"127.0.0.1:1"}}
+	for _, db := range others {
+		options.Peers = append(options.Peers, must(db.Status()).Addrs[0])
+	}
+	db := c.open(dir, options)
+	wantNoAnswer(c.t, db, 3*time.Second)
+	must(0, db.Close())
+}
+
+// leaveTheNorthToAMember stops the founder, who has nothing of the north. A member who has never met it writes
+// the bulk there, and takes its place as the hub. The result is the address of a member of the south.
+func (c *county) leaveTheNorthToAMember() (south string) {
+	dir := c.newClerk("north")
+	outsider, _ := c.enrol("clerk", "south")
+	must(0, c.hub.Close())
+	south = must(outsider.Status()).Addrs[0]
+	c.hub = c.open(dir, tidewatch.Options{Peers: []string{south}})
+	wantAnswer(c.t, c.hub)
+	c.addNorthernBulk()
+	return south
+}
+
+func TestAFounderThatPassesByLeavesAGroupAsItWas(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	newDir := c.newClerk("north")
+	c.leaveTheNorthToAMember()
+	c.passBy(c.dir, c.hub)
+
+	phone := c.open(newDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
+	eventually(t, "it is synced", func() bool { return must(phone.Status()).Synced })
+}
+
+// wantNoEcho links a half-filled folder to another, which has given up on the north.
+func (c *county) wantNoEcho(halfDir, otherDir, south string) {
+	other := c.open(otherDir, tidewatch.Options{Peers: []string{south}})
+	wantAnswer(c.t, other)
+	phone := c.open(halfDir, tidewatch.Options{Peers: []string{south, must(other.Status()).Addrs[0]}})
+	wantAllOrNoAnswer(c.t, phone, 4*limit.CatchUpPatience)
+}
+
+func TestAHalfOfAGroupThatTheFounderNeverHadIsNotFilledByItself(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	halfDir, newDir := c.newClerk("north"), c.newClerk("north")
+	south := c.leaveTheNorthToAMember()
+	must(0, c.halfFill(halfDir).Close())
+	must(0, c.hub.Close())
+	c.wantNoEcho(halfDir, newDir, south)
+}
+
+func TestAnImportThatHadNothingOfAGroupCompletesNoDownloadOfIt(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	halfDir, newDir := c.newClerk("north"), c.newClerk("north")
+	outsider, _ := c.enrol("clerk", "south")
+	c.addNorthernBulk()
+	must(0, c.halfFill(halfDir).Close())
+	must(0, c.hub.Close())
+	must(0, c.importInto(newDir, exportOf(t, outsider)))
+	c.wantNoEcho(halfDir, newDir, must(outsider.Status()).Addrs[0])
+}
+
+// wantPartRefused fails if a folder answers with no network, or gives a backup.
+func (c *county) wantPartRefused(dir string) {
+	c.t.Helper()
+	db := c.open(dir, tidewatch.Options{Offline: true})
+	wantNoAnswer(c.t, db, time.Second)
+	wantCode(c.t, tidewatch.ErrCatchingUp, db.Export(c.t.Context(), io.Discard, tidewatch.Holdings{}))
+	must(0, db.Close())
+}
+
+func TestAFirstImportThatFailsLeavesAPartUntilAFileOrAPeerBringsTheRest(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	byFile, byPeer := c.newClerk("north"), c.newClerk("north")
+	c.addNorthernBulk()
+	file := exportOf(t, c.hub)
+	for _, dir := range []string{byFile, byPeer} {
+		wantCutShort(t, c.importInto(dir, file[:len(file)/2]))
+		c.wantPartRefused(dir)
+	}
+	must(0, c.importInto(byFile, file))
+	must(0, c.hub.Close())
+	first := c.open(byFile, tidewatch.Options{})
+	second := c.open(byPeer, tidewatch.Options{Peers: must(first.Status()).Addrs})
+	for _, db := range []*tidewatch.DB{first, second} {
+		wantAnswer(t, db)
+		wantRows(t, `[["north" 200]]`, tasksOf(t, db))
+		exportOf(t, db)
+	}
+}
+
+func TestAHalfFilledFolderWaitsWithoutItsListOfPeers(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north")
+	c.addNorthernBulk()
+	must(0, c.halfFill(dir).Close())
+	must(0, os.Remove(filepath.Join(dir, "peers.json")))
+	c.wantPartRefused(dir)
+}
+
+// One device left the north after its first row, and the other after its last.
+func TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	halfDir, earlyDir, lateDir := c.newClerk("north"), c.newClerk("north", "south"), c.newClerk("north", "south")
+	visit := func(dir string) {
+		db := c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+		wantAnswer(t, db)
+		must(0, db.Close())
+	}
+	must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -1, '')`))
+	visit(earlyDir)
+	c.addNorthernBulk()
+	visit(lateDir)
+	must(0, c.halfFill(halfDir).Close())
+	must(0, c.hub.Close())
+
+	narrowed := tidewatch.Options{Follow: []string{"south"}}
+	early, late := c.open(earlyDir, narrowed), c.open(lateDir, narrowed)
+	phone := c.open(halfDir, tidewatch.Options{Peers: must(early.Status()).Addrs})
+	wantNoAnswer(t, phone, 4*limit.CatchUpPatience)
+	must(0, phone.AddPeer(must(late.Status()).Addrs[0]))
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 201]]`, tasksOf(t, phone))
 }

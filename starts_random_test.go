@@ -28,6 +28,25 @@ const (
 	halfDisk     diskKind = "half filled"
 	copiedDisk   diskKind = "an old copy"
 	keyOnlyDisk  diskKind = "the key alone"
+
+	staleLeaverDisk diskKind = "narrowed to the south before the bulk"
+	importedDisk    diskKind = "imported from the hub"
+	southernDisk    diskKind = "imported from a member of the south"
+	cutImportDisk   diskKind = "imported from a file that is cut short"
+)
+
+// A past is what has happened to a database before its devices start.
+type past struct {
+	kinds []diskKind // of which each device draws one
+	// The founder has been restored from its key while the north was empty, so that has no final source.
+	founderIsRestored bool
+	// An old copy of the founder runs for a moment beside the whole disks, and stops while it is still waiting.
+	founderPasses bool
+}
+
+var (
+	plainKinds = []diskKind{wholeDisk, narrowedDisk, newDisk, newDisk, halfDisk, halfDisk, copiedDisk, keyOnlyDisk}
+	widerKinds = append([]diskKind{staleLeaverDisk, importedDisk, southernDisk, cutImportDisk, halfDisk}, plainKinds...)
 )
 
 // A starter is one device of a random start.
@@ -44,11 +63,15 @@ func (s *starter) String() string {
 	return fmt.Sprintf("device %d (%s, in %v)", s.id, s.kind, s.groups)
 }
 
-func (s *starter) isWhole() bool    { return s.kind == wholeDisk || s.kind == narrowedDisk }
+func (s *starter) isWhole() bool {
+	return s.kind == wholeDisk || s.kind == narrowedDisk || s.kind == importedDisk
+}
+func (s *starter) isHalf() bool     { return s.kind == halfDisk || s.kind == cutImportDisk }
+func (s *starter) isNarrowed() bool { return s.kind == narrowedDisk || s.kind == staleLeaverDisk }
 func (s *starter) isRestored() bool { return s.kind == copiedDisk || s.kind == keyOnlyDisk }
 
 func (s *starter) follows(group string) bool {
-	return s.hasGrant(group) && (s.kind != narrowedDisk || group == "south")
+	return s.hasGrant(group) && (!s.isNarrowed() || group == "south")
 }
 
 func (s *starter) hasGrant(group string) bool {
@@ -72,49 +95,60 @@ func (s *starter) keeps(restored *starter) bool { return s.isWhole() && s.follow
 func TestRandomStarts(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStart; seed < *firstStart+*starts; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c, random := newHub(t, clerksTasks), rand.New(rand.NewPCG(seed, 0))
-			devices := c.prepareStarters(random)
-			must(0, c.hub.Pause())
-			for i, s := range devices {
-				c.launch(s, devices[:i], random)
-				time.Sleep(time.Duration(random.IntN(2)*random.IntN(3000)) * time.Millisecond)
-			}
-			for until := time.Now().Add(3*limit.CatchUpPatience + 2*time.Second); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
-				for _, s := range devices {
-					s.wantNoWrongAnswer(t, s.kind != halfDisk)
-				}
-			}
-			for _, s := range devices {
-				s.wantNoWrongAnswer(t, false)
-				hasAll := func(peer *starter) bool { return peer.isWhole() && peer.hasGrant("north") }
-				if s.isWhole() || !s.isRestored() && s.groups[0] == "north" && slices.ContainsFunc(s.peers, hasAll) {
-					t.Logf("%v must answer without the hub", s)
-					wantAnswer(t, s.db)
-				}
-			}
-
-			must(0, c.hub.Resume())
-			for _, s := range devices {
-				must(0, s.db.AddPeer(must(c.hub.Status()).Addrs[0]))
-			}
-			for _, s := range devices {
-				t.Logf("%v must answer with the hub", s)
-				wantAnswer(t, s.db)
-				s.wantNoWrongAnswer(t, s.kind != halfDisk)
-				eventually(t, "it has everything, and says so", func() bool {
-					bulk, own, unsynced, _ := s.count(t)
-					return len(unsynced) == 0 && (bulk == bulkNotes) == s.follows("north") && (own == 1) == s.isRestored()
-				})
-			}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { startAtRandom(t, rand.New(rand.NewPCG(seed, 0)), past{kinds: plainKinds}) })
+		t.Run(fmt.Sprint(seed, "-wider"), func(t *testing.T) {
+			startAtRandom(t, rand.New(rand.NewPCG(seed, 1)), past{widerKinds, seed&1 != 0, seed&2 != 0})
 		})
 	}
 }
 
-// prepareStarters makes the folders of five devices, with the whole ones first.
-func (c *county) prepareStarters(random *rand.Rand) (devices []*starter) {
-	t := c.t
-	kinds := []diskKind{wholeDisk, narrowedDisk, newDisk, newDisk, halfDisk, halfDisk, copiedDisk, keyOnlyDisk}
+func startAtRandom(t *testing.T, random *rand.Rand, p past) {
+	c := newHub(t, clerksTasks)
+	devices, oldFounder := c.prepareStarters(random, p)
+	must(0, c.hub.Pause())
+	for i, s := range devices {
+		if p.founderPasses && !s.isWhole() && devices[i-1].isWhole() {
+			var whole []*tidewatch.DB
+			for _, s := range devices[:i] {
+				whole = append(whole, s.db)
+			}
+			c.passBy(oldFounder, whole...)
+		}
+		c.launch(s, devices[:i], random)
+		time.Sleep(time.Duration(random.IntN(2)*random.IntN(3000)) * time.Millisecond)
+	}
+	for until := time.Now().Add(3*limit.CatchUpPatience + 2*time.Second); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+		for _, s := range devices {
+			s.wantNoWrongAnswer(t, !s.isHalf())
+		}
+	}
+	for _, s := range devices {
+		s.wantNoWrongAnswer(t, false)
+		hasAll := func(peer *starter) bool { return peer.isWhole() && peer.hasGrant("north") }
+		if s.isWhole() || !s.isRestored() && s.groups[0] == "north" && slices.ContainsFunc(s.peers, hasAll) {
+			t.Logf("%v must answer without the hub", s)
+			wantAnswer(t, s.db)
+		}
+	}
+
+	must(0, c.hub.Resume())
+	for _, s := range devices {
+		must(0, s.db.AddPeer(must(c.hub.Status()).Addrs[0]))
+	}
+	for _, s := range devices {
+		t.Logf("%v must answer with the hub", s)
+		wantAnswer(t, s.db)
+		s.wantNoWrongAnswer(t, !s.isHalf())
+		eventually(t, "it has everything, and says so", func() bool {
+			bulk, own, unsynced, _ := s.count(t)
+			return len(unsynced) == 0 && (bulk == bulkNotes) == s.follows("north") && (own == 1) == s.isRestored()
+		})
+	}
+}
+
+// prepareStarters makes the folders of five devices, with the whole ones first, and an old copy of the founder's if that is to pass.
+func (c *county) prepareStarters(random *rand.Rand, p past) (devices []*starter, oldFounder string) {
+	t, kinds := c.t, p.kinds
 	grants := [][]string{{"north"}, {"north"}, {"north", "south"}, {"*"}, {"south"}}
 	c.newClerk("north", "south")
 	for id := range 5 {
@@ -122,15 +156,28 @@ func (c *county) prepareStarters(random *rand.Rand) (devices []*starter) {
 		switch {
 		case id == 0: // Somebody has the root.
 			s.kind, s.groups = wholeDisk, []string{"south"}
-		case s.kind == narrowedDisk:
+		case s.isNarrowed():
 			s.groups = []string{"north", "south"}
-		case s.kind == halfDisk && !s.hasGrant("north"):
+		case s.isHalf() && !s.hasGrant("north"):
 			s.kind = newDisk
 		}
 		s.dir = c.newClerk(s.groups...)
 		devices = append(devices, s)
 	}
-	c.addNorthernBulk()
+	var southern []byte
+	if slices.Contains(kinds, southernDisk) {
+		outsider, _ := c.enrol("clerk", "south")
+		southern = exportOf(t, outsider)
+		must(0, c.hub.Close())
+		oldFounder = backUp(t, c.dir)
+		if p.founderIsRestored {
+			c.dir = keyOnly(t, c.dir)
+		}
+		c.hub = c.open(c.dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+		wantAnswer(t, c.hub)
+		must(0, outsider.Close())
+		must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, '')`, 2*bulkNotes))
+	}
 	visit := func(s *starter, write bool) {
 		db := c.open(s.dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
 		wantAnswer(t, db)
@@ -140,7 +187,18 @@ func (c *county) prepareStarters(random *rand.Rand) (devices []*starter) {
 		must(0, db.Close())
 	}
 	for _, s := range devices {
+		if s.kind == staleLeaverDisk {
+			visit(s, false)
+		}
+	}
+	c.addNorthernBulk()
+	for _, s := range devices {
 		switch s.kind {
+		case southernDisk:
+			must(0, c.importInto(s.dir, southern))
+		case cutImportDisk:
+			file := exportOf(t, c.hub)
+			wantCutShort(t, c.importInto(s.dir, file[:len(file)/2]))
 		case halfDisk:
 			must(0, c.halfFill(s.dir).Close())
 		case copiedDisk:
@@ -155,20 +213,24 @@ func (c *county) prepareStarters(random *rand.Rand) (devices []*starter) {
 	}
 	var whole, others []*starter
 	for _, s := range devices {
-		if s.isWhole() {
+		switch {
+		case s.kind == importedDisk:
+			must(0, c.importInto(s.dir, exportOf(t, c.hub)))
+			whole = append(whole, s)
+		case s.isWhole():
 			visit(s, false)
 			whole = append(whole, s)
-		} else {
+		default:
 			others = append(others, s)
 		}
 	}
-	return append(whole, others...)
+	return append(whole, others...), oldFounder
 }
 
 // launch starts a device, which dials some of those that have started.
 func (c *county) launch(s *starter, started []*starter, random *rand.Rand) {
 	options := tidewatch.Options{Copied: s.kind == copiedDisk}
-	if s.kind == narrowedDisk {
+	if s.isNarrowed() {
 		options.Follow = []string{"south"}
 	}
 	surely := random.IntN(max(len(started), 1))
@@ -200,7 +262,7 @@ func (s *starter) wantNoWrongAnswer(t *testing.T, mayBeArriving bool) {
 	if !answers {
 		return
 	}
-	isExcused := mayBeArriving || s.kind != halfDisk && slices.Contains(unsynced, "north")
+	isExcused := mayBeArriving || !s.isHalf() && slices.Contains(unsynced, "north")
 	if 0 < bulk && bulk < bulkNotes && !isExcused {
 		t.Fatalf("%v answers with %d of the north's rows, and names %v as unsynced", s, bulk, unsynced)
 	}

@@ -94,6 +94,9 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 	}
 	genesis := op.Genesis{Founders: append([]Key{signer.Key()}, others...), Threshold: threshold, Schema: schema}
 	id, err := replica.Found(folder, signer, genesis, time.Now())
+	if err == nil {
+		err = node.NoteFounding(folder)
+	}
 	return id, wrap(err)
 }
 

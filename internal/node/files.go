@@ -99,18 +99,28 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
-		wasEmpty := n.shown.position() == 0
-		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress))
+		file := newImportedFile()
+		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress), file)
 		report, _ := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if wasEmpty && !n.peers.isFilling {
-			n.noteImportedFill()
+		before := n.peers.restoreState()
+		if err == nil {
+			n.noteImported(file)
 		}
+		n.saveIfChanged(before)
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
 		return report, err
 	})
 }
+
+// An importedFile sums up what an import has read.
+type importedFile struct {
+	founds     bool // it has the genesis
+	partitions map[string]bool
+}
+
+func newImportedFile() *importedFile { return &importedFile{partitions: map[string]bool{}} }
 
 // A chunk is a batch of a file, and what ended the file if anything did.
 type chunk struct {
@@ -160,7 +170,7 @@ func nextChunk(ctx context.Context, chunks <-chan chunk) (chunk, error) {
 
 // importFile keeps several batches in flight: one is read, one is verified, one is
 // judged and saved, and the rest are shown.
-func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-chan chunk, size int64, meter *replica.Meter) error {
+func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-chan chunk, size int64, meter *replica.Meter, file *importedFile) error {
 	header, err := nextChunk(ctx, chunks)
 	if err := cmp.Or(err, header.err, n.checkDB(header.db)); err != nil {
 		return err
@@ -179,6 +189,13 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 		if err := n.noteRestore(c.SignedBy(n.key)); err != nil {
 			return err
 		}
+		if founded != (op.ID{}) {
+			file.founds = true
+			if err := n.beginFilling(true); err != nil {
+				return err
+			}
+		}
+		c.AddPartitions(file.partitions)
 		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
 		}

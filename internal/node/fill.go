@@ -8,20 +8,42 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// A fill records in which groups a folder's first download has been completed. It is immutable.
+// A fill records how far the first download of each group has come in a folder. It is immutable.
 //
-// To be level with a peer completes nothing if that peer never had the group. So a group is whole only in the
-// founder's folder, and in one that has had all that a folder had in which it was whole. The others are of two kinds:
+// To be level with a peer completes nothing if that peer never had the group. So the rule is that a download
+// is completed only by a source as good as the one that began it. There are two grades of source:
 //
-//   - It is begun once a peer has offered it in which it is whole or begun. What the log has of it is then a part.
-//   - Otherwise no source of it is known. It may have nobody else in it, so the members who meet make do with each other.
+//   - A final one has had all that the founder's folder had, or another final source. It follows the group, and has caught up.
+//   - A provisional one has something of the group that is no part of a download. It has written there without
+//     meeting a final source, or has had all that a provisional one had, or would be final but is waiting or has left the group.
+//
+// What the log has of a group that is begun and not whole is a part.
 type fill struct {
+	Final       download `json:"final"`
+	Provisional download `json:"provisional"` // names no group that is finally whole
+
+	// IsImporting is set from when an import begins to fill an empty folder, until that or a peer has filled it.
+	IsImporting bool `json:"importing,omitempty"`
+	// Imported is the groups that were followed when an import filled the folder. One of which the file
+	// had nothing may be empty, or may have been left out. So it is not whole, but is not unfetched either.
+	Imported wire.Scope `json:"imported,omitzero"`
+	// Narrowing is the groups to which the last run was narrowed, if the log holds a part of another.
+	Narrowing []string `json:"narrowing,omitempty"`
+}
+
+var foundersFill = fill{Final: download{Whole: wire.Everything}}
+
+// A download is a fill as the sources of one grade have left it.
+type download struct {
 	Whole wire.Scope `json:"whole"`
 	Begun []string   `json:"begun,omitempty"` // ascending, and none of them is whole
 }
 
 // A source is what one peer does for a fill.
-type source struct {
+type source struct{ final, provisional supply }
+
+// A supply is what one peer does for a download.
+type supply struct {
 	begins    wire.Scope // the groups that it offers, and that are whole or begun there
 	completes wire.Scope // the groups that are whole there, and of which the replica has had all that it had
 }
@@ -29,10 +51,12 @@ type source struct {
 func sourceOf(p engine.PeerStatus) (s source) {
 	// A member of another group may not be known as one, but a stranger that brings nothing begins nothing.
 	if p.Member || p.Fetched > 0 {
-		s.begins = p.Begun
+		s.final.begins, s.provisional.begins = p.Final.Begun, p.Provisional.Begun
 	}
 	if isLevel(p) {
-		s.completes = levelIn(p).Intersect(p.Whole)
+		// One that has left a group may have done so long before the download began. It counts only if it has all that has come.
+		had := p.CaughtUpIn.Union(p.Matched)
+		s.final.completes, s.provisional.completes = had.Intersect(p.Final.Whole), had.Intersect(p.Provisional.Whole)
 	}
 	return s
 }
@@ -40,35 +64,51 @@ func sourceOf(p engine.PeerStatus) (s source) {
 // levelIn is the groups of which the replica has had all that a peer had, whether or not that still follows them.
 func levelIn(p engine.PeerStatus) wire.Scope { return p.CaughtUpIn.Union(p.Handed) }
 
-// after returns the fill as some sources leave it. It names only followed groups, so that no peer can make it grow.
-func (f fill) after(sources []source, followed []string) fill {
-	if f.Whole.All || slices.ContainsFunc(sources, func(s source) bool { return s.completes.All }) {
-		return fill{Whole: wire.Everything}
+// after returns the download as some supplies leave it. It names only followed groups, so that no peer can make it grow.
+func (d download) after(supplies []supply, followed []string) download {
+	if d.Whole.All || slices.ContainsFunc(supplies, func(s supply) bool { return s.completes.All }) {
+		return download{Whole: wire.Everything}
 	}
 	var completed, begun []string
 	for _, group := range followed {
 		switch {
-		case f.Whole.Has(group):
-		case slices.ContainsFunc(sources, func(s source) bool { return s.completes.Has(group) }):
+		case d.Whole.Has(group):
+		case slices.ContainsFunc(supplies, func(s supply) bool { return s.completes.Has(group) }):
 			completed = append(completed, group)
-		case slices.ContainsFunc(sources, func(s source) bool { return s.begins.Has(group) }):
+		case slices.ContainsFunc(supplies, func(s supply) bool { return s.begins.Has(group) }):
 			begun = append(begun, group)
 		}
 	}
-	f.Begun = wire.Scope{Groups: f.Begun}.Union(wire.Scope{Groups: begun}).Groups
-	return f.completed(completed)
+	d.Begun = wire.Scope{Groups: d.Begun}.Union(wire.Scope{Groups: begun}).Groups
+	return d.completed(completed)
 }
 
-// completed returns the fill with some more groups whole, which are in ascending order.
-func (f fill) completed(groups []string) fill {
-	whole := f.Whole.Union(wire.Scope{Groups: groups})
-	return fill{whole, slices.DeleteFunc(slices.Clone(f.Begun), whole.Has)}
+// completed returns the download with some more groups whole, which are in ascending order.
+func (d download) completed(groups []string) download {
+	whole := d.Whole.Union(wire.Scope{Groups: groups})
+	return download{whole, slices.DeleteFunc(slices.Clone(d.Begun), whole.Has)}
 }
 
-func (f fill) hasBegun(group string) bool { return wire.Scope{Groups: f.Begun}.Has(group) }
+func (d download) hasBegun(group string) bool { return wire.Scope{Groups: d.Begun}.Has(group) }
+
+func (d download) equal(other download) bool {
+	return d.Whole.Equal(other.Whole) && slices.Equal(d.Begun, other.Begun)
+}
+
+func (f fill) hasBegun(group string) bool {
+	return f.Final.hasBegun(group) || f.Provisional.hasBegun(group)
+}
+
+func (f fill) hasBegunAny() bool { return len(f.Final.Begun)+len(f.Provisional.Begun) > 0 }
 
 func (f fill) equal(other fill) bool {
-	return f.Whole.Equal(other.Whole) && slices.Equal(f.Begun, other.Begun)
+	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) &&
+		f.IsImporting == other.IsImporting && f.Imported.Equal(other.Imported) && slices.Equal(f.Narrowing, other.Narrowing)
+}
+
+// only returns those of some groups that meet a condition.
+func only(groups []string, meets func(group string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return !meets(group) })
 }
 
 // A fillWatch keeps a fill up to date. The step's lock guards it.
@@ -79,34 +119,46 @@ type fillWatch struct {
 	completedAt history.Index
 }
 
-// recallFill takes in the last run's fill. A folder with no record of one has not been filled by peers, and is whole.
-func (n *Node) recallFill(saved savedPeers) {
-	var f fill
-	switch {
-	case n.peers.wasEmpty:
-	case saved.Fill != nil:
-		f = *saved.Fill
-	case !saved.Filling:
-		f.Whole = wire.Everything
+// recallFill takes in the last run's fill, and the groups that have been dropped.
+func (n *Node) recallFill(f fill, dropped []string) {
+	if n.peers.wasEmpty {
+		f = fill{}
 	}
-	if len(saved.Dropped) > 0 && n.following.Load().Partitioned {
-		isGone := func(group string) bool { return !f.Whole.Has(group) || slices.Contains(saved.Dropped, group) }
-		f.Whole = wire.Scope{Groups: slices.DeleteFunc(n.replica.Ledger.Groups(), isGone)}
+	if len(dropped) > 0 && n.following.Load().Partitioned {
+		for _, whole := range []*wire.Scope{&f.Final.Whole, &f.Provisional.Whole, &f.Imported} {
+			isKept := func(group string) bool { return whole.Has(group) && !slices.Contains(dropped, group) }
+			*whole = wire.Scope{Groups: only(n.replica.Ledger.Groups(), isKept)}
+		}
 	}
 	if n.config.AcceptOldDisk {
-		f = f.completed(f.Begun)
+		f.Final = f.Final.completed(f.Final.Begun)
+		f.Provisional = f.Provisional.completed(f.Provisional.Begun)
+		f.IsImporting = false
 	}
 	n.peers.fill = fillWatch{fill: f, saved: f}
+	n.reviewFill(nil)
 }
 
-// noteImportedFill has a folder that an import has founded count as whole in the groups that it follows.
-// A file does not say which groups it covers, and one of which it has nothing may well be empty.
-func (n *Node) noteImportedFill() {
-	switch following := n.following.Load(); {
-	case following.All:
-		n.setFill(fill{Whole: wire.Everything})
-	case following.Partitioned:
-		n.setFill(n.peers.fill.completed(following.groups))
+// noteImported takes in a file that has been imported to its end. If it has filled the folder, it is
+// a final source of the groups that it has. Any other is a provisional source of those that are not begun.
+func (n *Node) noteImported(file *importedFile) {
+	w, following := &n.peers, n.following.Load()
+	next := w.fill.fill
+	brought := only(following.groups, func(group string) bool { return file.partitions[group] && n.holds(group) })
+	hasFilled := file.founds && (next.IsImporting || w.wasEmpty && n.config.AcceptOldDisk)
+	if !hasFilled {
+		next.Provisional = next.Provisional.completed(only(brought, func(group string) bool { return !next.IsImporting && !next.hasBegun(group) }))
+		n.setFill(next)
+		return
+	}
+	next.Final, next.IsImporting = next.Final.completed(brought), false
+	next.Imported = wire.Scope{Groups: following.groups}
+	if following.All {
+		next.Imported = wire.Everything
+	}
+	n.setFill(next)
+	if !slices.ContainsFunc(following.groups, n.isPart) {
+		w.filling, w.isFilling = false, false
 	}
 }
 
@@ -114,31 +166,61 @@ func (n *Node) noteImportedFill() {
 // links have ended, since the replica may learn of its groups only from what they have brought.
 func (n *Node) reviewFill(peers []engine.PeerStatus) {
 	w, following := &n.peers, n.following.Load()
-	if !following.Partitioned || w.fill.saved.Whole.All {
+	next := w.fill.fill
+	next.IsImporting = next.IsImporting && w.filling
+	if !following.Partitioned || w.fill.saved.Final.Whole.All {
+		n.setFill(next)
 		return
 	}
-	var sources []source
+	var final, provisional []supply
+	add := func(s source) { final, provisional = append(final, s.final), append(provisional, s.provisional) }
 	for _, p := range peers {
-		sources = append(sources, sourceOf(p))
+		add(sourceOf(p))
 	}
 	if w.gate != nil {
 		for _, wait := range w.gate.waits {
-			sources = append(sources, wait.source)
+			add(wait.source)
 		}
 	}
-	next := w.fill.after(sources, following.groups)
+	provisional = append(provisional, n.ownSupply())
+	next.Final = next.Final.after(final, following.groups)
+	next.Provisional = next.Provisional.after(provisional, following.groups)
 	// A hub that has had every group there is will see the later ones from their beginning.
-	isUnfilled := func(group string) bool { return !next.Whole.Has(group) }
+	isUnfilled := func(group string) bool { return !next.Final.Whole.Has(group) }
 	if following.All && n.synced() && !slices.ContainsFunc(following.groups, isUnfilled) {
-		next = fill{Whole: wire.Everything}
+		next.Final = foundersFill.Final
 	}
 	n.setFill(next)
 }
 
+// ownSupply is what the device does for its own fill. An import that has not ended begins the groups that it has
+// brought. A write in a group that is not begun makes the device a source, unless a peer may be bringing that back.
+func (n *Node) ownSupply() (s supply) {
+	w, groups := &n.peers, n.following.Load().groups
+	switch {
+	case w.awaitsImport():
+		s.begins.Groups = only(groups, n.holds)
+	case !w.isFilling:
+		s.completes.Groups = only(groups, func(group string) bool {
+			_, hasWritten := n.history.AuthorIn(n.key, group)
+			return hasWritten && !w.fill.hasBegun(group)
+		})
+	}
+	return s
+}
+
 func (n *Node) setFill(next fill) {
 	w := &n.peers.fill
-	if !next.Whole.Equal(w.Whole) {
+	isOpen := func(group string) bool { return !next.Final.Whole.Has(group) }
+	next.Provisional = download{wire.Scope{Groups: only(next.Provisional.Whole.Groups, isOpen)}, only(next.Provisional.Begun, isOpen)}
+	if !next.Final.Whole.Equal(w.Final.Whole) || !next.Provisional.Whole.Equal(w.Provisional.Whole) {
 		w.completedAt = n.history.Len()
+	}
+	next.Narrowing = nil
+	narrowing := n.replica.Ledger.Narrowed()
+	isLeftPart := func(group string) bool { return n.holds(group) && !slices.Contains(narrowing, group) }
+	if slices.ContainsFunc(slices.Concat(next.Final.Begun, next.Provisional.Begun), isLeftPart) {
+		next.Narrowing = narrowing
 	}
 	w.fill = next
 	if n.history.Saved() >= w.completedAt && !w.saved.equal(next) {
@@ -146,21 +228,34 @@ func (n *Node) setFill(next fill) {
 	}
 }
 
+func (n *Node) holds(group string) bool { return n.replica.Ledger.Log().Holds(group) }
+
 // isPart reports whether the log holds something of a group whose first download has yet to be completed.
-func (n *Node) isPart(group string) bool {
-	return n.peers.fill.hasBegun(group) && n.replica.Ledger.Log().Holds(group)
-}
+func (n *Node) isPart(group string) bool { return n.peers.fill.hasBegun(group) && n.holds(group) }
 
 // stateFill tells the engine of the fill, and reports whether the peers have to be told of a change in it.
+// A replica begins no download that it would not complete, or its passing by would leave its peers waiting.
 func (n *Node) stateFill(canComplete bool) (changed bool) {
-	if !n.following.Load().Partitioned {
+	following := n.following.Load()
+	if !following.Partitioned {
 		return false
 	}
-	f := n.peers.fill.fill
-	parts := slices.DeleteFunc(slices.Clone(f.Begun), func(group string) bool { return !n.isPart(group) })
-	begun := f.Whole.Union(wire.Scope{Groups: parts})
-	if !canComplete {
-		return n.engine.SetFill(begun, wire.Scope{})
+	f, isNarrowed := n.peers.fill.fill, len(n.replica.Ledger.Narrowed()) > 0
+	var final wire.Fill
+	if canComplete {
+		final = wire.Fill{Begun: f.Final.Whole, Whole: f.Final.Whole}
 	}
-	return n.engine.SetFill(begun, f.Whole)
+	groups := following.groups
+	if isNarrowed {
+		final.Begun = final.Begun.Intersect(wire.Scope{Groups: groups})
+		groups = n.replica.Ledger.Groups()
+	}
+	whole := f.Provisional.Whole
+	if isNarrowed || !canComplete {
+		whole = whole.Union(f.Final.Whole.Intersect(wire.Scope{Groups: groups}))
+	}
+	whole.Groups = only(whole.Groups, n.holds)
+	provisional := wire.Fill{Begun: whole.Union(wire.Scope{Groups: only(f.Provisional.Begun, n.holds)}), Whole: whole}
+	final.Begun = final.Begun.Union(wire.Scope{Groups: only(f.Final.Begun, n.holds)})
+	return n.engine.SetFill(final, provisional)
 }

@@ -243,7 +243,7 @@ func (g *gate) hasHadAllOf(partition string) bool {
 	if partition == schema.Root {
 		return isLevel
 	}
-	return g.fill.Whole.Has(partition) || isLevel && !g.fill.hasBegun(partition)
+	return g.fill.Final.Whole.Has(partition) || isLevel && !g.fill.hasBegun(partition)
 }
 
 // hasHadAll reports whether peers have filled all that the replica follows. One that follows nothing has yet to learn of its grant.
@@ -254,7 +254,7 @@ func (g *gate) hasHadAll(f *following) bool {
 	case !f.Partitioned:
 		return true
 	case f.All:
-		return len(g.fill.Begun) == 0 && g.isFilledBy(func(filled wire.Scope) bool { return filled.All })
+		return !g.fill.hasBegunAny() && g.isFilledBy(func(filled wire.Scope) bool { return filled.All })
 	}
 	return len(f.groups) > 0 && !slices.ContainsFunc(f.groups, func(group string) bool { return !g.hasHadAllOf(group) })
 }
@@ -460,7 +460,7 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 			w.hasFilled, w.filled = true, levelIn(p)
 		}
 		// Nobody completes a group without the root.
-		w.hasFilled = w.hasFilled || !w.source.completes.IsRoot()
+		w.hasFilled = w.hasFilled || !w.source.final.completes.IsRoot()
 	}
 	// The peer may have been caught up with before its list covered the group, or on an earlier link.
 	if w.done && g.awaitsGroupFrom(p) {

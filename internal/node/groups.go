@@ -175,7 +175,8 @@ func (n *Node) heedUnfetched() {
 	}
 	groups := slices.Clone(n.peers.unfetched)
 	for _, group := range n.following.Load().groups {
-		hasHad := n.peers.fill.saved.Whole.Has(group) || n.groups.everSynced[group]
+		f := n.peers.fill.saved
+		hasHad := f.Final.Whole.Has(group) || n.groups.everSynced[group] || f.Imported.Has(group) && !n.isPart(group)
 		if !hasHad && (!n.replica.Ledger.Log().Holds(group) || n.isPart(group)) {
 			groups = append(groups, group)
 		}

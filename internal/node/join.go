@@ -77,7 +77,8 @@ func (n *Node) hasHadInviters(now time.Time, peers []engine.PeerStatus) bool {
 	// An inviter that has left a group begins to hand it over only a little later, and never if it holds nothing of it.
 	mayBegin := now.Sub(j.answeredAt) < limit.CatchUpPatience
 	isAwaited := func(group string) bool {
-		isComing := peers[i].Begun.Has(group) && !peers[i].CaughtUpIn.Has(group)
+		isOffered := peers[i].Final.Begun.Has(group) || peers[i].Provisional.Begun.Has(group)
+		isComing := isOffered && !peers[i].CaughtUpIn.Has(group)
 		return !peers[i].Handed.Has(group) && (mayBegin || isComing)
 	}
 	return !slices.ContainsFunc(unsynced, isAwaited)

@@ -40,10 +40,6 @@ type savedPeers struct {
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 
-	Restored   bool                 `json:"restored,omitempty"`    // see peerWatch
-	Vouched    []string             `json:"vouched,omitempty"`     // see peerWatch
-	Filling    bool                 `json:"filling,omitempty"`     // see peerWatch
-	Fill       *fill                `json:"fill,omitempty"`        // see peerWatch
 	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
 	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
 	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
@@ -79,7 +75,9 @@ type peerWatch struct {
 	filling, wasEmpty, isFilling bool
 	// fill has how far the first download of each group has come. It outlasts the filling.
 	fill fillWatch
-	join join
+	// written is what the folder has of all that, in its restoreFile. The mutex writing guards it.
+	written restoreState
+	join    join
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
 	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
@@ -142,13 +140,20 @@ func (n *Node) watchPeers(damaged bool) {
 		n.recallSetAside(&saved)
 	}
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
-	n.peers.filling, n.peers.wasEmpty = saved.Filling, n.replica.Log.Len() == 0 && !damaged
-	isCopy := n.recallRestore(saved)
-	n.recallFill(saved)
+	n.peers.wasEmpty = n.replica.Log.Len() == 0 && !damaged
+	last, err := readRestoreState(n.folder)
+	if err != nil {
+		n.logger.Warn("cannot read whether the folder is complete; waiting for a peer", "error", err)
+	}
+	n.peers.written, n.peers.filling = last, last.Filling && !n.peers.wasEmpty
+	isCopy := n.recallRestore(last)
+	n.recallFill(last.Fill, saved.Dropped)
 	// An empty folder has yet to meet whoever has the database.
 	// One whose first download was cut off has nothing to answer from, however it is started.
-	isPart := saved.Filling && (len(saved.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
-	alone := !knowsPeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
+	isPart := n.peers.filling && (len(last.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
+	// A copy may be older than its first link, so any other member in its log counts as a peer.
+	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && n.hasFellows()
+	alone := !mayHavePeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience
 	if n.config.Offline && !isWary {
@@ -234,9 +239,8 @@ func (w *peerWatch) toSave() savedPeers {
 	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
-		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, DroppedAt: maps.Clone(w.droppedAt), LastWrite: w.lastWrite, Vouched: w.vouched, Filling: w.filling,
-		Fill: new(w.fill.saved),
+		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Dropped: slices.Clone(w.dropped),
+		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, DroppedAt: maps.Clone(w.droppedAt), LastWrite: w.lastWrite,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
 	if w.gate != nil {
@@ -412,10 +416,11 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	g.isWary = !s.waited && s.wary
 	g.isOld = s.waitsAsOld()
 	g.isInDoubt = g.isOld && n.peers.doubt.level > 0
-	g.isFilling = g.isWary && n.noteFilling(peers)
+	// A device that knows itself to be revoked will be brought no more.
+	g.isFilling = g.isWary && n.peers.isFilling && !n.isRevoked(n.key)
 	if g.isFilling {
 		g.fill = n.peers.fill.fill
-		g.holds = slices.DeleteFunc(slices.Clone(following.groups), func(group string) bool { return !n.replica.Ledger.Log().Holds(group) })
+		g.holds = only(following.groups, n.holds)
 	}
 	n.reviewProofs(peers)
 	again = g.review(now, peers, unreached, held)
@@ -585,6 +590,9 @@ func (n *Node) savePeers(again bool) error {
 	unsaid, saved := w.unsaid || w.newAcks || synced, w.toSave()
 	w.unsaid, w.newAcks, w.savedAt = false, false, now
 	n.mu.Unlock()
+	if err := n.writeRestoreState(); err != nil {
+		return err
+	}
 	if !unsaid && !again {
 		return nil
 	}

@@ -274,7 +274,7 @@ func (r *repair) importSalvage() error {
 	defer stop()
 	im := r.replica.NewImporter()
 	im.Local = r.loss.Submitted
-	err = r.importFile(r.life, im, chunks, 0, replica.NewMeter(time.Now, nil))
+	err = r.importFile(r.life, im, chunks, 0, replica.NewMeter(time.Now, nil), newImportedFile())
 	isSpoilt := errors.Is(err, op.ErrMalformed)
 	if err != nil && !isSpoilt {
 		return err

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -23,7 +26,7 @@ func (w *peerWatch) hasVouched(groups []string) bool {
 }
 
 // recallRestore takes in what the last run knew, and reports whether this one must wait as a copy.
-func (n *Node) recallRestore(saved savedPeers) (isCopy bool) {
+func (n *Node) recallRestore(saved restoreState) (isCopy bool) {
 	w, only := &n.peers, n.replica.Ledger.Narrowed()
 	w.hasFellows = saved.Restored && n.hasFellows()
 	if n.config.Copied {
@@ -52,22 +55,37 @@ func (n *Node) noteRegained() {
 	n.readiness.update(func(s *readyState) { s.copied = true })
 }
 
-// noteFilling reports whether the folder began empty, and has only what peers have brought so far.
-// A device that knows itself to be revoked will be brought no more.
-func (n *Node) noteFilling(peers []engine.PeerStatus) bool {
-	w := &n.peers
-	hasBrought := func(p engine.PeerStatus) bool { return p.Fetched > 0 }
-	if w.wasEmpty && !w.isFilling && slices.ContainsFunc(peers, hasBrought) {
-		w.filling, w.isFilling, w.unsaid = true, true, true
+// beginFilling comes before each save of what peers or a file have brought. If that will be the first in the log, it
+// saves that the folder is being filled, or a crash would leave a part of the database that passes for the whole.
+func (n *Node) beginFilling(byImport bool) error {
+	n.mu.Lock()
+	w, isFirst := &n.peers, n.history.Logged() == 0 && n.peers.wasEmpty
+	if isFirst && (n.readiness.get().wary || byImport && !n.config.AcceptOldDisk) {
+		w.filling, w.isFilling = true, true
+		next := w.fill.fill
+		next.IsImporting = next.IsImporting || byImport
+		n.setFill(next)
 	}
-	return w.isFilling && !n.isRevoked(n.key)
+	n.mu.Unlock()
+	if !isFirst {
+		return nil
+	}
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	return n.writeRestoreState()
 }
+
+// awaitsImport reports whether this run holds only a part because the folder's first import has not ended well.
+// A run that follows only groups which peers have since completed does not.
+func (w *peerWatch) awaitsImport() bool { return w.fill.IsImporting && (w.isFilling || w.wasEmpty) }
 
 // isHalfFilled reports whether the replica is waiting for the rest of its first download.
 func (n *Node) isHalfFilled() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.peers.isFilling && n.peers.filling && n.readiness.get().wary && !n.isRevoked(n.key)
+	w := &n.peers
+	isWaiting := w.isFilling && n.readiness.get().wary
+	return w.filling && (isWaiting || w.awaitsImport()) && !n.isRevoked(n.key)
 }
 
 // reviewFilling ends the filling once the log has all that it follows, even if the gate has yet to open.
@@ -126,19 +144,72 @@ func (n *Node) noteNarrowedRepair() error {
 	return n.savePeers(true)
 }
 
-// A restoreState sums up what decides whether the next run must wait.
+// restoreFile has the restoreState. It is apart from the list of peers, which the owner may remove.
+const restoreFile = "catching-up.json"
+
+// A restoreState is what decides whether the next run must wait. See peerWatch for its fields.
 type restoreState struct {
-	restored, filling bool
-	vouched           int
-	fill              fill
+	Restored bool     `json:"restored,omitempty"`
+	Filling  bool     `json:"filling,omitempty"`
+	Vouched  []string `json:"vouched,omitempty"`
+	Fill     fill     `json:"fill"`
 }
 
 func (w *peerWatch) restoreState() restoreState {
-	return restoreState{w.restored, w.filling, len(w.vouched), w.fill.saved}
+	return restoreState{w.restored, w.filling, w.vouched, w.fill.saved}
 }
 
 func (s restoreState) equal(other restoreState) bool {
-	return s.restored == other.restored && s.filling == other.filling && s.vouched == other.vouched && s.fill.equal(other.fill)
+	return s.Restored == other.Restored && s.Filling == other.Filling && slices.Equal(s.Vouched, other.Vouched) && s.Fill.equal(other.Fill)
+}
+
+// readRestoreState takes a folder with no such file for the founder's, and one that cannot be read for half filled.
+func readRestoreState(folder disk.FS) (s restoreState, err error) {
+	text, err := disk.ReadFile(folder, restoreFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return restoreState{Fill: foundersFill}, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	if err != nil {
+		return restoreState{Filling: true}, err
+	}
+	return s, nil
+}
+
+// writeRestoreState saves that if it has changed. The caller holds the mutex writing, and not the step's lock.
+func (n *Node) writeRestoreState() error {
+	n.mu.Lock()
+	s := n.peers.restoreState()
+	n.mu.Unlock()
+	if s.equal(n.peers.written) {
+		return nil
+	}
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteFile(n.folder, restoreFile, text); err != nil {
+		return err
+	}
+	n.peers.written = s
+	return nil
+}
+
+// NoteFounding forgets what a folder had noted while it was empty, now that a database has been founded in it.
+func NoteFounding(folder disk.FS) error {
+	return errors.Join(folder.Remove(restoreFile), folder.Sync())
+}
+
+// NarrowingOfPart is the groups to which a folder was narrowed in its last run, if it holds a part of another.
+// It can answer only if it is narrowed so again.
+func NarrowingOfPart(folder disk.FS) []string {
+	s, _ := readRestoreState(folder) // The replica reports a failure when it starts.
+	if !s.Filling {
+		return nil
+	}
+	return s.Fill.Narrowing
 }
 
 // saveIfChanged has that saved at once, since rememberPeers may rest for a second, and a crash meanwhile

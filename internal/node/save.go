@@ -42,6 +42,14 @@ func (n *Node) saver() {
 			return
 		case <-n.saverDue:
 		}
+		if err := n.beginFilling(false); err != nil {
+			n.mu.Lock()
+			n.noteSave(ledger.Batch{}, 0, err)
+			n.mu.Unlock()
+			n.sleep(limit.FailureGap)
+			n.inbox.wake() // to try again
+			continue
+		}
 		n.saveMu.Lock()
 		err := n.commit(n.admitDeferred, n.saveSize)
 		n.saveMu.Unlock()

@@ -139,3 +139,31 @@ func TestAProvedWriteIsAwaitedAfterARestart(t *testing.T) {
 	must(0, errors.Join(a.Resume(), a.AddPeer(must(b.Status()).Addrs[0]), b.WaitReady(b.ctx())))
 	b.wantNotes("firstown")
 }
+
+// The disk is quick with the log, and slow with the small records beside it.
+func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T) {
+	a := foundHost(t)
+	signer, fs := op.GenerateSigner(), disktest.New()
+	must(a.Do(a.ctx(), replica.Action{Grants: []replica.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
+	s := must(a.Status())
+	b := startHost(t, fs, Config{Signer: signer, DB: s.DB})
+	killed := make(chan *disktest.FS, 1)
+	var hasSaved atomic.Bool
+	fs.SetHook(func(c disktest.Call) error {
+		switch {
+		case c.Kind == disktest.Write && strings.Contains(c.Name, ".json"):
+			time.Sleep(time.Second)
+		case c.Kind == disktest.Sync && c.Name == logFile && !hasSaved.Swap(true):
+			killed <- fs.Kill()
+		}
+		return nil
+	})
+	must(0, b.AddPeer(s.Addrs[0]))
+	restarted := must(b.startOffline(<-killed))
+	if restarted.shown.position() == 0 {
+		t.Fatal("nothing was saved")
+	}
+	if err := restarted.CatchingUp(); !errors.Is(err, ErrCatchingUp) {
+		t.Errorf("it answers with %d operations", restarted.shown.position())
+	}
+}

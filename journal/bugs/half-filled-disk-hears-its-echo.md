@@ -17,7 +17,7 @@ A group that is neither has no known source. Its members make do with each other
 
 **Cost.** Protocol: three fields in `Standing`. Folder: one in `peers.json`, without which a folder that is not being filled counts as whole.
 Availability: a new device whose only carrier holds a part of its group now waits for a whole one, or for `--accept-old-disk` on either. A member who lies can cause that where no honest one has the group whole.
-A folder that began with an import counts as whole in its groups, even if the file left one out.
+The record has since got a second grade and a file of its own: see [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md).
 A device that has nothing of a group is still synced with a peer that has nothing either, as with any device that has been offline.
 
 **Attempts to break it.** A tester found that the reproduction holds, and so does a hub that is cut off while it fetches a dropped group again. But the echo remains in a group with no known source, as after the founder's restore from its key, and where the new device began with an import. A half-filled folder that loses `peers.json` answers. And the fix caused a wait: a founder who holds nothing of such a group, and passes by while it is still starting, leaves all its members unsynced and new ones waiting.

@@ -81,6 +81,13 @@ func (c Checked) SignedBy(k op.Key) (ids []op.ID) {
 	return ids
 }
 
+// AddPartitions adds those of the batch's operations to a set.
+func (c Checked) AddPartitions(set map[string]bool) {
+	for _, o := range c.ops {
+		set[o.Partition] = true
+	}
+}
+
 // Founds is the id of the batch's first genesis, or zero.
 func (c Checked) Founds() op.ID {
 	for _, o := range c.ops {

@@ -102,13 +102,13 @@ type Engine struct {
 	accounts  score.Book
 	uplink    uplink.Uplink
 	traffic   traffic
-	leaf      bool       // as the owner has asked
-	strained  bool       // as the owner has said
-	rounds    uint64     // see SetRounds
-	doubt     uint64     // see SetDoubt
-	begun     wire.Scope // see SetFill
-	whole     wire.Scope // see SetFill
-	probes    uint64     // the number of the latest Probe
+	leaf      bool   // as the owner has asked
+	strained  bool   // as the owner has said
+	rounds    uint64 // see SetRounds
+	doubt     uint64 // see SetDoubt
+
+	final, provisional wire.Fill // see SetFill
+	probes             uint64    // the number of the latest Probe
 
 	handedOver  []string                 // see SetHandedOver
 	dropped     []string                 // see SetDropped

@@ -37,6 +37,10 @@ type handing struct {
 	kept wire.Scope
 	// offered is the peer's question, until it is answered.
 	offered []op.ID
+	// theirHeads has those of the peer's heads that were saved here when it asked, up to wire.MaxGroups of them.
+	theirHeads map[dag.Index]bool
+	// matched is the groups that it has handed over, and in which each of our heads was then a head of some peer that had done so.
+	matched wire.Scope
 
 	// heads has our heads in the groups that we have left and the peer follows, and whether it has
 	// saved each. They are listed again before the next pass if headsStale is set.
@@ -294,8 +298,39 @@ func (l *link) answerOffer(now time.Time) {
 			i := h.Find(id)
 			isSaved := i != 0 && i <= h.Saved()
 			isInTime := l.permit.until == 0 || i <= l.permit.until
-			return isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
+			isHeld := isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
+			if isHeld {
+				l.noteTheirHead(i)
+			}
+			return isHeld
 		})
 	}
 	l.out.add(&wire.Lacking{IDs: ids})
+}
+
+func (l *link) noteTheirHead(head dag.Index) {
+	if l.theirHeads == nil {
+		l.theirHeads = map[dag.Index]bool{}
+	}
+	if len(l.theirHeads) < wire.MaxGroups {
+		l.theirHeads[head] = true
+	}
+}
+
+// reviewMatched works out in which of the groups that the peer has handed over nothing is held here but what was handed over.
+func (l *link) reviewMatched() {
+	handed := l.believed.Handed.Groups
+	if len(handed) == 0 {
+		l.matched = wire.Scope{}
+		return
+	}
+	isAhead := map[string]bool{}
+	for _, head := range l.engine.history.Heads() {
+		group := l.engine.groupOf(head)
+		hasHandedIt := func(other *link) bool { return other.theirHeads[head] && other.believed.Handed.Has(group) }
+		if !slices.ContainsFunc(l.engine.links, hasHandedIt) {
+			isAhead[group] = true
+		}
+	}
+	l.matched = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(handed), func(group string) bool { return isAhead[group] })}
 }

@@ -67,9 +67,9 @@ func (e *Engine) SetDoubt(doubt int) (changed bool) {
 
 // SetFill says in which groups this replica's first download has begun, and in which of those it has been
 // completed. An Engine starts with none. It reports whether that is a change, which the next Flush sends.
-func (e *Engine) SetFill(begun, whole wire.Scope) (changed bool) {
-	changed = !e.begun.Equal(begun) || !e.whole.Equal(whole)
-	e.begun, e.whole = begun, whole
+func (e *Engine) SetFill(final, provisional wire.Fill) (changed bool) {
+	changed = !e.final.Equal(final) || !e.provisional.Equal(provisional)
+	e.final, e.provisional = final, provisional
 	return changed
 }
 
@@ -82,9 +82,11 @@ func (e *Engine) Probe() uint64 {
 
 // warn tells the reader at once if this replica is further from having caught up than it has said, or has begun other groups.
 func (l *link) warn() {
-	e, begun := l.engine, l.begun()
-	if e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt || !begun.Equal(l.stated.Begun) {
-		l.stated.Begun = begun
+	e := l.engine
+	final, provisional := l.begun(e.final), l.begun(e.provisional)
+	hasBegunOthers := !final.Equal(l.stated.Final.Begun) || !provisional.Equal(l.stated.Provisional.Begun)
+	if e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt || hasBegunOthers {
+		l.stated.Final.Begun, l.stated.Provisional.Begun = final, provisional
 		l.stated.Rounds = max(l.stated.Rounds, e.rounds)
 		l.stated.Doubt = max(l.stated.Doubt, e.doubt)
 		l.out.add(new(l.stated))
@@ -92,18 +94,21 @@ func (l *link) warn() {
 }
 
 // begun is the groups that this replica has begun, of those that it lists for the reader.
-func (l *link) begun() wire.Scope {
+func (l *link) begun(f wire.Fill) wire.Scope {
 	if l.permit.until != 0 {
 		return wire.Scope{}
 	}
-	return bounded(l.permit.scope.Intersect(l.wants.Intersect(l.engine.begun)))
+	return bounded(l.permit.scope.Intersect(l.wants.Intersect(f.Begun)))
 }
 
 // standing is this replica's at present. It names no group that the reader may not read.
 func (l *link) standing() wire.Standing {
 	e := l.engine
-	whole := bounded(l.permit.scope.Union(l.handed).Intersect(e.whole))
-	return wire.Standing{Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Begun: l.begun(), Whole: whole, Handed: l.handed}
+	readable := l.permit.scope.Union(l.handed)
+	told := func(f wire.Fill) wire.Fill {
+		return wire.Fill{Begun: l.begun(f), Whole: bounded(readable.Intersect(f.Whole))}
+	}
+	return wire.Standing{Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Final: told(e.final), Provisional: told(e.provisional), Handed: l.handed}
 }
 
 // bounded cuts a scope down to what a message may name.
@@ -146,7 +151,7 @@ func (l *link) onStanding(m *wire.Standing) error {
 	l.claimed, l.claimedAfter = *m, l.list.End()
 	l.believed.Rounds = max(l.believed.Rounds, m.Rounds)
 	l.believed.Doubt = max(l.believed.Doubt, m.Doubt)
-	l.believed.Begun = m.Begun
+	l.believed.Final.Begun, l.believed.Provisional.Begun = m.Final.Begun, m.Provisional.Begun
 	l.engine.news = true
 	return nil
 }
@@ -160,6 +165,7 @@ func (l *link) reviewStanding() {
 	isWhole := l.refusal == "" && !l.outgrown && l.inquiry != inquiryOpen && l.inquiry != inquiryOver
 	if isWhole && !l.claimed.Equal(l.believed) && l.list.Checked() >= l.claimedAfter {
 		l.believed = l.claimed
+		l.reviewMatched()
 		l.engine.news = true
 	}
 }

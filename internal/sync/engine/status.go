@@ -42,8 +42,10 @@ type PeerStatus struct {
 	CaughtUpIn wire.Scope
 	// Handed is the groups that it has left, and in which it has found that we have all that it holds.
 	Handed wire.Scope
-	// Begun is the groups that it has begun to fetch, and Whole those that it had completed by the time that CaughtUp speaks of. See SetFill.
-	Begun, Whole wire.Scope
+	// Matched is those of them in which we then had nothing but what it and other such peers had.
+	Matched wire.Scope
+	// These have the groups that it has begun to fetch, and those that it had completed by the time that CaughtUp speaks of. See SetFill.
+	Final, Provisional wire.Fill
 
 	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
 	Acked dag.Index
@@ -77,7 +79,8 @@ func (l *link) status() PeerStatus {
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
-		Handed: l.permit.scope.Intersect(l.believed.Handed), Begun: l.believed.Begun, Whole: l.believed.Whole,
+		Handed: l.permit.scope.Intersect(l.believed.Handed), Matched: l.permit.scope.Intersect(l.matched),
+		Final: l.believed.Final, Provisional: l.believed.Provisional,
 	}
 	if l.permit.member {
 		status.Reads = l.permit.scope.Intersect(l.wants)

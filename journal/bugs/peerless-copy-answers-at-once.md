@@ -1,0 +1,17 @@
+# peerless-copy-answers-at-once: a copy that was made before its first link answered at once, and forked its key
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** The founder's folder was copied before its first link, and restored later. `serve` logged that it was a copy, answered without its own acknowledged write, and took another.
+
+**Cause.** A replica that remembered no peer counted as alone, and one that is alone waits for nobody.
+
+**Fix.** A copy that is on the network is not alone if its log shows another member.
+
+**Test.** `TestACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember` in catchup_test.go fails without the fix with "it answers with".
+
+**Cost.** Availability: a copied folder of a database that is synced only by files needs `--accept-old-disk` for its first `serve`. A copy from before the first grant shows no other member, and still answers at once.
+
+**Attempts to break it.** None yet.
