@@ -165,6 +165,11 @@ type Options struct {
 	// off. Set it at the first Open after a restore. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied bool
+	// HasLatestTickets says that no ticket of such a folder has been used since it was copied, so that they stay open.
+	//
+	// It gains the use of those tickets, and is off because a copy may bring back a used one. Set it only on such
+	// evidence as the command has. The gain was not measured. See journal/bugs/chmod-voids-open-tickets.md.
+	HasLatestTickets bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
 	//
 	// It gains the use of a restored device that can reach no peer, and is off because of that fork. Set it when the
@@ -229,7 +234,7 @@ func Open(dir string, o Options) (*DB, error) {
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: o.AfterOwnSave,
-		GiveUpLostWork: o.GiveUpLostWork,
+		GiveUpLostWork: o.GiveUpLostWork, HasLatestTickets: o.HasLatestTickets,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

@@ -182,7 +182,7 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
 	client.NoteRestore(g.dir)
-	o.Copied = client.IsCopy(g.dir)
+	o.Copied, o.HasLatestTickets = client.IsCopy(g.dir), client.HasLatestTickets(g.dir)
 	o.AfterOwnSave = func() { client.Pulse(g.dir) }
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
 	switch {

@@ -183,7 +183,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	}
 
 	client.NoteRestore(g.dir)
-	f.options.Copied = client.IsCopy(g.dir)
+	f.options.Copied, f.options.HasLatestTickets = client.IsCopy(g.dir), client.HasLatestTickets(g.dir)
 	f.options.AfterOwnSave = func() { client.Pulse(g.dir) }
 	db, err := g.open(ctx, f.options)
 	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {

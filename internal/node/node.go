@@ -86,7 +86,10 @@ type Config struct {
 	Congestion string
 	Follow     []string // if not empty, the only groups to follow
 
-	Copied        bool   // the folder may be an old copy
+	Copied bool // the folder may be an old copy
+
+	HasLatestTickets bool // even so, none of its tickets has been used since
+
 	AfterOwnSave  func() // see oplog.Options
 	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
@@ -180,7 +183,7 @@ func Start(c Config) (*Node, error) {
 		r.Ledger.WaiveMarks()
 	}
 	n := newNode(c, r, snapshot)
-	if c.Copied {
+	if c.Copied && !c.HasLatestTickets {
 		if err := n.invites.NoteRestore(); err != nil {
 			n.logger.Warn("cannot note that the tickets are from a backup; delete invites.json, or a later run may honour a used one", "error", err)
 		}

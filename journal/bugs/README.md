@@ -285,6 +285,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cancelled-heads-scan-log](cancelled-heads-scan-log.md): revoking a thief who had written in many new groups read the whole log's index once for each
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [cascade-saves-trigger-updates](cascade-saves-trigger-updates.md): a plain DELETE saves what a trigger does to a row that its cascade then removes
+- [chmod-voids-open-tickets](chmod-voids-open-tickets.md): `chmod -R` on an inviter's folder voided its open tickets for good †
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
 - [column-named-pragma](column-named-pragma.md): a column called pragma_encoding could not be named in any statement, and its table could not be exported
 - [command-answers-part-of-second-group](command-answers-part-of-second-group.md): a command without `serve` answers from a part of a group, if the folder was first filled with `--follow`

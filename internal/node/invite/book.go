@@ -19,7 +19,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-const bookFile = "invites.json"
+// BookFile has the tickets. It is replaced, and never written in place.
+const BookFile = "invites.json"
 
 // ErrTooMany means that the book is full of tickets that are still good.
 var ErrTooMany = errors.New("too many unused tickets")
@@ -419,9 +420,9 @@ func (b *Book) load() error {
 	if b.filed {
 		names, err := b.folder.List()
 		if err != nil {
-			return fmt.Errorf("looking for %s: %w", bookFile, err)
+			return fmt.Errorf("looking for %s: %w", BookFile, err)
 		}
-		if !slices.Contains(names, bookFile) {
+		if !slices.Contains(names, BookFile) {
 			b.entries, b.filed = nil, false
 		}
 	}
@@ -429,12 +430,12 @@ func (b *Book) load() error {
 		return nil
 	}
 	var entries map[op.ID]entry
-	text, err := disk.ReadFile(b.folder, bookFile)
+	text, err := disk.ReadFile(b.folder, BookFile)
 	if err == nil {
 		err = json.Unmarshal(text, &entries)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("reading %s, which can be deleted to void every ticket: %w", bookFile, err)
+		return fmt.Errorf("reading %s, which can be deleted to void every ticket: %w", BookFile, err)
 	}
 	b.entries, b.filed = map[op.ID]*entry{}, err == nil
 	for id, e := range entries {
@@ -452,7 +453,7 @@ func (b *Book) save() error {
 	if err != nil {
 		return err
 	}
-	err = disk.WriteFile(b.folder, bookFile, text)
+	err = disk.WriteFile(b.folder, BookFile, text)
 	b.filed = b.filed || err == nil
 	return err
 }

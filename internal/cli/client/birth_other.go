@@ -1,0 +1,6 @@
+//go:build !linux
+
+package client
+
+// fileBirth is empty here, where a file's time of birth is not kept, or can be set.
+func fileBirth(path string) string { return "" }

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+// ticketsMarkFile says which file had the tickets when the folder was last marked. That file is replaced
+// by a new one before each use of a ticket, and no restore can give a file an earlier time of birth.
+const ticketsMarkFile = "origin-tickets"
+
+// ticketsOrigin sums up this machine, and the birth and contents of the tickets' file. It is empty if any is unknown.
+func ticketsOrigin(dir string) string {
+	path := filepath.Join(dir, invite.BookFile)
+	born := fileBirth(path)
+	contents, err := os.ReadFile(path)
+	if born == "" || err != nil {
+		return ""
+	}
+	machine, _ := os.ReadFile("/etc/machine-id")
+	return fmt.Sprintf("%x\n", sha256.Sum256(fmt.Appendf(machine, "%s\n%s", born, contents)))
+}
+
+func markTickets(folder disk.FS, dir string) {
+	if present := ticketsOrigin(dir); present != "" && !HasLatestTickets(dir) {
+		_ = rewrite(folder, ticketsMarkFile, present) // With an older mark, a copy voids its tickets.
+	}
+}
+
+// HasLatestTickets reports whether no use of a ticket can have been taken back in a folder. That
+// holds of one that passes for a copy only because the owner or the mode of its files was set.
+func HasLatestTickets(dir string) bool {
+	marked, err := os.ReadFile(filepath.Join(dir, ticketsMarkFile))
+	present := ticketsOrigin(dir)
+	return err == nil && present != "" && string(marked) == present
+}
