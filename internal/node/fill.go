@@ -49,10 +49,7 @@ type supply struct {
 }
 
 func sourceOf(p engine.PeerStatus) (s source) {
-	// A member of another group may not be known as one, but a stranger that brings nothing begins nothing.
-	if p.Member || p.Fetched > 0 {
-		s.final.begins, s.provisional.begins = p.Final.Begun, p.Provisional.Begun
-	}
+	s.final.begins, s.provisional.begins = p.Final.Begun, p.Provisional.Begun
 	if isLevel(p) {
 		// One that has left a group may have done so long before the download began. It counts only if it has all that has come.
 		had := p.CaughtUpIn.Union(p.Matched)

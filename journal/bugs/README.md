@@ -476,6 +476,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
+- [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group †
+- [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good †
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there †
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
@@ -565,6 +567,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited
 - [revoke-misses-dropped-group](revoke-misses-dropped-group.md): a revoker who had left out a group was not told that the key's grant there lived on
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
+- [revoked-key-completes-part](revoked-key-completes-part.md): a key that was known to be revoked could complete a download †
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [root-key-change-hides-other-groups](root-key-change-hides-other-groups.md): a change of a root row's key removes its children in the groups that the writer does not follow

@@ -111,6 +111,20 @@ func (l *link) standing() wire.Standing {
 	return wire.Standing{Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Final: told(e.final), Provisional: told(e.provisional), Handed: l.handed}
 }
 
+// credible cuts what the peer says of its fill down to the groups of which it is a member. Its grant may come after
+// its backlog, so a key that is not known to be revoked may also begin a group of which it has brought something.
+func (l *link) credible(f wire.Fill) wire.Fill {
+	if l.permit.until != 0 || l.permit.noticed && !l.permit.member {
+		return wire.Fill{}
+	}
+	var granted wire.Scope
+	if l.permit.member {
+		granted = l.permit.scope
+	}
+	brought := wire.Scope{Groups: l.source.FetchedIn}
+	return wire.Fill{Begun: granted.Union(brought).Intersect(f.Begun), Whole: granted.Intersect(f.Whole)}
+}
+
 // bounded cuts a scope down to what a message may name.
 func bounded(s wire.Scope) wire.Scope {
 	s.Groups = s.Groups[:min(len(s.Groups), wire.MaxGroups)]

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -42,5 +43,41 @@ func TestAPeerProvesThatADeviceHasLostItsOwnWrite(t *testing.T) {
 	net.Spread(time.Minute, own, reader)
 	if reader.Peer(sender).ProvedOwn {
 		t.Error("the proof outlasts the loss")
+	}
+}
+
+func TestAPeerSpeaksOnlyOfTheDownloadsOfItsOwnGroups(t *testing.T) {
+	north, none := wire.Scope{Groups: []string{"north"}}, wire.Scope{}
+	for name, test := range map[string]struct {
+		access       history.Access
+		bringsNorth  bool
+		begun, whole wire.Scope
+	}{
+		"a member":                  {access: history.Access{Member: true, Groups: north.Groups}, begun: north, whole: north},
+		"a member of another group": {access: history.Access{Member: true, Groups: []string{"south"}}, begun: none, whole: none},
+		"a former member":           {access: history.Access{Until: 1, Groups: north.Groups}, bringsNorth: true, begun: none, whole: none},
+		"a stranger":                {begun: none, whole: none},
+		"an unknown carrier":        {bringsNorth: true, begun: north, whole: none},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := syncnet.New(t, syncnet.Lossless)
+			ops := weave("member", 1, 3)
+			if test.bringsNorth {
+				ops = append(ops, syncnet.NewAuthor("clerk").In("north").Next(last(ops)))
+			}
+			sender, reader := net.Add(ops...), net.Add(ops[:1]...)
+			reader.Allow(sender.Author.Key(), test.access)
+			stated := wire.Fill{Begun: north, Whole: north}
+			sender.Engine.SetFill(stated, stated)
+			probe := reader.Engine.Probe()
+			net.Link(sender, reader)
+			net.Until(time.Minute, "the reader has all", func() bool { return reader.Has(last(ops)) && reader.Peer(sender).CaughtUp })
+			settled := net.Now().Add(5 * time.Second)
+			net.Until(time.Minute, "the standing has come", func() bool { return reader.Peer(sender).Probed == probe || net.Now().After(settled) })
+			want := wire.Fill{Begun: test.begun, Whole: test.whole}
+			if p := reader.Peer(sender); !p.Final.Equal(want) || !p.Provisional.Equal(want) {
+				t.Errorf("the reader has %+v and %+v, want %+v", p.Final, p.Provisional, want)
+			}
+		})
 	}
 }

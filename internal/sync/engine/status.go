@@ -45,6 +45,7 @@ type PeerStatus struct {
 	// Matched is those of them in which we then had nothing but what it and other such peers had.
 	Matched wire.Scope
 	// These have the groups that it has begun to fetch, and those that it had completed by the time that CaughtUp speaks of. See SetFill.
+	// They name only groups of which it has a right to speak.
 	Final, Provisional wire.Fill
 
 	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
@@ -80,7 +81,7 @@ func (l *link) status() PeerStatus {
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
 		Handed: l.permit.scope.Intersect(l.believed.Handed), Matched: l.permit.scope.Intersect(l.matched),
-		Final: l.believed.Final, Provisional: l.believed.Provisional,
+		Final: l.credible(l.believed.Final), Provisional: l.credible(l.believed.Provisional),
 	}
 	if l.permit.member {
 		status.Reads = l.permit.scope.Intersect(l.wants)

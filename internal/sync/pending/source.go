@@ -34,6 +34,8 @@ type Source struct {
 	WrongStart bool   // the list's start was a wrong guess; the owner resets it
 	Unjudged   op.ID  // the last operation on the list whose grant was lacking, and may have been left out; the owner resets it
 	Fetched    uint64 // operations that were admitted from the link
+	// FetchedIn has the groups of those, ascending. It is replaced, and never changed in place.
+	FetchedIn []string
 
 	pool    *Pool
 	list    *fetch.List
@@ -298,3 +300,9 @@ func (s *Source) dropLaterCopy() {
 
 // wasteOf is what it costs to check an operation of that size in vain.
 func wasteOf(bytes int) int { return 1 + bytes/4096 }
+
+func (s *Source) noteFetchedIn(partition string) {
+	if i, found := slices.BinarySearch(s.FetchedIn, partition); !found && partition != "" {
+		s.FetchedIn = slices.Insert(slices.Clip(s.FetchedIn), i, partition)
+	}
+}
