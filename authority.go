@@ -31,16 +31,28 @@ type Revocation struct {
 	Since    time.Time // keep what this replica had received by then
 	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
 	// If there is such work, a revocation that sets none of these is refused.
+	//
+	// It spares every replica that work. It is off because no withdrawal can then bring the work back. Set it if the
+	// work is a thief's. The gain was not measured. See journal/bugs/default-cut-carries-cancelled-work.md.
 	KeepLive bool
 	// KeepCancelled keeps all that is here now, with that cancelled work. Unlike Since, it needs no clock.
+	//
+	// It lets a withdrawal bring that work back. It is off because every replica must then store the work. Set it if the
+	// work is honest. The gain was not measured. See journal/bugs/app-keep-it-cancels-later-work.md.
 	KeepCancelled bool
 
 	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
 	// in a partition with no named operation, that may have been written before those that are named.
 	// So it is if it would cancel a branch that a restored device passed over by a guess.
+	//
+	// It keeps a thief from putting off its revocation. It is off because honest work may be cancelled. Set it once
+	// a dry run has shown what goes. The gain was not measured. See journal/bugs/keep-through-by-arrival.md.
 	CancelUnordered bool
 	// Partial lets a device revoke although it has left out a group that it manages, and so cannot end
 	// a grant that the key may have there. Without it, that is refused.
+	//
+	// It shuts a thief out of the other groups at once. It is off because the thief may keep a grant. Set it if no device
+	// that follows them all is at hand. The gain was not measured. See journal/bugs/revoke-misses-dropped-group.md.
 	Partial bool
 }
 

@@ -177,7 +177,8 @@ type Options struct {
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
 	// GiveUpLostWork lets a founder change a policy although the folder, as it is opened, lacks work in a group
-	// that the last such change has kept. Set it only if that work is lost for good: it may be cancelled if it turns up.
+	// that the last such change has kept. Set it only if that work is lost for good: it may be cancelled if it turns up,
+	// which is why this is off. The gain was not measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
 	// AfterOwnSave, if set, is called when operations of this device's own have been saved, before anybody
 	// learns of them. It is for keeping a record by which to set Copied, and must not use the DB.

@@ -59,7 +59,10 @@ type Options struct {
 	// tidewatch.Options says what each gains, why it is off and when to turn it on. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied, AcceptOldDisk bool
-	// GiveUpLostWork is that of tidewatch.Options, and is for founders.
+	// GiveUpLostWork is for founders.
+	//
+	// tidewatch.Options.GiveUpLostWork says what this gains, why it is off and when to turn it on. See
+	// journal/bugs/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
 	// at once, and Execute waits only until a write cannot fork its chain.

@@ -141,12 +141,13 @@ type revocation struct {
 	KeepThrough cutList `json:"keep_through"`
 	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
 	// journal/authority.md.
-	KeepNone        bool    `json:"keep_none"`
-	Since           cutTime `json:"since"`
-	KeepLive        bool    `json:"keep_live"`
-	KeepCancelled   bool    `json:"keep_cancelled"`
-	CancelUnordered bool    `json:"cancel_unordered"`
-	Partial         bool    `json:"partial"`
+	KeepNone bool    `json:"keep_none"`
+	Since    cutTime `json:"since"`
+	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
+	KeepLive        bool `json:"keep_live"`
+	KeepCancelled   bool `json:"keep_cancelled"`
+	CancelUnordered bool `json:"cancel_unordered"`
+	Partial         bool `json:"partial"`
 }
 
 // A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an

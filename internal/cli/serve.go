@@ -59,6 +59,8 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	// tidewatch.Options.AcceptOldDisk says what this gains, why it is off and when to turn it on. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if its peers cannot be reached")
+	// tidewatch.Options.GiveUpLostWork says what this gains, why it is off and when to turn it on. See
+	// journal/bugs/old-disk-flag-cancels-marked-work.md.
 	flags.BoolVar(&f.options.GiveUpLostWork, "give-up-lost-work", false, "allow a policy change although work that the last one kept in a group has never arrived")
 	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
 	// journal/peer-selection.md.
