@@ -38,7 +38,7 @@ func TestAWriteToTheRootIsRefusedIfItMayHarmAnotherGroup(t *testing.T) {
 	for name, test := range map[string]struct{ shifts, pay, transcript string }{
 		"a new key that should cascade":    {cascade + " ON UPDATE CASCADE", cascade, rename + refusal},
 		"a new key that should be refused": {cascade, cascade, rename + refusal},
-		"a new key that should set NULL":   {"ON DELETE SET NULL ON UPDATE SET NULL", "", rename + "\nDELETE FROM people"},
+		"a new key that should set NULL":   {"ON DELETE SET NULL ON UPDATE SET NULL", "", rename + refusal + "\nDELETE FROM people"},
 		"a delete that should be refused":  {cascade, "ON DELETE RESTRICT", `DELETE FROM people` + refusal + "\nREPLACE INTO people SELECT * FROM people" + refusal},
 		"a delete that cascades":           {cascade, cascade, "UPDATE people SET phone = ''\nDELETE FROM people"},
 	} {
@@ -51,9 +51,13 @@ func TestAWriteToTheRootIsRefusedIfItMayHarmAnotherGroup(t *testing.T) {
 }
 
 func TestAHandoverLeavesARowOnWhichAnotherGroupMayRest(t *testing.T) {
-	c, vera, north := northOfShifts(t, "ON DELETE CASCADE ON UPDATE CASCADE", "ON DELETE CASCADE")
-	_, ticket, err := north.Replace(t.Context(), tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: vera}})
-	must(c.open(t.TempDir(), tidewatch.Options{}).Join(t.Context(), must(ticket, err)))
-	carry(t, north, c.hub)
-	wantRows(t, `[[1]]`, must(c.hub.Query(t.Context(), `SELECT count(*) FROM shifts JOIN people USING (who)`)))
+	for _, action := range []string{"ON DELETE CASCADE ON UPDATE CASCADE", "ON DELETE SET NULL ON UPDATE SET NULL"} {
+		t.Run(action, func(t *testing.T) {
+			c, vera, north := northOfShifts(t, action, "ON DELETE CASCADE")
+			_, ticket, err := north.Replace(t.Context(), tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: vera}})
+			must(c.open(t.TempDir(), tidewatch.Options{}).Join(t.Context(), must(ticket, err)))
+			carry(t, north, c.hub)
+			wantRows(t, `[[1]]`, must(c.hub.Query(t.Context(), `SELECT count(*) FROM shifts JOIN people USING (who)`)))
+		})
+	}
 }

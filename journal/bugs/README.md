@@ -12,6 +12,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
+- [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times slows every write with a few more
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
@@ -43,6 +44,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
+- [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
@@ -520,6 +522,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
 - [replace-cascades-into-unseen-groups](replace-cascades-into-unseen-groups.md): a replacement by one group's coordinator removes another group's rows
+- [replace-clears-unseen-references](replace-clears-unseen-references.md): a replacement by one group's coordinator sets another group's references to NULL †
 - [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child
 - [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count
 - [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE

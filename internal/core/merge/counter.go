@@ -81,13 +81,18 @@ func (r *Row) resolveCounters(a Archive, log Log) (err error) {
 	if r.birthMoved && len(counters) > 0 {
 		r.birth, err = r.findBirth(ended, a, log)
 	}
+	var repeats map[Stamp]bool
 	for _, i := range counters {
 		s := &r.slots[i]
 		if err == nil && (s.lost || endsDiffer) {
 			err = r.electRecount(i, ended, a, log)
 		}
-		if err == nil && (s.moved || endsDiffer || r.birth != former) {
-			err = r.total(i, ended, a, log)
+		needsTotal := s.moved || endsDiffer || r.birth != former
+		if err == nil && needsTotal && repeats == nil {
+			repeats, err = r.Repeats(ended, a, log)
+		}
+		if err == nil && needsTotal {
+			err = r.total(i, ended, repeats, a, log)
 		}
 	}
 	return err
@@ -154,16 +159,12 @@ func (r *Row) electRecount(slot int, ended op.Seen, a Archive, log Log) error {
 }
 
 // total works out what a counter has gained since its last recount or the row's birth.
-func (r *Row) total(slot int, ended op.Seen, a Archive, log Log) error {
+func (r *Row) total(slot int, ended op.Seen, repeats map[Stamp]bool, a Archive, log Log) error {
 	s := &r.slots[slot]
 	s.fresh = r.birth.After(s.winner, log)
 	from := s.winner
 	if s.fresh {
 		from = r.birth
-	}
-	repeats, err := r.Repeats(ended, a, log)
-	if err != nil {
-		return err
 	}
 	if from.Pos == 0 && ended == "" && len(repeats) == 0 {
 		s.after = s.sum

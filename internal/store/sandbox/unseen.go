@@ -41,8 +41,7 @@ func (s *Scratch) refuseUnseenChildren() error {
 func (s *Scratch) harmedByNewKey(parent *schema.Table) *schema.Table {
 	for _, child := range s.catalog.Tables {
 		for _, fk := range child.ForeignKeys {
-			isClearedAnyway := fk.Nulls() && fk.OnUpdate == schema.SetNull
-			if fk.Parent == parent.ID && child.PartitionColumn() >= 0 && !isClearedAnyway {
+			if fk.Parent == parent.ID && child.PartitionColumn() >= 0 {
 				return child
 			}
 		}
