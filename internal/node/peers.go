@@ -151,8 +151,8 @@ func (n *Node) watchPeers(damaged bool) {
 	// An empty folder has yet to meet whoever has the database.
 	// One whose first download was cut off has nothing to answer from, however it is started.
 	isPart := n.peers.filling && (len(last.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
-	// A copy may be older than its first link, so any other member in its log counts as a peer.
-	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && n.hasFellows()
+	// A copied folder may be older than its first link, so any other member in its log counts as a peer.
+	mayHavePeers := knowsPeers || n.config.Copied && !n.config.Offline && n.hasFellows()
 	alone := !mayHavePeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience
