@@ -755,3 +755,13 @@ A tester who did not make this change read its diff.
 | files | change | verdict |
 | --- | --- | --- |
 | groups_rights_test.go, internal/testing/sim/manygroups_test.go | The subtest of 270 groups is renamed, the helper takes a number of groups, and a marked test becomes ordinary | The old name is no longer true, since 270 groups fit on one link. No assertion or limit changed. The second link is now tested only in the simulator, with 1,100 groups |
+
+## Standby grants, partial revocations, and giving up marked work
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/core/ledger/revoke_test.go, groups_test.go | Two tests ask for their warning with `Partial`, and the first also expects a refusal without it | The old tests were right for the old rule, which only warned. Stricter: the same cases and warnings, and the refusal too. Neither covers a revoker who holds a grant of the key's in the group that it has left out |
+| internal/testing/model/live.go | The slow model counts standby grants | The old model had the rule that was the bug. The new one follows docs/protocol.md and shares no code with the ledger's excuses, but has the same author |
+| internal/core/ledger/policy_test.go, groups_test.go, e2e/openapi/openapi_test.go | One more case of the waiver, a fixture that records its folder, and two more calls | They only add |

@@ -14,4 +14,4 @@
 
 **Cost.** A policy change reads every leftover that is not spared or barred already, and lists more of them, at 32 bytes each.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried 18 pairs of concurrent changes that narrow, widen, restate or drop two policies, on real processes. The withdrawal brought the write back on both founders each time.

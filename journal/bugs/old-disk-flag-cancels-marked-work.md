@@ -14,4 +14,4 @@
 
 **Cost.** One more option.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester started a founder with each flag before the change came, and with the new one after it, and then without it. Only the run with the new flag that began after the change could alter a policy.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester attacked the standby grants that replaced that fix: see [promoted-writer-barred](promoted-writer-barred.md). The allowances were not measured again.
