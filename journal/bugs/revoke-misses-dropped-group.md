@@ -21,4 +21,5 @@ That device cannot end the grant itself. An operation in the root that ended a k
 
 **Attempts to break it.** A tester revoked from a narrowed device on real processes: by `replace`, with a group that was opened after the narrowing, and with one whose opener was revoked or cancelled. Each gave the warning.
 That was the first fix. Another tester had a thief open groups that nobody served, which did not get a founder's revocation refused. `revoke` and `replace` were refused on a narrowed lead, and they and `propose` took `--partial`.
-But `--partial` was refused too, with nothing revoked, if the lead still held a grant of the key's in a group that it had left out. The console and the app were only read.
+But `--partial` was refused too, with nothing revoked, if the lead still held a grant of the key's in a group that it had left out.
+And a lead that had heard of a new group, and had never fetched it, revoked with no refusal or warning, and missed a grant there. The console and the app were only read.
