@@ -296,3 +296,23 @@ func TestARowThatIsEnteredAgainWithItsCascadeGetsItsCountsBackFromAThief(t *test
 		})
 	}
 }
+
+// A thief has deleted the row, so only its cause can say that the transaction's cascade would have removed it.
+func TestARowUnderAParentThatIsEnteredAgainWithItsCascadeInheritsNothing(t *testing.T) {
+	t.Parallel()
+	const (
+		schema = `CREATE TABLE boards (id TEXT PRIMARY KEY);
+			CREATE TABLE lists (id INTEGER PRIMARY KEY, board TEXT REFERENCES boards ON DELETE CASCADE);
+			CREATE TABLE t (id INTEGER PRIMARY KEY, list INTEGER REFERENCES lists ON DELETE CASCADE, n COUNTER);`
+		rows = `INSERT INTO boards VALUES ('old'), ('new')
+			INSERT INTO lists VALUES (1, 'new')
+			INSERT INTO t VALUES (1, 1, 40)
+			UPDATE lists SET board = 'old'`
+	)
+	mine, thief := twoFounded(t, schema, rows)
+	play(t, thief, `DELETE FROM t`)
+	carry(t, thief, mine)
+	must(mine.Write(t.Context(), transactionOf(`DELETE FROM boards WHERE id = 'old'; INSERT INTO lists VALUES (1, 'new'); INSERT INTO t VALUES (1, 1, 1)`)))
+	must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	play(t, mine, `SELECT n FROM t => [[1]]`)
+}

@@ -434,19 +434,16 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 	return beaten
 }
 
-// dropsCounts reports whether an earlier insert makes the same change of key as own, and brings other counts.
-// Those of own are then left out, so it takes them from own.
+// dropsCounts reports whether an earlier insert makes the same change of key as own. The counts of own are then
+// left out, so it takes them from own. Equal counts prove nothing, since each device may have added the same amount.
 func (w *overwriteWatch) dropsCounts(c *rowChange, own *ownChange) bool {
 	isSameMove := c.table == own.table && c.source != 0 && c.source == own.source
 	if !isSameMove || c.stamp.After(own.stamp, idsOf{log: w.log}) {
 		return false
 	}
-	isAddition := func(write columnWrite) bool { return write.add }
-	differs := slices.ContainsFunc(own.columns, func(mine columnWrite) bool { return mine.add && !slices.Contains(c.columns, mine) })
-	if differs {
-		own.columns = slices.DeleteFunc(own.columns, isAddition)
-	}
-	return differs
+	own.columns = slices.DeleteFunc(own.columns, func(mine columnWrite) bool { return mine.add })
+	own.source = 0
+	return true
 }
 
 // startsAfresh takes from own the counts that an insert leaves out, and reports whether there were any. It does so

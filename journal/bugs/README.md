@@ -347,6 +347,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [empty-except-exports-all](empty-except-exports-all.md): `export --except ""` wrote every group
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
+- [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md): a device is not told that a change of key has lost its additions, if its total is 0 or equals the other's †
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index
@@ -478,7 +479,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good †
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
-- [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there †
+- [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again †
+- [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back †
@@ -575,7 +577,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it
 - [same-move-doubles-counters](same-move-doubles-counters.md): two devices make the same change of key, and every counter under it doubles
-- [same-move-drops-additions-untold](same-move-drops-additions-untold.md): the later of two devices that make one change of key loses its additions, and is not told †
+- [same-move-drops-additions-untold](same-move-drops-additions-untold.md): the later of two devices that make one change of key loses its additions, and is not told
 - [saved-back-count-goes-zero](saved-back-count-goes-zero.md): a row that is saved back by REPLACE loses its count if another device has replaced its parent
 - [schema-command-changes-literals](schema-command-changes-literals.md): what `tidewatch schema` printed into a file had other literals than the schema
 - [script-last-insert-rowid-is-zero](script-last-insert-rowid-is-zero.md): `last_insert_rowid()` silently gave 0 in the statement after an insert

@@ -14,4 +14,4 @@
 
 **Cost.** The addition is still lost, as any update is under a key that another device changes. The writer is told too if it was the other that had added, or if that one has since deleted the row.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md), whose fix replaces this one.

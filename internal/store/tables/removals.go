@@ -36,8 +36,8 @@ const (
 type removals struct {
 	fold   *fold
 	writer uint64 // the tag of the transaction's author
-	// endedHere reports whether a change that the tables do not show yet ends the references of one kind to a row.
-	endedHere func(row stampKey, plain bool) bool
+	// endedHere holds while a change that the tables do not show yet ends the references of one kind to a row.
+	endedHere func(row stampKey, plain bool) condition
 	// writtenHere reports whether such a change writes a row, which may then have another parent than the tables say.
 	writtenHere func(row stampKey) bool
 	// isAhead says that such changes may have hidden ancestors which still show in the tables.
@@ -446,7 +446,8 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 		return never
 	}
 	ref := reference{string(key), named, fk.Plain()}
-	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}, ref.plain) {
+	endedHere := r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}, ref.plain)
+	if endedHere.isCertain() {
 		return always
 	}
 	parent := r.parent(ref.parent)
@@ -455,6 +456,7 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 		broken = r.isNotAdmitted(parent, ref)
 		r.broken[ref] = broken
 	}
+	broken = broken.or(endedHere)
 	if parent.Shown && !r.isAhead && !r.mayHaveBeenRevived(parent) {
 		return broken
 	}

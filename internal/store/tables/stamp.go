@@ -84,6 +84,8 @@ type stagedRow struct {
 	timing  merge.Timing // of the last of those changes to this row
 	deleted bool         // the last of them is a delete
 	ended   merge.Kinds  // the references to it that one of them ends, whatever else is cancelled
+	// cascade holds while the references to it are ended by those that entered it again after their own cascades.
+	cascade condition
 
 	// isNew says that one of them has put another row under the key. Source is then that row's.
 	isNew  bool
@@ -121,9 +123,13 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 }
 
 // endedHere is that of removals, which asks it of every parent that a cause depends on.
-func (s *stamper) endedHere(k stampKey, plain bool) bool {
+func (s *stamper) endedHere(k stampKey, plain bool) condition {
 	s.noteReliance(k)
-	return s.known(k).ended.For(plain)
+	known := s.known(k)
+	if known.ended.For(plain) {
+		return always
+	}
+	return known.cascade
 }
 
 // writtenHere is that of removals.
@@ -237,6 +243,7 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 		e.Entry, cause = s.entryOfAbsent(k, known, e.RemovedEarlier)
 	case e.EndsReferences:
 		e.Entry, cause = op.Again, s.causeOfOwnCascade(k, known)
+		known.cascade = known.cascade.or(cause)
 	case e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table):
 		e.Entry, e.Ends = op.Replace, s.withOwn(s.insertsSeen(k), known.insertDepth)
 	case e.Prior == merge.Replaced:
@@ -373,7 +380,13 @@ func (s *stamper) newCascades() *removals {
 			ended[k] = merge.Kinds{Cascading: true, Plain: ended[k].Plain}
 		}
 	}
-	endedHere := func(k stampKey, plain bool) bool { return s.endedHere(k, plain) || ended[k].For(plain) }
+	endedHere := func(k stampKey, plain bool) condition {
+		c := s.endedHere(k, plain)
+		if ended[k].For(plain) {
+			return always
+		}
+		return c
+	}
 	return &removals{fold: s.tables.fold, writer: s.removals.writer, endedHere: endedHere, writtenHere: s.writtenHere, isAhead: true}
 }
 
