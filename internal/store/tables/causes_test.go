@@ -309,3 +309,34 @@ func TestWorkingOutACauseIsNotQuadraticInTheLivesOfAParent(t *testing.T) {
 		}
 	}
 }
+
+// Another key has entered every row of a chain again. The work of entering the row at its end is measured in allocations.
+func TestWorkingOutACauseDoesNotClimbAWholeChainThatShows(t *testing.T) {
+	work := func(length int64) float64 {
+		r, granter := forged(t, `CREATE ROLE clerk GRANTED BY founder;
+			CREATE TABLE c (id INTEGER PRIMARY KEY, up INTEGER REFERENCES c ON DELETE CASCADE);
+			CREATE POLICY anything ON c USING (has_role('clerk'))`)
+		other, grant := granter.Enrol(ledgertest.Signer("chain", "other"), "clerk", "*")
+		r.admit(grant)
+		insert := func(id int64, up op.Value) op.Change {
+			return op.Change{Verb: op.Insert, Entry: op.Replace, Key: []op.Value{op.Int(id)}, Sets: []op.Set{{Column: 1, Value: up}}}
+		}
+		first := other.Next(op.Rows{insert(0, op.Value{})})
+		r.admit(first)
+		for id := range length {
+			link := insert(id+1, op.Int(id))
+			link.References = []op.Seen{op.MakeSeen(op.Dot{Tag: first.Op().ID.Word()})}
+			first = other.Next(op.Rows{link})
+			r.admit(first)
+		}
+		last := insert(length, op.Int(length-1))
+		r.admit(other.Next(op.Rows{{Verb: op.Delete, Key: last.Key}}))
+		r.commit()
+		r.expect(`SELECT count(*) FROM c`, fmt.Sprint(length))
+		last.Entry = op.First
+		return testing.AllocsPerRun(1, func() { r.stamp(op.Rows{last}, 1) })
+	}
+	if short, long := work(100), work(1000); long > 2*short {
+		t.Errorf("a chain of 100 takes %.0f allocations, and one of 1,000 takes %.0f", short, long)
+	}
+}

@@ -24,12 +24,13 @@ import (
 
 // These bound what is weighed, however much a liar has written.
 const (
-	chainEnds     = 4       // of one author's writes to a slot, so many first and last ones are weighed singly
-	mostLifts     = 4       // anchors by which one write could overtake another
-	mostWeighings = 1 << 15 // of a write, or one of its anchors, against another write to its row
-	mostWork      = 1 << 22 // in one transaction: see isSpent
-	mostOpBytes   = 8 << 20
-	mostParents   = 10_000 // that are kept loaded
+	chainEnds       = 4       // of one author's writes to a slot, so many first and last ones are weighed singly
+	mostLifts       = 4       // anchors by which one write could overtake another
+	mostWeighings   = 1 << 15 // of a write, or one of its anchors, against another write to its row
+	mostWork        = 1 << 22 // in one transaction: see isSpent
+	mostShownLevels = 32      // above a row, up to which ancestors that show are asked about
+	mostOpBytes     = 8 << 20
+	mostParents     = 10_000 // that are kept loaded
 )
 
 // A removals works out the causes for one transaction.
@@ -467,7 +468,7 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 // author has entered it again, and once that is cancelled an earlier cascade may hide it.
 func (r *removals) mayHaveBeenRevived(parent *parentRow) bool {
 	isByAnother := func(e ending) bool { return !e.isDelete && r.fold.own.Live(e.Pos) && !r.isOwnAndLive(e.Pos) }
-	return !r.isSpent() && slices.ContainsFunc(parent.endings, isByAnother) &&
+	return !r.isSpent() && len(r.ancestry.path) < mostShownLevels && slices.ContainsFunc(parent.endings, isByAnother) &&
 		!r.writtenHere(stampKey{parent.table.ID, parent.key[keyPrefix:]})
 }
 
