@@ -514,6 +514,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name
+- [reloaded-thread-stalls-inserts](reloaded-thread-stalls-inserts.md): entering one row again at the end of a reloaded chain held up every write for seconds †
 - [reloading-a-tree-stalls-replica](reloading-a-tree-stalls-replica.md): deleting a tree and loading it again soon stalls the replica, and drains the writer's allowance †
 - [remade-table-fails-trial](remade-table-fails-trial.md): a sound trigger refused every write once a table that it uses was renamed and then made anew
 - [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
