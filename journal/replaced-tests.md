@@ -765,3 +765,12 @@ A tester who made none of these changes read their diffs.
 | internal/core/ledger/revoke_test.go, groups_test.go | Two tests ask for their warning with `Partial`, and the first also expects a refusal without it | The old tests were right for the old rule, which only warned. Stricter: the same cases and warnings, and the refusal too. Neither covers a revoker who holds a grant of the key's in the group that it has left out |
 | internal/testing/model/live.go | The slow model counts standby grants | The old model had the rule that was the bug. The new one follows docs/protocol.md and shares no code with the ledger's excuses, but has the same author |
 | internal/core/ledger/policy_test.go, groups_test.go, e2e/openapi/openapi_test.go | One more case of the waiver, a fixture that records its folder, and two more calls | They only add |
+
+## Root keys that a group sets to NULL, and equal moves
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| unseen_groups_test.go | A change of key under `ON UPDATE SET NULL` is now expected to be refused, and the handover test runs under that action too | The old case allowed the write that was the bug. The delete after it must still pass, and the handover's assertion is the same, so it is stricter |
+| overwritten_test.go | The later of two equal moves is now expected to be told, and one case is added | The old case was right for the old rule, which could not tell it from a lost addition. It is as exact, but now requires a notice where nothing was lost, which the fix records as its cost |

@@ -323,7 +323,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [deep-tree-row-inherits](deep-tree-row-inherits.md): a row that is entered again under a very deep tree inherits its old counts
 - [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md): a second revocation with the default cut had every replica store a thief's cancelled work
 - [default-cut-drops-held-work](default-cut-drops-held-work.md): the default cut silently cancelled held work that another revocation had cancelled for the moment
-- [deferred-parent-locks-commit](deferred-parent-locks-commit.md): a commit blames another device for a parent that never existed †
+- [deferred-parent-locks-commit](deferred-parent-locks-commit.md): a commit blames another device for a parent that never existed
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [destroyed-record-loses-results](destroyed-record-loses-results.md): the retry of a write whose own record had been destroyed had no `results`
 - [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
@@ -347,7 +347,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [empty-except-exports-all](empty-except-exports-all.md): `export --except ""` wrote every group
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
-- [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md): a device is not told that a change of key has lost its additions, if its total is 0 or equals the other's †
+- [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md): a device is not told that a change of key has lost its additions, if its total is 0 or equals the other's
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
 - [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index
@@ -479,7 +479,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good †
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
-- [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again †
+- [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
@@ -514,13 +514,13 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name
-- [reloaded-thread-stalls-inserts](reloaded-thread-stalls-inserts.md): entering one row again at the end of a reloaded chain held up every write for seconds †
-- [reloading-a-tree-stalls-replica](reloading-a-tree-stalls-replica.md): deleting a tree and loading it again soon stalls the replica, and drains the writer's allowance †
+- [reloaded-thread-stalls-inserts](reloaded-thread-stalls-inserts.md): entering one row again at the end of a reloaded chain held up every write for seconds
+- [reloading-a-tree-stalls-replica](reloading-a-tree-stalls-replica.md): deleting a tree and loading it again soon stalls the replica, and drains the writer's allowance
 - [remade-table-fails-trial](remade-table-fails-trial.md): a sound trigger refused every write once a table that it uses was renamed and then made anew
 - [rename-doubles-triggers](rename-doubles-triggers.md): concurrent renames doubled a table's triggers, and a rename undid a concurrent DROP TRIGGER
 - [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column
 - [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text
-- [reordered-tree-revives-deleted-rows](reordered-tree-revives-deleted-rows.md): a row under ancestors that had changed places gets its old counts and children back †
+- [reordered-tree-revives-deleted-rows](reordered-tree-revives-deleted-rows.md): a row under ancestors that had changed places gets its old counts and children back
 - [repair-lets-thief-lure](repair-lets-thief-lure.md): after a repair or a restore, a thief's longer branch took over the owner's next write
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
@@ -562,7 +562,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reused-key-keeps-new-column](reused-key-keeps-new-column.md): a row that a device with an older schema entered anew showed the deleted row's value in a new column
 - [revived-cascade-unheard](revived-cascade-unheard.md): a writer is not told when a revived delete makes a retyped row leave its addition out
 - [revived-delete-false-overwrite](revived-delete-false-overwrite.md): a writer was told that a delete of an earlier row had overwritten its update
-- [revived-parent-makes-row-inherit](revived-parent-makes-row-inherit.md): a row inherits its old counts once the thief who had entered its parent again is revoked †
+- [revived-parent-makes-row-inherit](revived-parent-makes-row-inherit.md): a row inherits its old counts once the thief who had entered its parent again is revoked
 - [revived-revocation-unheard](revived-revocation-unheard.md): a device that had seen its revocation lifted never heard that it was in force again
 - [revived-write-beats-later](revived-write-beats-later.md): a revived write from a fast clock beat one that was made while it was cancelled
 - [revocation-in-many-groups-stalls](revocation-in-many-groups-stalls.md): revoking a key that has grants in thousands of groups holds up the revoker's writes for seconds
@@ -645,7 +645,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [trigger-changes-is-outer-count](trigger-changes-is-outer-count.md): in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
-- [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double †
+- [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
@@ -668,5 +668,5 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacked a column that was added later
-- [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md): a row that devices with wrong clocks have often entered again gets its old count †
+- [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md): a row that devices with wrong clocks have often entered again gets its old count
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

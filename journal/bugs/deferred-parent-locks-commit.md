@@ -14,4 +14,4 @@
 
 **Cost.** None is known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 717 random open transactions with savepoints and dangling references, while a cascade or an unrelated write arrived. None was refused after an unrelated write, and each that committed left its rows as it had seen them.

@@ -14,4 +14,4 @@
 
 **Cost.** It is told even if neither had added anything. Its additions are still lost, as any update is under a key that another device changes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced 26 kinds of move on real processes. Whoever lost counts was told, and nobody was told of moves that had no rival.

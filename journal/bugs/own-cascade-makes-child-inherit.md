@@ -15,4 +15,4 @@ After the revocation the card has 41, and the old note.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case, and 275 random thefts with such transactions, two of which had shown the bug. No row inherited. 6,500 transactions by eight clients at once matched SQLite.

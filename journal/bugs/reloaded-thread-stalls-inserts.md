@@ -14,4 +14,4 @@
 
 **Cost.** A row can inherit after the revocation of a thief who had entered more than 32 of its ancestors again. Nothing is lost.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case: 0.02 s. After six reloads of 1,000 rows by two devices in turn, one row takes 0.07 s.

@@ -24,4 +24,4 @@ Without the fix the first has a cost that doubles, and the second counts 101,506
 
 Devices that take turns to reload those 200 rows still pay 130 to 520 KB each time, since each cause provides for the revocation of the others.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had eight devices take turns to reload 2,400 rows. The 13th reload took 1.3 s, against 9 s before the fix, and the 23rd 2.5 s. No row inherited. A writer whose earlier work is cancelled under another grant was not tried.

@@ -17,4 +17,4 @@ A row is worked out four times at most, and again if that may make its condition
 
 **Cost.** Rows in a cycle take more than one pass. Causes that were signed before the fix stay as they are.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran some 260 random histories of moves, cycles, deletes and thefts on three real processes, with groups and kills, against SQLite without the thief. One differed, as it did before the fix: [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md).

@@ -15,4 +15,4 @@ So no bound on work keeps a cause from holding when it is signed: the search aga
 
 **Cost.** For each reference, one write is weighed beyond the bound. The bound on a cause's terms remains: [many-keys-row-inherits](many-keys-row-inherits.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case for 154 turns, and 2,400 random transactions on three devices with wrong clocks against SQLite. Nothing differed.
