@@ -829,6 +829,69 @@ func TestAMigrationThatSwapsNamesChangesNoView(t *testing.T) {
 	play(t, db, `SELECT * FROM v => [["new"]]`)
 }
 
+func TestAMigrationsRenameLetsNoNameFallToSomethingElse(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE TABLE u (id INT PRIMARY KEY, a TEXT); CREATE VIEW base AS SELECT id, a FROM t;`
+		rename = `ALTER TABLE t RENAME a TO x; DROP VIEW base; CREATE VIEW base AS SELECT id, x AS a FROM t;`
+	)
+	for text, more := range map[string]string{
+		`TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM u WHERE a IN (SELECT a FROM t); END`: "",
+		`VIEW v AS SELECT b AS a FROM t WHERE a = 'aa'`:                                     "",
+		`VIEW v AS SELECT count(*) FROM t NATURAL JOIN u`:                                   "",
+		`VIEW v AS SELECT a FROM t, log`:                                                    `ALTER TABLE log RENAME m TO a`,
+		`VIEW v AS SELECT a FROM log, t`:                                                    `ALTER TABLE log ADD a TEXT`,
+	} {
+		wantRefusedMigration(t, found(t, tables+"CREATE "+text), rename+more, "would change its meaning")
+	}
+
+	db := found(t, tables+`CREATE VIEW top AS SELECT a FROM base; CREATE VIEW other AS SELECT u.a FROM u, t; CREATE VIEW broken AS SELECT a FROM t`)
+	must(db.Do(t.Context(), tidewatch.Action{Schema: rename}))
+	play(t, db, `INSERT INTO t (x) VALUES ('x')
+		INSERT INTO u VALUES (1, 'u')
+		SELECT * FROM top, other => [["x" "u"]]
+		SELECT * FROM broken => !no such column`)
+}
+
+func TestANewTextReadsAViewThatIsEditedConcurrently(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE VIEW base AS SELECT id, a FROM t; CREATE VIRTUAL TABLE s USING fts5(a, content = 't', content_rowid = 'id')`
+		texts  = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT a || new.b FROM base; END
+			CREATE VIEW whole AS SELECT * FROM base
+			CREATE VIEW nested AS SELECT id FROM t WHERE a IN (SELECT a FROM base)
+			CREATE VIEW outside AS SELECT (SELECT b FROM base) FROM t
+			CREATE VIEW search AS SELECT a FROM s WHERE s MATCH 'aa'`
+	)
+	inEitherOrder(t, tables, texts, `DROP VIEW base
+		CREATE VIEW base AS SELECT b, upper(a) AS a, id FROM t
+		DROP TABLE s
+		CREATE VIRTUAL TABLE s USING fts5(a, b, content = 't', content_rowid = 'id')`,
+		`INSERT INTO t VALUES (1, 'aa', 'bb')
+		SELECT m FROM log => [["AAbb"]]
+		SELECT * FROM whole, search => [["bb" "AA" 1 "aa"]]
+		SELECT * FROM outside => !could not be respelt
+		ALTER TABLE log ADD later TEXT
+		DELETE FROM t
+		INSERT INTO t VALUES (2, 'c', 'd')`)
+
+	// A name must not fall to the outer query.
+	inEitherOrder(t, tables, texts, `DROP VIEW base
+		CREATE VIEW base AS SELECT id FROM t
+		DROP TABLE s
+		CREATE VIRTUAL TABLE s USING fts5(b, content = 't', content_rowid = 'id')`,
+		`SELECT * FROM nested => !could not be respelt
+		SELECT * FROM search => !could not be respelt
+		SELECT * FROM whole, outside => []`)
+}
+
+func TestAnOlderTriggerFollowsATableThatIsMadeAnewDuringARename(t *testing.T) {
+	const tables = twoColumns + `; CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.a); END`
+	const drop, create, check = "DROP TABLE log\n", "CREATE TABLE log (m TEXT)\n", "INSERT INTO t (a) VALUES ('a')\nSELECT m FROM log => [[\"a\"]]"
+	for _, rename := range []string{`ALTER TABLE log RENAME TO audit`, `ALTER TABLE log RENAME m TO x`, "ALTER TABLE log RENAME TO x\nALTER TABLE x RENAME TO y"} {
+		inEitherOrder(t, tables, rename, drop+create, check)
+		inEitherOrder(t, tables, rename, drop, create+check)
+	}
+}
+
 func TestAViewFailsIfWhatItNamesIsDroppedConcurrently(t *testing.T) {
 	for _, c := range []struct{ query, change string }{
 		{`SELECT a FROM t`, "ALTER TABLE t DROP COLUMN a\nALTER TABLE t ADD a TEXT DEFAULT 'new'"},
@@ -1085,6 +1148,7 @@ func TestATableThatHasBeenCopiedCannotBeDropped(t *testing.T) {
 		"CREATE TABLE ef_temp_tasks (id TEXT PRIMARY KEY, title TEXT NOT NULL)",
 		"CREATE TABLE scratch (id TEXT PRIMARY KEY, title TEXT NOT NULL)\nINSERT INTO scratch SELECT * FROM tasks",
 		"BEGIN\nCREATE TABLE other (a, b)\nWITH old AS (SELECT * FROM tasks) INSERT INTO other SELECT * FROM old",
+		"CREATE VIEW v AS SELECT * FROM tasks\nCREATE VIEW w AS SELECT * FROM v\nBEGIN\nCREATE TABLE other (a, b)\nINSERT INTO other SELECT * FROM w",
 	} {
 		db := found(t, tasks)
 		play(t, db, copying+"\nDROP TABLE tasks => !seems to be a copy")

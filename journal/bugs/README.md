@@ -304,6 +304,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
+- [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view †
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
 - [csv-refusal-saves-part](csv-refusal-saves-part.md): an import that had saved rows was answered with a 4xx †
@@ -341,6 +342,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off †
 - [early-kill-forgets-filling](early-kill-forgets-filling.md): a folder that was killed just after its first save answered from that part †
+- [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently †
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
 - [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
@@ -443,6 +445,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
+- [migration-rename-captures-name](migration-rename-captures-name.md): after a migration's RENAME, a name in a trigger or a view silently meant something else †
 - [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
@@ -646,6 +649,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double
+- [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double †
+- [undone-rename-fails-trigger](undone-rename-fails-trigger.md): an older trigger failed for good if its table was renamed while another founder made that table anew †
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen

@@ -12,6 +12,6 @@
 
 **Test.** `TestAViewFailsIfWhatItNamesIsDroppedConcurrently` in migration_test.go. `TestAConcurrentDropSparesTextsThatDoNotDependOnIt` guards against refusing too much. `TestViewsAndTriggersKeepTheirMeaningInRandomHistories` in internal/store/sandbox compares random histories with plain SQLite, and 116 of its first 1,000 seeds failed before this fix and those that came with it.
 
-**Cost.** A text that reads a view which is concurrently replaced now fails, as docs/schema.md says, where it used to read the new one. A trigger that names a concurrently dropped column refuses every write of its kind, also if the name is in `UPDATE OF`. Making the dropped thing again no longer mends a text.
+**Cost.** A text that reads a view which is concurrently replaced failed too, until [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md) was fixed. A trigger that names a concurrently dropped column refuses every write of its kind, also if the name is in `UPDATE OF`. Making the dropped thing again no longer mends a text.
 
 **Attempts to break it.** A tester made 120 pairs of ordinary schema changes at once on two founders, and compared the build before the fix. Five differed, all where a table was dropped and made again, and the text then fails. In one of those the text is older than both changes, and the other founder only renamed that table.

@@ -27,6 +27,8 @@ type provenance struct {
 	// released are the referents that were dropped by an author who knew of the text.
 	// As in SQLite, their names are free to mean whatever takes them next.
 	released []referent
+	// renamed has each name that a RENAME has put into the text.
+	renamed []referent
 }
 
 // isInDoubt reports whether d, with its present referents, differs from its original.
@@ -57,6 +59,7 @@ func (c *compiler) keepOriginals() {
 		}
 		id, seen := d.id(), original{c.version, d.texts(), referents}
 		dropped := slices.DeleteFunc(slices.Clone(c.referents[id]), c.catalog.has)
+		renamed := slices.DeleteFunc(slices.Clone(c.referents[id]), func(r referent) bool { return !c.catalog.hasRenamed(r) })
 		isMissed := c.hasMissed(d, referents)
 		c.edit(func(c *Catalog) {
 			d := c.dependent(id)
@@ -66,10 +69,37 @@ func (c *compiler) keepOriginals() {
 			c.relist(d)
 			p := d.provenanceOf()
 			p.released = append(p.released, dropped...)
-			if !isMissed {
+			undoRenames(d, dropped, seen.texts)
+			isUndone := slices.ContainsFunc(renamed, p.hasReleased)
+			if !isMissed && !isUndone {
 				p.original = seen
 			}
 		})
+	}
+}
+
+func (p *provenance) hasReleased(r referent) bool {
+	return slices.ContainsFunc(p.released, r.isSameThing)
+}
+
+// undoRenames gives some dropped referents the names that they have in the texts which their dropper saw.
+// A drop beats a concurrent RENAME, so that must leave no trace in d, whichever sorts first.
+func undoRenames(d dependent, dropped []referent, seen []string) {
+	for _, r := range d.provenanceOf().renamed {
+		i := slices.IndexFunc(dropped, r.isSameThing)
+		if i < 0 || !slices.EqualFunc(d.texts(), seen, differOnlyInNames) {
+			continue
+		}
+		texts := d.texts()
+		for n, text := range texts {
+			was := tokensOf(seen[n])
+			for place, now := range slices.Backward(tokensOf(text)) {
+				if t := was[place]; sameName(t.text, dropped[i].name) && sameName(now.text, r.name) {
+					texts[n] = texts[n][:now.at] + seen[n][t.at:t.end] + texts[n][now.end:]
+				}
+			}
+		}
+		d.setTexts(texts)
 	}
 }
 
@@ -101,6 +131,9 @@ func firesOn(d dependent, column referent) bool {
 type Trial struct {
 	ID               [16]byte // of the view or the trigger
 	Merged, Original TrialSide
+	// Edited names the views that were dropped and created again by someone who did not know of the subject.
+	// If there are any, the trial asks only whether the original's names find the same columns in the new views as in the old.
+	Edited []string
 }
 
 // A TrialSide is the catalog under one set of names.
@@ -158,9 +191,14 @@ func (c *Catalog) openTrials() (trials []Trial) {
 		known := Merge(append(slices.Clip(v.past), v))
 		authors := Merge(c.versions)
 		for _, d := range subjects[v] {
-			trials = append(trials, c.trialOfNames(d, authors, known))
-			if dropped := c.droppedUnder(d); len(dropped) > 0 {
+			trials = append(trials, c.trialOfNames(d, authors, known, true))
+			dropped, edited := c.droppedUnder(d, known)
+			if len(dropped) > 0 {
 				trials = append(trials, known.trialWithout(d.id(), dropped))
+			}
+			if len(edited) > 0 {
+				id := d.id()
+				trials = append(trials, Trial{id, c.trialSide(id, c.usedBy(id), known), known.trialSide(id, known.usedBy(id), known), edited})
 			}
 		}
 	}
@@ -169,27 +207,73 @@ func (c *Catalog) openTrials() (trials []Trial) {
 
 // trialOfNames compares d with its original. Known is the catalog of the original's version.
 // Authors is a copy of c, which is given the names and the texts that known has, and serves only to be spelt.
-func (c *Catalog) trialOfNames(d dependent, authors, known *Catalog) Trial {
+// WithLate says that the original may use the referents that d has gained since.
+func (c *Catalog) trialOfNames(d dependent, authors, known *Catalog, withLate bool) Trial {
 	id := d.id()
 	used := c.usedBy(id)
 	maps.Copy(used, known.usedBy(id))
 	users := slices.DeleteFunc(c.dependents(), func(each dependent) bool { return !used[each.id()] })
-	authors.takeNames(c, known, lateNames(d, users))
+	var late map[referent]string
+	if withLate {
+		late = lateNames(d, users)
+	}
+	authors.takeNames(c, known, late)
 	for _, each := range users {
 		if was := known.dependent(each.id()); was != nil {
 			texts := c.wrappedAs(each, was.texts(), was.referentsIn(known))
 			authors.dependent(each.id()).setTexts(authors.relisted(texts, c))
 		}
 	}
-	return Trial{id, c.trialSide(id, used, known), authors.trialSide(id, used, known)}
+	return Trial{ID: id, Merged: c.trialSide(id, used, known), Original: authors.trialSide(id, used, known)}
 }
 
 // droppedUnder lists the referents of d's original that were dropped by authors who did not know of d.
-func (c *Catalog) droppedUnder(d dependent) []referent {
+// A view or a full-text index can be edited only by dropping it and creating it again, so that counts as no drop. Such views are listed apart.
+func (c *Catalog) droppedUnder(d dependent, known *Catalog) (dropped []referent, editedViews []string) {
 	p := d.provenanceOf()
-	return slices.DeleteFunc(slices.Clone(p.original.referents), func(r referent) bool {
-		return c.has(r) || slices.ContainsFunc(p.released, r.isSameThing)
+	for _, r := range p.original.referents {
+		isObject := r.column == (ColumnID{})
+		switch {
+		case c.has(r) || p.hasReleased(r):
+		case isObject && known.View(r.name) != nil && c.View(r.name) != nil:
+			editedViews = append(editedViews, r.name)
+		case isObject && indexAlike(known.FullText(r.name), c.FullText(r.name), p.original.referents):
+		default:
+			dropped = append(dropped, r)
+		}
+	}
+	return dropped, editedViews
+}
+
+// indexAlike reports whether two full-text indexes exist, are of one table, and differ in no column among some referents.
+func indexAlike(a, b *FullText, referents []referent) bool {
+	return a != nil && b != nil && a.Table == b.Table && !slices.ContainsFunc(referents, func(r referent) bool {
+		return slices.Contains(a.columns, r.column) != slices.Contains(b.columns, r.column)
 	})
+}
+
+// RenameTrials is for a catalog that one migration has made of another. It compares each view and trigger that may name something
+// which the migration has renamed with what it was before. It leaves out a name that has passed to a new thing in the same place.
+func (c *Catalog) RenameTrials(before *Catalog) (trials []Trial) {
+	names, authors := before.names(), Merge(c.versions)
+	for _, was := range before.dependents() {
+		d := c.dependent(was.id())
+		if d == nil {
+			continue
+		}
+		referents := d.referentsIn(c)
+		isLeftBehind := func(r referent) bool {
+			isSuccessor := func(now referent) bool {
+				_, isOld := names[referent{object: now.object, column: now.column}]
+				return now.name == r.name && now.table() == r.table() && !isOld
+			}
+			return c.hasRenamed(r) && !slices.ContainsFunc(referents, isSuccessor)
+		}
+		if slices.ContainsFunc(was.referentsIn(before), isLeftBehind) {
+			trials = append(trials, c.trialOfNames(d, authors, before, false))
+		}
+	}
+	return trials
 }
 
 // trialWithout asks whether a view or a trigger does without some referents, which are only words that may name them.
@@ -201,7 +285,7 @@ func (c *Catalog) trialWithout(id [16]byte, referents []referent) Trial {
 			*n.name = n.idAsName()
 		}
 	}
-	return Trial{id, without.trialSide(id, used, c), c.trialSide(id, used, c)}
+	return Trial{ID: id, Merged: without.trialSide(id, used, c), Original: c.trialSide(id, used, c)}
 }
 
 // dependents lists the views, and then the triggers.
@@ -213,6 +297,19 @@ func (c *Catalog) dependents() (all []dependent) {
 		all = append(all, t)
 	}
 	return all
+}
+
+// TablesUnder lists the table with a name, or else those that the view with that name may read.
+func (c *Catalog) TablesUnder(name string) []*Table {
+	if t := c.Table(name); t != nil {
+		return []*Table{t}
+	}
+	view := c.View(name)
+	if view == nil {
+		return nil
+	}
+	used := c.usedBy(view.ID)
+	return slices.DeleteFunc(slices.Clone(c.Tables), func(t *Table) bool { return !used[t.ID] })
 }
 
 // usedBy has the ids of a view or a trigger, and of the tables, views and full-text indexes that it may use.

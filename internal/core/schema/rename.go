@@ -93,9 +93,12 @@ func (c *compiler) renameIn(id [16]byte, renamed referent, places namePlaces) {
 	c.referents[id] = append(c.referents[id], renamed)
 	c.edit(func(c *Catalog) {
 		d, name := c.dependent(id), c.nameOf(renamed)
-		switch {
-		case d == nil || name == "":
+		if d == nil || name == "" {
 			return
+		}
+		p := d.provenanceOf()
+		p.renamed = append(p.renamed, referent{name, renamed.object, renamed.column})
+		switch {
 		case slices.EqualFunc(d.texts(), before, differOnlyInNames):
 			d.setTexts(places.fill(d.texts(), name))
 		default: // A respelling has moved the places, so it is done afresh.

@@ -55,7 +55,7 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 			return err
 		}
 	}
-	return s.Migrate(ctx, text)
+	return s.change(ctx, text)
 }
 
 // Extend gives the catalog that a schema change would lead to, or c if it changes nothing.
@@ -71,8 +71,43 @@ func Extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
 	return schema.Merge(append(c.Versions(), version)), nil
 }
 
-// Migrate adds a schema change to the transaction, if the rows and SQLite allow it.
+// Migrate adds a migration to the transaction, if the rows and SQLite allow it.
 func (s *Scratch) Migrate(ctx context.Context, text string) error {
+	next, err := Extend(s.catalog, text)
+	if err != nil {
+		return err
+	}
+	if err := refuseCaptures(s.catalog, next); err != nil {
+		return err
+	}
+	return s.change(ctx, text)
+}
+
+// refuseCaptures refuses a migration whose RENAME leaves a name in a view or a trigger to mean something else,
+// such as an outer query's column or an alias. A text that no longer compiles does no such harm: it fails when it is used.
+func refuseCaptures(current, next *schema.Catalog) error {
+	for _, trial := range next.RenameTrials(current) {
+		isSame, err := compare(trial)
+		switch {
+		case isSame || errors.Is(err, errNoProgram):
+		case err != nil:
+			return err
+		case trial.Merged.Trigger != nil:
+			return changedMeaning("trigger", trial.Merged.Trigger.Name)
+		default:
+			return changedMeaning("view", trial.Merged.Subject)
+		}
+	}
+	return nil
+}
+
+func changedMeaning(kind, name string) error {
+	return fmt.Errorf("%w: the %s %s would change its meaning, since a migration's RENAME does not rewrite it; "+
+		"send the RENAME as SQL, or drop it and create it again in the same migration", ErrSyntax, kind, name)
+}
+
+// change adds a schema change to the transaction, if the rows and SQLite allow it.
+func (s *Scratch) change(ctx context.Context, text string) error {
 	next, err := Extend(s.catalog, text)
 	if err != nil {
 		return err
@@ -177,15 +212,14 @@ func checkMeanings(current, next *schema.Catalog) error {
 	if err != nil {
 		return err
 	}
-	const advice = "a migration's RENAME does not rewrite it; send the RENAME as SQL, or drop it and create it again in the same migration"
 	for _, v := range next.Views {
 		if now[v.ID] && !was[v.ID] {
-			return fmt.Errorf("%w: the view %s would change its meaning, since %s", ErrSyntax, v.Name, advice)
+			return changedMeaning("view", v.Name)
 		}
 	}
 	for _, t := range next.Triggers {
 		if now[t.ID] && !was[t.ID] {
-			return fmt.Errorf("%w: the trigger %s would change its meaning, since %s", ErrSyntax, t.Name, advice)
+			return changedMeaning("trigger", t.Name)
 		}
 	}
 	return nil

@@ -138,7 +138,10 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
 	}
 	for name := range tokens(w.sql) {
-		if source := p.catalog.Table(name.name()); source != nil && name.isName() && w.inserts {
+		if !w.inserts || !name.isName() {
+			continue
+		}
+		for _, source := range p.catalog.TablesUnder(name.name()) {
 			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
 		}
 	}

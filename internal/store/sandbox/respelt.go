@@ -59,7 +59,7 @@ type verdictCache struct {
 var verdicts = verdictCache{passed: map[[sha256.Size]byte]bool{}}
 
 func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
-	sides, err := json.Marshal([]schema.TrialSide{trial.Merged, trial.Original})
+	sides, err := json.Marshal([]any{trial.Merged, trial.Original, trial.Edited})
 	if err != nil {
 		return false, err
 	}
@@ -84,17 +84,78 @@ func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
 
 // passes runs a trial.
 func passes(trial schema.Trial) (bool, error) {
+	isSame, err := compare(trial)
+	if errors.Is(err, errNoProgram) {
+		return false, nil
+	}
+	return isSame, err
+}
+
+// compare reports whether the sides of a trial have the same programs. It fails with errNoProgram if one has none.
+func compare(trial schema.Trial) (isSame bool, err error) {
+	sides := [2]schema.TrialSide{trial.Merged, trial.Original}
+	if len(trial.Edited) > 0 {
+		if sides, err = sidesOfEdit(trial); err != nil {
+			return false, err
+		}
+	}
 	standIns := standIns{}
 	var programs [2][]string
-	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
-		var err error
-		if programs[i], err = programsOf(side, standIns); errors.Is(err, errNoProgram) {
-			return false, nil
-		} else if err != nil {
+	for i, side := range sides {
+		if programs[i], err = programsOf(side, standIns); err != nil {
 			return false, err
 		}
 	}
 	return slices.Equal(programs[0], programs[1]), nil
+}
+
+// sidesOfEdit gives the original side twice, with a table in the place of each edited view. That has the columns of the old view
+// and of the new. On the first side only those of the new view have their names, and on the second only those of the old.
+func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
+	var columns [2]map[string][]string
+	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
+		if columns[i], err = columnsIn(side, trial.Edited); err != nil {
+			return sides, err
+		}
+	}
+	for i := range sides {
+		side := trial.Original
+		isEdited := func(name string) bool { return hasName(trial.Edited, name) }
+		side.Definitions = slices.DeleteFunc(slices.Clone(side.Definitions), func(d schema.Definition) bool { return isEdited(d.Name) })
+		side.WrittenViews = slices.DeleteFunc(slices.Clone(side.WrittenViews), isEdited)
+		for _, view := range trial.Edited {
+			now, was := columns[0][view], columns[1][view]
+			gained := slices.DeleteFunc(slices.Clone(now), func(name string) bool { return hasName(was, name) })
+			all := slices.Concat(was, gained)
+			for place, name := range all {
+				if !hasName(columns[i][view], name) {
+					all[place] = fmt.Sprintf("_tw_absent_%d", place)
+				}
+			}
+			sql := fmt.Sprintf("CREATE TABLE %s (%s)", Quote(view), strings.Join(all, ", "))
+			side.Definitions = append(side.Definitions, schema.Definition{Name: view, SQL: sql})
+		}
+		sides[i] = side
+	}
+	return sides, nil
+}
+
+func hasName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(each string) bool { return strings.EqualFold(each, name) })
+}
+
+// columnsIn has the quoted columns of some views on one side of a trial.
+func columnsIn(side schema.TrialSide, views []string) (map[string][]string, error) {
+	columns := map[string][]string{}
+	side.Trigger, side.LaterViews = nil, nil
+	return columns, withSide(side, nil, func(db *sqlite3.Conn) (err error) {
+		for _, view := range views {
+			if columns[view], err = quotedColumnsOf(db, view); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // standIns has the columns of the tables that take the places of a trial's later views, by the place in LaterViews.
@@ -192,11 +253,11 @@ const engineTables = `
 	CREATE TABLE tidewatch_names (key, role, scope, partition, name, asked);
 	CREATE TABLE tidewatch_hidden (table_name, key, hidden, reason, row)`
 
-// programsOf lists the instructions of the statements that use the subject of one side of a trial.
-func programsOf(side schema.TrialSide, standIns standIns) (instructions []string, err error) {
+// withSide calls use with a database that has the definitions of one side of a trial, within a trial's bounds.
+func withSide(side schema.TrialSide, standIns standIns, use func(*sqlite3.Conn) error) (err error) {
 	db, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), trialHeapBytes), ":memory:")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() {
 		if r := recover(); r != nil { // SQLite has run out of heap or of stack.
@@ -209,29 +270,37 @@ func programsOf(side schema.TrialSide, standIns standIns) (instructions []string
 	budget := &budget{Context: context.Background()}
 	db.SetInterrupt(budget)
 	if err := db.SetAuthorizer(budget.authorize); err != nil {
-		return nil, err
+		return err
 	}
 	if err := defineSide(db, side, standIns); err != nil {
-		return nil, err
+		return err
 	}
-	statements := []string{"SELECT * FROM " + Quote(side.Subject)}
-	if side.Trigger != nil {
-		if statements, err = writesTo(db, side); err != nil {
-			return nil, err
+	return use(db)
+}
+
+// programsOf lists the instructions of the statements that use the subject of one side of a trial.
+func programsOf(side schema.TrialSide, standIns standIns) (instructions []string, err error) {
+	err = withSide(side, standIns, func(db *sqlite3.Conn) (err error) {
+		statements := []string{"SELECT * FROM " + Quote(side.Subject)}
+		if side.Trigger != nil {
+			if statements, err = writesTo(db, side); err != nil {
+				return err
+			}
 		}
-	}
-	trees, err := treesOf(db)
-	if err != nil {
-		return nil, err
-	}
-	for _, sql := range statements {
-		program, err := programOf(db, sql, trees)
+		trees, err := treesOf(db)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		instructions = append(instructions, program...)
-	}
-	return instructions, nil
+		for _, sql := range statements {
+			program, err := programOf(db, sql, trees)
+			if err != nil {
+				return err
+			}
+			instructions = append(instructions, program...)
+		}
+		return nil
+	})
+	return instructions, err
 }
 
 func defineSide(db *sqlite3.Conn, side schema.TrialSide, standIns standIns) error {
