@@ -69,6 +69,7 @@ type Agent struct {
 	process    *replica.Process
 	killed     *atomic.Bool // of process
 	epoch      int
+	filling    atomic.Bool // the folder began empty, and has answered no synced read
 	current    atomic.Pointer[session]
 	cursor     int // the last position on the change stream in this epoch
 	archived   map[wire.ID]bool
@@ -191,6 +192,9 @@ func (a *Agent) Start(ctx context.Context) error {
 	}
 	for _, peer := range a.Peers {
 		args = append(args, "--peer", peer)
+	}
+	if _, err := os.Stat(filepath.Join(a.Folder.Dir, "ops.log")); errors.Is(err, os.ErrNotExist) {
+		a.filling.Store(true)
 	}
 	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
 	a.Record.Add(record.Event{Kind: record.Start, Epoch: a.epoch})
@@ -317,6 +321,7 @@ func (a *Agent) Shutdown() {
 func (a *Agent) NewEpoch(suspect bool) {
 	a.detach()
 	a.epoch++
+	a.filling.CompareAndSwap(true, suspect)
 	a.cursor = 0
 	a.Record.Add(record.Event{Kind: record.Epoch, Epoch: a.epoch, Suspect: suspect})
 	if a.process != nil {

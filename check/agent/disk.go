@@ -18,7 +18,7 @@ func (a *Agent) Holdings() ([]*wire.Op, error) {
 }
 
 func (a *Agent) readDisk() (ops []*wire.Op, missesOwnWrite bool, err error) {
-	file, missesOwnWrite, err := a.Folder.ExportCopy()
+	file, missesOwnWrite, err := a.Folder.ExportCopy(a.filling.Load())
 	if err != nil && strings.Contains(err.Error(), "does not hold the database yet") {
 		return nil, false, nil // An emptied folder holds nothing until the genesis has come. The judge decides whether it should have held more.
 	}

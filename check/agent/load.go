@@ -224,6 +224,7 @@ func (a *Agent) query(ctx context.Context, s *session, tables int, event record.
 	if event.Kind == record.Read && !event.Stale {
 		s.served.Store(true)
 		s.synced.CompareAndSwap(false, result.Synced)
+		a.filling.CompareAndSwap(true, !result.Synced)
 	}
 	return event
 }
