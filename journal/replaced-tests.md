@@ -774,3 +774,12 @@ A tester who made none of these changes read their diffs.
 | --- | --- | --- |
 | unseen_groups_test.go | A change of key under `ON UPDATE SET NULL` is now expected to be refused, and the handover test runs under that action too | The old case allowed the write that was the bug. The delete after it must still pass, and the handover's assertion is the same, so it is stricter |
 | overwritten_test.go | The later of two equal moves is now expected to be told, and one case is added | The old case was right for the old rule, which could not tell it from a lost addition. It is as exact, but now requires a notice where nothing was lost, which the fix records as its cost |
+
+## Two grades of source for a first download
+
+A tester who did not make this change read its diff.
+
+| files | change | verdict |
+| --- | --- | --- |
+| starts_random_test.go | The body becomes `startAtRandom`, and each seed gains a twin with more kinds of disk | The old test was not wrong, only narrower. As strict: the old seeds draw the same numbers from the same kinds, and no wait or assertion changed for those |
+| internal/sync/wire/wire_test.go, check/liar/message.go | The sample and layout of `Standing` have two more scopes | They only follow the format |

@@ -14,4 +14,4 @@
 
 **Cost.** One small write before the first save.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed `join` as soon as its log grew. The folder was marked, `sql` was refused, and the same ticket then finished the join.

@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a new device that has something beyond what the leavers hold, or more than 4,096 heads from one of them, waits for a follower of the group.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried an early and a late leaver in turn, and new devices that came one at a time and wrote. Those held. A write before the handover has ended does not: [write-spoils-handover](write-spoils-handover.md).

@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a folder whose first import failed gives only `stale` reads until a whole file or a peer has filled it, or it is started with `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester followed a cut import with a whole file, a peer and `--accept-old-disk`, and imported before the grant and while serving. Those held. The tester found [rest-of-import-leaves-waiting](rest-of-import-leaves-waiting.md), which the fix caused, and the older [file-cannot-finish-download](file-cannot-finish-download.md) and [exported-part-passes-for-whole](exported-part-passes-for-whole.md).

@@ -14,4 +14,4 @@
 
 **Cost.** Folder: one more file. A folder from which that is removed counts as complete, as operating.md says.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester removed `peers.json` after a killed `join`. `sql` was refused until the join had been run again.

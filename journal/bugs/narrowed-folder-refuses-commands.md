@@ -14,4 +14,4 @@
 
 **Cost.** None. A run that is not narrowed ends that, and the commands wait again until the other group is complete.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran `sql`, `import`, `export` and `sync` in such a folder. All worked, and `sync` ended the narrowing. But the export has the part: [exported-part-passes-for-whole](exported-part-passes-for-whole.md).

@@ -14,4 +14,4 @@
 
 **Cost.** None. A member of the group, or a key that holds an operation of it which the replica lacks, can still do this where no honest member is a final source.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester cut off a download from an honest member whose grant came after the backlog. It counted as begun, its echo did not complete it, and that member did. No crafted messages were tried.

@@ -14,4 +14,4 @@
 
 **Cost.** A download that only a waiting hub has begun can be completed by any provisional source, and so is more exposed to [stale-source-completes-part](stale-source-completes-part.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed a waiting copy of the founder beside the group's only member, restarted that member, and added a device. It answered at once, with everything.

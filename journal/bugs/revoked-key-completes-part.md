@@ -14,4 +14,4 @@
 
 **Cost.** Availability: an honest device that has been revoked no longer completes a download that a member began.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave a new device only a revoked hub, or only a member who had been moved to another group. It waited in both cases, as it did before the fix. No crafted messages were tried.

@@ -15,4 +15,4 @@ One grade would not do, since a device that had given up on a group and written 
 
 **Cost.** Protocol: two more scopes in `Standing`. Availability: such a device waits for a member who has the whole group, or for `--accept-old-disk`. A source of the right grade may still be stale: see [stale-source-completes-part](stale-source-completes-part.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester replaced a hub by a link and by a file, and restored the founder from its key and from an export. New devices then came to old, empty and new groups, and none was left waiting. The echo itself was tried only with a final source, and held.
