@@ -32,6 +32,8 @@ const (
 	Tightening = `CREATE OR REPLACE POLICY report ON shelters FOR UPDATE OF occupancy, note
 		USING (has_role('volunteer', org)) WITH CHECK (occupancy BETWEEN -400 AND 400)`
 	TightLimit = 400
+	// LooseLimit is what a volunteer may add before that.
+	LooseLimit = 500
 )
 
 // The tables' numbers.

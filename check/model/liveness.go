@@ -53,11 +53,11 @@ func (m *Model) isLive(e *entry) bool {
 	if e.Kind == wire.Proof {
 		return m.Live(e.Suspends.Op)
 	}
-	return !e.barred && !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.authorises(g, e) })
+	return !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.upholds(g, e) }) && !m.isBarred(e)
 }
 
-// authorises reports whether a grant is good for an operation that uses it.
-func (m *Model) authorises(g wire.Ref, e *entry) bool {
+// upholds is the protocol's upholds(g, op).
+func (m *Model) upholds(g wire.Ref, e *entry) bool {
 	if !m.Live(g.Op) {
 		return false
 	}
@@ -141,6 +141,7 @@ func (m *Model) rejudgeUsers(g wire.Ref) {
 	for _, user := range m.users[g] {
 		m.rejudge(user)
 	}
+	m.rejudgeExposed(m.Grant(g).Key)
 }
 
 // rejudgeRevoked is called when a revocation has begun or ceased to stand, or when one of its marks has come.

@@ -38,6 +38,8 @@ type Model struct {
 	markedBy    map[wire.Mark][]*entry // the barriers that have each mark
 	sparedBy    map[wire.ID][]*entry   // the schema changes that spare each operation, held or not
 	suspended   map[suspension]bool
+	grantsTo    map[wire.ID][]wire.Ref // each key
+	exposed     map[wire.ID][]*entry   // each key's writes that a policy barrier could forbid
 
 	versions []*entry               // the genesis and the schema changes
 	loose    []*entry               // the operations that app.Tightening does not permit
@@ -63,7 +65,9 @@ type entry struct {
 	*Op
 	live      bool
 	liveSince int
-	barred    bool
+	forbidden bool // by the policy barriers, if it had only the grants that it uses
+
+	isPolicyBarrier bool
 
 	ownHistory membership // in the history of its own partition
 	anyHistory membership // in that of any partition
@@ -86,6 +90,8 @@ func New(world *app.World) *Model {
 		markedBy:    map[wire.Mark][]*entry{},
 		sparedBy:    map[wire.ID][]*entry{},
 		suspended:   map[suspension]bool{},
+		grantsTo:    map[wire.ID][]wire.Ref{},
+		exposed:     map[wire.ID][]*entry{},
 		scopes:      map[string]policyScope{},
 		rows:        map[string]*row{},
 		tables:      make([][]*row, len(app.Tables)),
@@ -119,6 +125,9 @@ func (m *Model) Add(op *Op) {
 	case wire.Grants:
 		e.hashed = make([]bool, len(op.Grants))
 		m.authorities = append(m.authorities, e)
+		for place, g := range op.Grants {
+			m.grantsTo[g.Key] = append(m.grantsTo[g.Key], wire.Ref{Op: op.ID, Place: uint64(place)})
+		}
 	case wire.Revocation:
 		e.kept = map[*entry]bool{}
 		m.updateCut(e)
@@ -126,6 +135,7 @@ func (m *Model) Add(op *Op) {
 		m.withdrawals[op.Withdraws] = append(m.withdrawals[op.Withdraws], e)
 	case wire.Genesis, wire.Schema:
 		m.versions = append(m.versions, e)
+		e.isPolicyBarrier = op.Text == app.Tightening
 		m.bar(e)
 	case wire.Proof:
 		if op.Partition == "" || m.Grant(op.Suspends).Scope != "*" {
@@ -137,13 +147,18 @@ func (m *Model) Add(op *Op) {
 		m.rejudgeUsers(op.Suspends)
 	}
 	m.addToPolicyScope(e)
+	if e.isPolicyBarrier {
+		for key := range m.exposed {
+			m.rejudgeExposed(key)
+		}
+	}
 	markedBy := m.markedBy[op.Mark()]
 	for _, barrier := range markedBy {
 		m.markHasCome(barrier)
 	}
 	m.rejudge(e)
 	m.updateMarked(e)
-	if op.IsBarrier() || len(markedBy) > 0 || m.causes[op.ID] != nil {
+	if op.IsBarrier() || op.Kind == wire.Grants || len(markedBy) > 0 || m.causes[op.ID] != nil {
 		m.causesAreStale = true
 	}
 }
@@ -159,7 +174,8 @@ func (m *Model) addWrites(e *entry) {
 	}
 	if m.isLoose(e) {
 		m.loose = append(m.loose, e)
-		e.barred = slices.ContainsFunc(m.versions, func(version *entry) bool { return m.tighteningBars(version, e) })
+		m.exposed[e.Author] = append(m.exposed[e.Author], e)
+		e.forbidden = slices.ContainsFunc(m.versions, func(version *entry) bool { return m.tighteningBars(version, e) })
 	}
 }
 
@@ -192,11 +208,11 @@ func (m *Model) isLoose(e *entry) bool {
 	})
 }
 
-// bar cancels what a version does not permit and has not seen.
+// bar forbids what a version does not permit and has not seen.
 func (m *Model) bar(version *entry) {
 	for _, e := range m.loose {
-		if !e.barred && m.tighteningBars(version, e) {
-			e.barred = true
+		if !e.forbidden && m.tighteningBars(version, e) {
+			e.forbidden = true
 			m.rejudge(e)
 		}
 	}
@@ -205,13 +221,16 @@ func (m *Model) bar(version *entry) {
 // tighteningBars reports whether a version is app.Tightening, and is concurrent with a loose operation.
 // That operation is in the root and, being valid, has no such version in its past.
 func (m *Model) tighteningBars(version, e *entry) bool {
-	return version.Text == app.Tightening && !m.descends(version, e, map[*entry]bool{}) && !m.spares(version, e)
+	return version.Text == app.Tightening && !m.hasSeen(version, e) && !m.spares(version, e)
 }
 
 // spares reports whether a schema change, or one in its past, lists an operation as spared.
 func (m *Model) spares(version, e *entry) bool {
-	return slices.ContainsFunc(m.sparedBy[e.ID], func(sparer *entry) bool { return m.descends(version, sparer, map[*entry]bool{}) })
+	return slices.ContainsFunc(m.sparedBy[e.ID], func(sparer *entry) bool { return m.hasSeen(version, sparer) })
 }
+
+// hasSeen reports whether an operation is e, or is in its past.
+func (m *Model) hasSeen(e, other *entry) bool { return m.descends(e, other, map[*entry]bool{}) }
 
 func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
 	if e.Depth <= from.Depth || tried[e] {

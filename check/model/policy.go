@@ -55,19 +55,21 @@ func (m *Model) addToPolicyScope(e *entry) {
 	d := m.scopes[scope]
 	if rule == nil {
 		d.writes = append(d.writes, e)
-		e.barred = d.bars(e)
+		m.exposed[e.Author] = append(m.exposed[e.Author], e)
+		e.forbidden = d.bars(e)
 		m.scopes[scope] = d
 		return
 	}
 	rule.Past = e.rules
 	e.rules = app.Union(e.rules, []*app.Rule{rule})
 	if rule.Verb != app.Create {
+		e.isPolicyBarrier = true
 		d.barriers = append(d.barriers, m.newBarrier(rule, e))
 		for i, write := range d.writes {
 			if i > 0 && d.alike(write, d.writes[i-1]) {
-				write.barred = d.writes[i-1].barred
+				write.forbidden = d.writes[i-1].forbidden
 			} else {
-				write.barred = d.bars(write)
+				write.forbidden = d.bars(write)
 			}
 			m.rejudge(write)
 		}

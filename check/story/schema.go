@@ -29,6 +29,7 @@ var schemaStories = []Story{
 	{"two founders each add a column called end, with a trigger", []int{61, 77}, twinKeywordColumns},
 	{"two founders' renames neither double a trigger nor revive one", []int{61, 77}, renamesUnderTriggers},
 	{"a row that an older schema enters anew has a new column's default", []int{68, 74}, reusedKeyAndNewColumn},
+	{"a tighter policy keeps the writes of those who were promoted in time", []int{3, 78}, promotedWriters},
 }
 
 const memberRole = "CREATE ROLE member GRANTED BY founder;"
@@ -362,4 +363,50 @@ func reusedKeyAndNewColumn(s *stage) {
 	phone.write("INSERT INTO notes VALUES (1, 'Bob')")
 	s.agree(founder, phone)
 	founder.expect("SELECT * FROM notes", "[[1 Bob none]]")
+}
+
+// promotedWriters has members write offline while the founder keeps the table for editors. Each write uses a member's grant.
+func promotedWriters(s *stage) {
+	founder := s.found(`
+		CREATE ROLE lead GRANTED BY founder;
+		CREATE ROLE member GRANTED BY lead;
+		CREATE ROLE editor GRANTED BY lead;
+		CREATE TABLE notes (id TEXT PRIMARY KEY);` + openTo("notes"))
+	lead := founder.enrol("lead", "lead", "*")
+	writer := func(name string) *device {
+		d := founder.enrol(name, "member", "*")
+		d.write(fmt.Sprintf("INSERT INTO notes VALUES ('%s')", name))
+		return d
+	}
+	early, meanwhile, demoted, late := writer("early"), writer("meanwhile"), writer("demoted"), writer("late")
+	const notes = "SELECT id FROM notes ORDER BY id"
+
+	// One key is revoked, and comes back as a member alone. Its write follows that.
+	former := s.device("former editor")
+	founder.grant(former, "editor", "*")
+	founder.revoke(former, "")
+	founder.grant(former, "member", "*")
+	former.startWith(founder.export())
+	former.write("INSERT INTO notes VALUES ('former')")
+
+	founder.grant(early, "editor", "*")
+	founder.write("CREATE OR REPLACE POLICY anyone ON notes USING (has_role('editor'))")
+	founder.grant(late, "editor", "*")
+	founder.take(early, meanwhile, demoted, late, former)
+	founder.expect(notes, "[[early]]")
+
+	// The lead has not heard of the policy.
+	kept := lead.grant(meanwhile, "editor", "*")
+	lead.grant(demoted, "editor", "*")
+	founder.take(lead)
+	founder.expect(notes, "[[demoted] [early] [meanwhile]]")
+	revocation := founder.revoke(lead, kept)
+	s.agree(founder, early, meanwhile, demoted, late, former)
+	late.expect(notes, "[[early] [meanwhile]]")
+
+	// One who leaves keeps what the promotion let through.
+	founder.call("POST /v1/revocations", object{"key": early.key})
+	founder.call("DELETE /v1/revocations/"+revocation, nil)
+	s.agree(founder, meanwhile, demoted, late)
+	late.expect(notes, "[[demoted] [early] [meanwhile]]")
 }

@@ -220,7 +220,7 @@ type Op struct {
 	Evidence     []SignedHeader
 }
 
-// IsBarrier reports whether o is of a kind that can change the verdicts of other operations.
+// IsBarrier reports whether o is a barrier. Beside those, only a standby grant or a marked operation can change the verdicts of others.
 func (o *Op) IsBarrier() bool {
 	return o.Kind == Revocation || o.Kind == Withdrawal || o.Kind == Proof || o.Kind == Schema
 }
