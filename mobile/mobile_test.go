@@ -172,6 +172,73 @@ func TestARefusedRevocationCanLeaveOutCancelledWork(t *testing.T) {
 	}
 }
 
+// A cook has a grant in each of two kitchens, and the chef's phone follows one of them.
+func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
+	const kitchens = `
+		CREATE ROLE chef GRANTED BY founder;
+		CREATE ROLE cook GRANTED BY chef ALLOWANCE 1 MB;
+		CREATE TABLE items (kitchen TEXT, name TEXT, count COUNTER, PRIMARY KEY (kitchen, name)) PARTITION BY (kitchen);
+		CREATE POLICY stock ON items USING (has_role('cook', kitchen));`
+	for name, c := range map[string]struct {
+		sinceMillis int64
+		want        string
+	}{
+		"with no time, the work stays":     {0, `[["jam",1]]`},
+		"with a time, the later work goes": {time.Now().Add(-time.Hour).UnixMilli(), `[]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			id := must(mobile.Found(dir, kitchens))
+			open := func(dir string, options mobile.Options) *mobile.Replica {
+				options.Database, options.Listen, options.NoDiscovery = id, "127.0.0.1:0", true
+				r := must(mobile.Open(dir, &options))
+				t.Cleanup(func() { r.Close() })
+				return r
+			}
+			laptop := open(dir, mobile.Options{})
+			chefDir, cookDir := t.TempDir(), t.TempDir()
+			must(laptop.Grant(must(mobile.DeviceKey(chefDir)), "chef", "*"))
+			for _, kitchen := range []string{"home", "work"} {
+				// The first grant opens the group, so the second is made inside it.
+				must(laptop.Grant(must(mobile.DeviceKey(t.TempDir())), "cook", kitchen))
+				must(laptop.Grant(must(mobile.DeviceKey(cookDir)), "cook", kitchen))
+			}
+			hub := statusOf(laptop).Addrs[0]
+			cook, chef := open(cookDir, mobile.Options{Peers: hub}), open(chefDir, mobile.Options{Peers: hub, Follow: "home"})
+			must(0, cook.AwaitReady(60_000))
+			must(cook.Execute(`INSERT INTO items VALUES ('home', 'jam', 1)`, ""))
+			awaitRows(t, chef, stock, `[["jam",1]]`)
+
+			if _, err := chef.Revoke(cook.Key(), c.sinceMillis); err == nil || !strings.HasPrefix(err.Error(), "forbidden: ") {
+				t.Fatalf("a whole revocation gives %v", err)
+			}
+			if result := must(chef.RevokePartially(cook.Key(), c.sinceMillis)); !strings.Contains(result.Warning, `"work"`) {
+				t.Errorf("the warning is %q", result.Warning)
+			}
+			grants := `SELECT scope, status FROM tidewatch_grants WHERE key = '` + cook.Key() + `' ORDER BY scope`
+			awaitRows(t, laptop, grants, `[["home","revoked"],["work","live"]]`)
+			if got := rowsOf(must(chef.Query(stock, ""))); got != c.want {
+				t.Errorf("%s, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+// awaitRows waits until a query gives some rows.
+func awaitRows(t *testing.T, r *mobile.Replica, query, want string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		got := rowsOf(must(r.Query(query, "")))
+		if got == want {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%s, want %s", got, want)
+		}
+	}
+}
+
 func TestJoinByTicket(t *testing.T) {
 	laptop, _ := newPair(t)
 	ticket := must(laptop.Invite("cook", "work"))
