@@ -77,6 +77,12 @@ func (s *attempt) promoteAroundAPolicy() {
 		s.promote(h.volunteer(), "coordinator", app.Org(s.Index+1)),
 		s.promote(h.volunteer(), "warden", s.org),
 	}
+	if s.World.Partitioned {
+		// A grant that is made in a group does not work in the root, where the shelters are.
+		inGroup := &wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: h.volunteer().id, Role: "coordinator", Scope: s.org}}}
+		inGroup.Partition = s.org
+		concurrent = append(concurrent, s.byFounders(inGroup))
+	}
 	s.sendInAnyOrder(h.writes, []*wire.Op{seen, tightening, tooLate}, concurrent)
 
 	mistake := s.takeBack(reinstated)
