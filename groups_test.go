@@ -443,7 +443,10 @@ func TestTheDefaultCutIsRefusedWhereItWouldKeepNothingOfAGroup(t *testing.T) {
 	revocation := tidewatch.Revocation{Key: leaver.Key()}
 	_, err := founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})
 	wantCode(t, tidewatch.ErrForbidden, err)
-	revocation.KeepLive, revocation.Partial = true, true
+	revocation.Partial = true // Without this, every cut is refused.
+	_, err = founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})
+	wantCode(t, tidewatch.ErrForbidden, err)
+	revocation.KeepLive = true
 	if result := must(founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})); result.Warning == "" {
 		t.Error("the chosen cut does not warn")
 	}

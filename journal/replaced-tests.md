@@ -783,3 +783,17 @@ A tester who did not make this change read its diff.
 | --- | --- | --- |
 | starts_random_test.go | The body becomes `startAtRandom`, and each seed gains a twin with more kinds of disk | The old test was not wrong, only narrower. As strict: the old seeds draw the same numbers from the same kinds, and no wait or assertion changed for those |
 | internal/sync/wire/wire_test.go, check/liar/message.go | The sample and layout of `Standing` have two more scopes | They only follow the format |
+## Standby grants, partial revocations, and the grades of a first download
+
+A reviewer who made none of these changes read their diffs, and ran the ledger's tests against six wrong versions of the slow model.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/testing/model/live.go | The slow model has standby grants | The old model was right for the old rule. The new one says what the protocol does, and no comparison changed. The random histories fail if it has no standbys, or counts late or revoked ones. **The ledger's tests do not reach three clauses of it:** a grant's partition, what a past view holds, and "any" of several barriers. The outside check now tries the first and the last on real processes |
+| internal/core/ledger/revoke_test.go | A revoker who cannot see a group must be refused, and gets the warning only with `Partial` | Right: the old test accepted a revocation that left a grant live, against P86. Stricter, with the same cases and the same warning |
+| groups_test.go | The chosen cut in the test of the default cut also sets `Partial` | That was needed. **It was weaker:** without `Partial` every cut is now refused, so the first refusal no longer showed that the default is. The reviewer added the default's refusal with `Partial` |
+| internal/core/ledger/policy_test.go, groups_test.go, e2e/openapi | More cases and calls, a helper records its folder, and a marked test becomes ordinary | Only additions. The marked test's body is unchanged |
+| unseen_groups_test.go | A change of key under `ON UPDATE SET NULL` must be refused, and the handover is also tried under `SET NULL` | Right: the old case accepted a change that harms a group which the device lacks. As strict, since the delete must still succeed |
+| starts_random_test.go, internal/sync/wire/wire_test.go, check/liar/message.go | Each seed has a wider twin, and `Standing` has two more scopes | As strict. The old seeds make the same draws, and the widened conditions are the same for their kinds of disk |
+| overwritten_test.go | The later of two equal moves must be told | The old case was not wrong: the needless line is a recorded cost of [a fix](bugs/equal-moves-drop-additions-untold.md). As strict, since it demands one exact answer, and the earlier writer must still not be told |
+| a tester's recorder, which is not in this project | It withdraws its own revocations before it waits for the last retries | Right: a copied folder waits for its peers however long that takes, and a revocation cuts it off. The 40 s are the same. **Narrower:** a retry at a device that stays revoked need no longer be answered before the withdrawal |

@@ -22,3 +22,5 @@ The barred writes of a key with several roles or scopes are read again at each s
 That was the partial fix. Another tester ran 60 random stories of promotions, policy changes, revocations and withdrawals on real processes. Replicas agreed in every order, after restarts and with their dry runs, and a demoted lead kept no forbidden write.
 But with 20,000 standby grants and 100,000 barred rows, each further grant from a thief stopped a replica's writes for 10 to 14 s. `explain` blamed a change that a standby had satisfied.
 The default cut was refused needlessly for a key with two scopes, and in two cases silently left out a write that a standby would have brought back.
+A reviewer wrote the rule into the outside check's model from the documents alone, and tried it on real processes: promotions before, beside and after a barrier, revoked ones, ones in another scope or in a group, and two barriers together (check/liar/promotions.go, and a story).
+The engine agreed each time, and the check fails with any of seven wrong versions of the rule. The protocol did not spell out one consequence, and now does: a barrier on another table can make a late promotion count against two barriers together.
