@@ -207,6 +207,7 @@ func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
 			hub := statusOf(laptop).Addrs[0]
 			cook, chef := open(cookDir, mobile.Options{Peers: hub}), open(chefDir, mobile.Options{Peers: hub, Follow: "home"})
 			must(0, cook.AwaitReady(60_000))
+			must(0, chef.AwaitReady(60_000))
 			must(cook.Execute(`INSERT INTO items VALUES ('home', 'jam', 1)`, ""))
 			awaitRows(t, chef, stock, `[["jam",1]]`)
 
