@@ -12,6 +12,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
+- [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times slows every write with a few more
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
@@ -32,6 +33,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
+- [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
@@ -42,12 +44,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
+- [second-rename-fails-trigger](second-rename-fails-trigger.md): an older trigger fails if one founder makes two renames in it while another makes its table anew
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
+- [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants
@@ -275,7 +279,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 ## Fixed: found after the review
 
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
-- [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s †
+- [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
@@ -310,10 +314,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
-- [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view †
+- [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
 - [csv-large-row-saves-part](csv-large-row-saves-part.md): a CSV row that was too large for an operation passed the dry run, and stopped the import part of the way
-- [csv-refusal-saves-part](csv-refusal-saves-part.md): an import that had saved rows was answered with a 4xx †
+- [csv-refusal-saves-part](csv-refusal-saves-part.md): an import that had saved rows was answered with a 4xx
 - [csv-upgrade-changes-values](csv-upgrade-changes-values.md): the documented way across a change of format silently changed values
 - [cut-cancels-lost-writes](cut-cancels-lost-writes.md): `keep_through` silently cancelled the writes that a restored device's backup had lacked
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
@@ -348,7 +352,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off †
 - [early-kill-forgets-filling](early-kill-forgets-filling.md): a folder that was killed just after its first save answered from that part
-- [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently †
+- [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
 - [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md): an empty disk answered from a part of a group whose carrier had stalled
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
@@ -387,7 +391,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning †
 - [full-disk-unmarks-folder](full-disk-unmarks-folder.md): a folder that was stopped on a full disk lost its mark, so that its copy was not known for one †
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
-- [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0 †
+- [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0
 - [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
 - [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md): a half-filled disk answers as `synced` once a new device has fetched its half
@@ -451,7 +455,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-budget-breaks-not-null](merged-budget-breaks-not-null.md): concurrent founders could add more generated NOT NULL columns than fit their budget, and one then read NULL
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
-- [migration-rename-captures-name](migration-rename-captures-name.md): after a migration's RENAME, a name in a trigger or a view silently meant something else †
+- [migration-rename-captures-name](migration-rename-captures-name.md): after a migration's RENAME, a name in a trigger or a view silently meant something else
 - [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
@@ -534,7 +538,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
 - [replace-cascades-into-unseen-groups](replace-cascades-into-unseen-groups.md): a replacement by one group's coordinator removes another group's rows
-- [replace-clears-unseen-references](replace-clears-unseen-references.md): a replacement by one group's coordinator sets another group's references to NULL †
+- [replace-clears-unseen-references](replace-clears-unseen-references.md): a replacement by one group's coordinator sets another group's references to NULL
 - [replace-leaves-parents-behind](replace-leaves-parents-behind.md): `replace` handed over no owned row that had a child
 - [replace-nets-counter-wrongly](replace-nets-counter-wrongly.md): a transaction that replaces or inserts a row, and also adds to or recounts its counter, loses additions or doubles a count
 - [replace-spoils-stale-cause](replace-spoils-stale-cause.md): a row that a stale insert had hidden inherits when it is entered again, if its parent has ever had a REPLACE
@@ -603,7 +607,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [since-before-the-folder](since-before-the-folder.md): a cut by a time from before the folder was filled cancelled all of a key's work, and did not say why †
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder
-- [slow-export-replaces-newer-backup](slow-export-replaces-newer-backup.md): a slow export replaced a later one, and kept no copy †
+- [slow-export-replaces-newer-backup](slow-export-replaces-newer-backup.md): a slow export replaced a later one, and kept no copy
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link
 - [slow-link-taken-for-silent](slow-link-taken-for-silent.md): a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it
 - [slow-live-queries-spin](slow-live-queries-spin.md): of many live queries that were too slow, some ran again without end
@@ -655,7 +659,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double
-- [undone-rename-fails-trigger](undone-rename-fails-trigger.md): an older trigger failed for good if its table was renamed while another founder made that table anew †
+- [undone-rename-fails-trigger](undone-rename-fails-trigger.md): an older trigger failed for good if its table was renamed while another founder made that table anew
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen

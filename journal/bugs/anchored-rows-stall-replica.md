@@ -14,4 +14,4 @@
 
 **Cost.** Each further such row still takes about a tenth of a second, for which the liars must write 1,900 changes. The later rows of a transaction that has spent its bound can inherit after a revocation, as in [many-keys-row-inherits](many-keys-row-inherits.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case on a loaded machine. The stall is shorter, but not gone: 19 rows held up other writes for 3 to 4 s, and 59 rows for 9 s. Once the keys were revoked, 19 rows took 0.7 s.

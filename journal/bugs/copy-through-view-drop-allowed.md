@@ -14,4 +14,4 @@
 
 **Cost.** A transaction that fills a newer table from a view cannot drop any table that the view may read. A migration can.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester copied through nested views, quoted names and `WITH`, on real processes, and each drop was refused. So is the drop after an insert that only has a column with such a view's name. A copy by a trigger is not noticed: [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md).

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case, and imported five faulty CSV files and four damaged exports on real processes. No 4xx had saved anything, and each report said what was saved.

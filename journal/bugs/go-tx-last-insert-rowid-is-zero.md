@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case in Go and in the mobile package, and tried six more transactions in Go. After an insert of their own, `last_insert_rowid()` and `changes()` were right.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a migration must create the text again, or its renames be sent as SQL. A text that no longer compiles is accepted as before, and fails when it is used. A later change can give its name a new meaning, as in SQLite.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried 20 migrations on real processes. Captures through a `SELECT *` view and a full-text index were refused. One in a trigger that the migration itself creates was not: [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md). Of seven harmless migrations one is now refused, which renames a table and its column and leaves a view under the old names.

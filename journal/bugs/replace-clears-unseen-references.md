@@ -14,4 +14,4 @@
 
 **Cost.** An app's own change of such a key needs a hub too.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case on real processes. A key change by `UPDATE` or by an upsert was refused, while setting the key to itself, and a founder's change, still worked. A `REPLACE INTO` of the row clears the other group's reference, as it does in SQLite.

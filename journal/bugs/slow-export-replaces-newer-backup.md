@@ -14,4 +14,4 @@
 
 **Cost.** Two exports that end in the same instant can still miss each other.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the case, and raced four exports to one file 15 times. The last write was always in a file. Exports in turn kept no needless copy.

@@ -14,4 +14,4 @@
 
 **Cost.** None known. The trigger can still fail the check, and must then be created again, if the renamer makes further changes to what it names before the merge.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester raced six such changes, each in two orders, on real processes. A view, and a rename of both the table and its column, held. The trigger still fails if the renamer gives the old name to another table, or renames something else in it: [second-rename-fails-trigger](second-rename-fails-trigger.md).

@@ -1,0 +1,13 @@
+# second-rename-fails-trigger: an older trigger fails if one founder makes two renames in it while another makes its table anew
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [undone-rename-fails-trigger](undone-rename-fails-trigger.md), on real processes. That fix records it as a cost, and did not cause it.
+
+**How it showed.** A trigger on `t` writes to `log`. One founder renames `log`, and then a column of `t` that the trigger reads. Another drops `log` and creates it again. If the renames sort later, the trigger refuses every write with "could not be respelt" until it is created again. docs/schema.md says that it uses the new `log`. Nothing is lost.
+
+**Cause.** From reading `keepOriginals` in internal/core/schema/original.go: the first rename leaves the original alone, but the second replaces it with the renamer's text, which has the name that the drop has undone.
+
+**What was tried.** Nothing was built, for lack of time. The undone names could be put back in each later original. That was only reasoned.
+
+**Test.** `TestBugAnOlderTriggerFollowsATableThatIsMadeAnewDuringTwoRenames` in bug_schema_texts_test.go. It fails with `the trigger g could not be respelt`.
