@@ -27,6 +27,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [kept-connection-unseen](kept-connection-unseen.md): except on Linux, `serve` does not notice a connection that a squatter has kept on its fixed `--api` port
+- [late-promotion-misses-cut](late-promotion-misses-cut.md): the default cut leaves out a barred write that a promotion on its way would bring back
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
@@ -43,6 +44,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [rest-of-import-leaves-waiting](rest-of-import-leaves-waiting.md): a first import that was cut short is not finished by a file with the rest
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
+- [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [second-rename-fails-trigger](second-rename-fails-trigger.md): an older trigger fails if one founder makes two renames in it while another makes its table anew
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
@@ -286,6 +288,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
+- [barred-write-blocks-leaving](barred-write-blocks-leaving.md): the default cut is refused for a key with two scopes and a barred write †
 - [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [broken-trace-cancels-work](broken-trace-cancels-work.md): `keep_through` cancelled earlier work in a partition where the trace that leads to it was broken
@@ -361,6 +364,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md): a device is not told that a change of key has lost its additions, if its total is 0 or equals the other's
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
+- [explain-blames-excused-barrier](explain-blames-excused-barrier.md): an explanation blames a policy change that a standby grant satisfies †
 - [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index
 - [export-during-restore-replaces-backup](export-during-restore-replaces-backup.md): a folder that was an old copy, or half restored, overwrote the good backup
@@ -496,6 +500,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
+- [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out †
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back
 - [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md): a copy that was made before its first link answered at once, and forked its key
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
@@ -626,6 +631,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
+- [standby-cut-drops-leftover](standby-cut-drops-leftover.md): the default cut silently leaves out a write that a standby grant would bring back †
+- [standby-grants-stall-replica](standby-grants-stall-replica.md): each small grant of a thief's stops a replica's writes for ten seconds †
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet

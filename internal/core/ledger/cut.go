@@ -113,6 +113,7 @@ func (p *planner) cutOf(g authority.Grant) cut {
 
 // standbyChains is the key's chains on which a grant works, and gives more than one that has been used there.
 // A policy change, which may not have arrived, may permit that work only for the sake of this grant.
+// So it checks the leftovers of those lesser grants as if they were this one's.
 func (p *planner) standbyChains(g authority.Grant) []oplog.Author {
 	l := p.l
 	if p.usedOn == nil {
@@ -127,10 +128,22 @@ func (p *planner) standbyChains(g authority.Grant) []oplog.Author {
 	if known {
 		return chains
 	}
-	givesLess := func(used authority.Grant) bool { return !includes(l.catalog(), []authority.Grant{used}, g) }
+	givesAsMuch := func(used authority.Grant) bool { return includes(l.catalog(), []authority.Grant{used}, g) }
 	for _, chain := range l.chainsOfKey(p.target) {
-		if g.WorksIn(l.log.PartitionOf(chain)) && slices.ContainsFunc(p.usedOn[chain], givesLess) {
-			chains = append(chains, chain)
+		partition := l.log.PartitionOf(chain)
+		if !g.WorksIn(partition) {
+			continue
+		}
+		lesser := slices.DeleteFunc(slices.Clone(p.usedOn[chain]), givesAsMuch)
+		if len(lesser) == 0 {
+			continue
+		}
+		chains = append(chains, chain)
+		p.keptOn(chain) // It finds the leftovers.
+		for _, used := range lesser {
+			if l.authority.Proof(used.ID, partition) == 0 {
+				p.checkLeftovers(used, partition)
+			}
 		}
 	}
 	p.standbyOn[g.Terms] = chains
@@ -179,15 +192,22 @@ type grantUse struct {
 func (p *planner) inHistory(chain oplog.Author) []Pos {
 	l, partition := p.l, p.l.log.PartitionOf(chain)
 	neverReturns := l.now.barredForGood()
+	anyReach := func(authority.Reach, authority.Op) bool { return true }
 	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
 		if !l.now.Leftover.Has(at) {
 			return false
 		}
-		if !neverReturns.Has(at) {
-			for _, g := range l.source.Op(at).Uses {
-				use := grantUse{g, partition}
-				p.leftOut[use] = max(p.leftOut[use], at)
+		if neverReturns.Has(at) || l.now.barred.Has(at) && len(l.objectorsTo(at, anyReach)) > 0 {
+			// No withdrawal brings it back. But a standby grant may be on its way.
+			if !l.now.verdicts.Cancelled.Has(at) {
+				p.warn("key %s has work here that a policy change has cancelled, and this keeps it cancelled even if a promotion "+
+					"that has yet to arrive allows it; to keep it, give the present time as since (--since 0s)", p.target.Short())
 			}
+			return true
+		}
+		for _, g := range l.source.Op(at).Uses {
+			use := grantUse{g, partition}
+			p.leftOut[use] = max(p.leftOut[use], at)
 		}
 		return true
 	})

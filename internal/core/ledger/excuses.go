@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -32,15 +33,52 @@ type excuses struct {
 type barredChain struct {
 	barred   []Pos // ascending
 	isOpen   bool
-	standbys []standby
-	makers   []Pos // of the standbys
+	standbys map[schema.Need][]standby // by the need that they meet, which for a scope of * is listed under that alone
+	makers   []Pos                     // of the standbys
+	grounds  grounds
 }
 
-// A standby is all that matters of a grant which a write has not used.
+// A standby is all that matters of a grant which a write has not used, as it meets one need.
 type standby struct {
-	schema.Held
+	need  schema.Need
 	past  versionSet // of the operation that made it
 	reach authority.Reach
+}
+
+// grounds is what the verdicts on a chain's barred writes rest on. A thief can make thousands of
+// grants, one at a time, and the writes are read again only for one that bears on these.
+type grounds struct {
+	relied map[standby]bool     // the standbys that have met a need
+	wanted map[schema.Need]bool // for each write that stays barred, the unmet needs of the row that was refused
+}
+
+// clone returns a copy that may be added to.
+func (g grounds) clone() grounds {
+	c := grounds{map[standby]bool{}, map[schema.Need]bool{}}
+	maps.Copy(c.relied, g.relied)
+	maps.Copy(c.wanted, g.wanted)
+	return c
+}
+
+// hasShifted reports whether a verdict may differ from what it was under the chain's earlier standbys.
+func (c *barredChain) hasShifted(earlier map[schema.Need][]standby) bool {
+	present := map[standby]bool{}
+	for g := range c.grounds.relied {
+		if !present[g] {
+			for _, fellow := range c.standbys[g.need] {
+				present[fellow] = true
+			}
+		}
+		if !present[g] {
+			return true
+		}
+	}
+	for need := range c.grounds.wanted {
+		if !slices.Equal(c.standbys[need], earlier[need]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *bars) activations() (count int) {
@@ -87,21 +125,27 @@ func (x excuses) revised(j *policyJudge, state *authority.State, grantsChanged b
 		if len(due) == 0 && !grantsChanged && !barsChanged {
 			continue
 		}
-		c := j.withStandbys(before.barred, chain, state)
-		chains[chain] = c
-		if c.isOpen != before.isOpen || c.isOpen && (barsChanged || !slices.Equal(c.standbys, before.standbys)) {
-			due = c.barred
+		c := before
+		if _, isKnown := x.chains[chain]; !isKnown || grantsChanged || barsChanged {
+			c = j.withStandbys(before.barred, chain, state)
+			c.grounds = before.grounds
+			// Writes are not read while there is no standby, so they have no grounds then.
+			isFirst := len(before.standbys) == 0 && len(c.standbys) > 0
+			if c.isOpen != before.isOpen || c.isOpen && (barsChanged || isFirst || c.hasShifted(before.standbys)) {
+				due, c.grounds = c.barred, grounds{}
+			}
 		}
 		for _, p := range due {
 			left.Put(p, true)
 			open.Put(p, c.isOpen)
 		}
-		if len(c.standbys) == 0 {
-			continue
+		if len(c.standbys) > 0 && len(due) > 0 {
+			c.grounds = c.grounds.clone()
+			for w := range j.writes(slices.Values(due)) {
+				left.Put(w.pos, len(j.objectors(w, c, state.Reaches)) > 0)
+			}
 		}
-		for w := range j.writes(slices.Values(due)) {
-			left.Put(w.pos, !j.isExcused(w, c.standbys, state))
-		}
+		chains[chain] = c
 	}
 	return excuses{j.all, activations, chains, left.Set(), open.Set()}
 }
@@ -128,45 +172,98 @@ func (j *policyJudge) withStandbys(barred []Pos, chain oplog.Author, state *auth
 	if !c.isOpen {
 		return c
 	}
+	c.standbys = map[schema.Need][]standby{}
 	listed := map[standby]bool{}
 	for _, g := range grants {
-		next := standby{g.Held, s.versions(s.log.Entry(g.ID.Pos()).Mark), state.Reach(g.ID, authority.Chain(chain))}
-		if !listed[next] && !s.schemas.hasAll(next.past) {
-			listed[next] = true
-			c.standbys, c.makers = append(c.standbys, next), append(c.makers, g.ID.Pos())
+		past := s.versions(s.log.Entry(g.ID.Pos()).Mark)
+		if s.schemas.hasAll(past) {
+			continue
+		}
+		reach := state.Reach(g.ID, authority.Chain(chain))
+		inScope, inAny := schema.Need{Role: g.Role, Scope: g.Scope}, schema.Need{Role: g.Role, InAnyScope: true}
+		for _, next := range []standby{{inScope, past, reach}, {inAny, past, reach}} {
+			if !listed[next] {
+				listed[next] = true
+				c.standbys[next.need], c.makers = append(c.standbys[next.need], next), append(c.makers, g.ID.Pos())
+			}
 		}
 	}
 	return c
 }
 
-// isExcused reports whether the changes that are concurrent with a write permit it, each alone and all together, given some standby grants.
-func (j *policyJudge) isExcused(w write, standbys []standby, state *authority.State) bool {
+// A reachTest reports whether a standby with some reach would leave an operation live.
+type reachTest func(authority.Reach, authority.Op) bool
+
+// objectorsTo is objectors, for a write that is barred now. It changes nothing.
+func (l *Ledger) objectorsTo(p Pos, reaches reachTest) []*schemaOp {
+	j := policyJudge{source: &l.source, bars: l.now.bars}
+	chain := l.now.excuses.chains[l.log.Entry(p).Author]
+	chain.grounds = grounds{}.clone()
+	for w := range j.writes(slices.Values([]Pos{p})) {
+		return j.objectors(w, chain, reaches)
+	}
+	return nil
+}
+
+// objectors is the first change, concurrent with a write, that does not permit it even with its chain's standbys.
+// Failing that, it is all of those changes if they forbid it together, and otherwise nil. It adds to the chain's grounds.
+func (j *policyJudge) objectors(w write, c barredChain, reaches reachTest) []*schemaOp {
 	s := j.source
-	o, used := s.Op(w.pos), slices.Clip(w.held)
-	standbys = slices.DeleteFunc(slices.Clone(standbys), func(g standby) bool {
-		return slices.Contains(used, g.Held) || !state.Reaches(g.reach, o)
-	})
-	isPermitted := func(permits permission, changes ...*schemaOp) bool {
-		w.held = used
-		for _, g := range standbys {
-			if slices.ContainsFunc(changes, func(c *schemaOp) bool { return !g.past.has(c.number) }) {
-				w.held = append(w.held, g.Held)
-			}
-		}
-		return w.isPermitted(permits)
-	}
-	if len(standbys) == 0 {
-		return false
-	}
+	o := s.Op(w.pos)
 	changes, together := j.concurrent(w.pos, w.partition, w.past), w.past
-	for _, c := range changes {
-		if !isPermitted(c.version.Permits, c) {
-			return false
+	for i, change := range changes {
+		if !c.excuses(w, o, change.version.PermitsGiven, changes[i:i+1], reaches) {
+			return changes[i : i+1]
 		}
-		together = together.union(c.past)
+		together = together.union(change.past)
 	}
 	mayDiffer := len(changes) > 1 && s.schemas.concurrentPolicies
-	return !mayDiffer || isPermitted(s.schemas.under(together).Permits, changes...)
+	if mayDiffer && !c.excuses(w, o, s.schemas.under(together).PermitsGiven, changes, reaches) {
+		return changes
+	}
+	return nil
+}
+
+// A permissionGiven is the PermitsGiven of a version or of a catalog.
+type permissionGiven func(*schema.Catalog, *op.Change, op.Key, []schema.Held, func(schema.Need) bool) bool
+
+// excuses reports whether a write is permitted, given the standbys against some changes. It adds to the grounds.
+func (c *barredChain) excuses(w write, o authority.Op, permits permissionGiven, changes []*schemaOp, reaches reachTest) bool {
+	counts := func(g standby) bool {
+		isUnseen := func(change *schemaOp) bool { return !g.past.has(change.number) }
+		return slices.ContainsFunc(changes, isUnseen) && reaches(g.reach, o)
+	}
+	var unmet []schema.Need
+	answers := map[schema.Need]bool{}
+	isListed := func(need schema.Need) bool {
+		isMet, known := answers[need]
+		if candidates := c.standbys[need]; !known && len(candidates) > 0 {
+			at := slices.IndexFunc(candidates, counts)
+			isMet = at >= 0
+			answers[need] = isMet
+			if isMet {
+				c.grounds.relied[candidates[at]] = true
+			}
+		}
+		if !isMet {
+			unmet = append(unmet, need)
+		}
+		return isMet
+	}
+	meets := func(need schema.Need) bool {
+		return isListed(need) || !need.InAnyScope && isListed(schema.Need{Role: need.Role, Scope: schema.EveryScope})
+	}
+	for i := range w.rows {
+		unmet = unmet[:0]
+		if !permits(w.catalog, &w.rows[i], w.author, w.held, meets) {
+			for _, need := range unmet {
+				need.Scope = strings.Clone(need.Scope) // It may be part of the whole operation's bytes.
+				c.grounds.wanted[need] = true
+			}
+			return false
+		}
+	}
+	return true
 }
 
 // barredForGood is the barred writes that no withdrawal is expected to bring back.

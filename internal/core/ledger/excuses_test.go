@@ -1,11 +1,14 @@
 package ledger_test
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
@@ -141,4 +144,114 @@ func TestAPromotedDeviceWritesRowsUnderItsOlderGrant(t *testing.T) {
 	enrolment := g.last()
 	g.enrol(g.founder, "member", "coordinator", "a")
 	wantUses(t, g.replica(t).Do(member.Signer, report("a", "1", 1)), enrolment)
+}
+
+// To read a row takes memory, so the test goes by that.
+func TestAGrantThatBearsOnNoBarredWriteHasNoneReadAgain(t *testing.T) {
+	const writes, rowsEach = 20, 1000
+	g := newGroup()
+	thief := g.enrol(g.founder, "thief", "lead", "*")
+	var barred []op.Verified
+	for i := range writes {
+		var rows op.Rows
+		for j := range rowsEach {
+			rows = append(rows, report("a", fmt.Sprintf("%03d-%04d", i, j), 1)...)
+		}
+		barred = append(barred, g.add(g.volunteer.Next(rows)))
+	}
+	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
+	g.add(thief.Next(grant("volunteer", "observer", "a")))
+	r := g.replica(t)
+	plant := func(role, scope string) {
+		t.Helper()
+		planted := thief.Next(grant("volunteer", role, scope))
+		if bytes := allocatedBy(func() { r.Add(planted) }); bytes > 32*writes*rowsEach {
+			t.Errorf("a grant of %s in %q took %d bytes", role, scope, bytes)
+		}
+	}
+	plant("coordinator", "b")
+	plant("observer", "*")
+	wantCancelled(t, r, barred...)
+
+	promotion := thief.Next(grant("volunteer", "coordinator", "a"))
+	r.Add(promotion)
+	plant("coordinator", "c")
+	plant("coordinator", "a")
+	wantCancelled(t, r)
+}
+
+func TestAWriteIsJudgedAgainForEachStandbyThatItNeeds(t *testing.T) {
+	g := newGroup()
+	promoter := g.enrol(g.founder, "promoter", "lead", "*")
+	member := g.enrol(g.founder, "member", "volunteer", "*")
+	write := g.add(member.Next(slices.Concat(report("a", "1", 1), report("b", "1", 1))))
+	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
+	r := g.replica(t)
+	promote := func(scope string) op.Verified {
+		promotion := promoter.Next(grant("member", "coordinator", scope))
+		r.Add(promotion)
+		return promotion
+	}
+	demote := func(promotion op.Verified) {
+		r.Add(promoter.Next(op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(promotion, 0)}}))
+	}
+	promote("a")
+	wantCancelled(t, r, write)
+	inB := promote("b")
+	wantCancelled(t, r)
+	everywhere := promote("*")
+	demote(inB)
+	wantCancelled(t, r)
+	demote(everywhere)
+	wantCancelled(t, r, write)
+	promote("*")
+	wantCancelled(t, r)
+}
+
+func TestTheDefaultCutIsRefusedForABarredWriteOnlyIfAWithdrawalCouldBringItBack(t *testing.T) {
+	g := newGroup()
+	g.enrol(g.founder, "volunteer", "volunteer", "b")
+	g.add(g.volunteer.Next(report("a", "1", 1)))
+	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
+	plan, err := g.replica(t).PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	if err != nil || plan.Warning == "" {
+		t.Errorf("with two scopes, the plan gives %v, and warns %q", err, plan.Warning)
+	}
+
+	p := newPromotion()
+	p.demote()
+	_, err = p.replica(t).PlanRevocation(p.founder.Key(), p.volunteer.Key(), ledger.Keep{})
+	wantErr(t, err, schema.ErrConstraint)
+}
+
+// The lead can end the promotion, but not the grant that the write uses.
+func TestTheDefaultCutOfAStandbyGrantIsRefusedIfItLeavesOutALeftover(t *testing.T) {
+	g := newGroup()
+	member := g.enrol(g.founder, "member", "volunteer", "*")
+	g.add(g.lead.Next(grant("member", "coordinator", "a")))
+	write := g.add(member.Next(report("a", "1", 1)))
+	r := g.replica(t)
+	r.Add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
+	first := g.founder.Revoke(member)
+	r.Add(first)
+	wantCancelled(t, r, write)
+	_, err := r.PlanRevocation(g.lead.Key(), member.Key(), ledger.Keep{})
+	wantErr(t, err, schema.ErrConstraint)
+
+	revoke(t, r, g.lead.Signer, member.Key(), ledger.Keep{SinceMs: new(int64(math.MaxInt64))})
+	r.Add(g.founder.Next(withdraw(first)))
+	wantCancelled(t, r)
+}
+
+func TestAnExplanationBlamesNoChangeThatAStandbyGrantSatisfies(t *testing.T) {
+	p := newPromotion()
+	var text string
+	for _, policy := range p.replica(t).Catalog().Table("shelters").Policies {
+		text += "DROP POLICY " + policy.Name + " ON shelters;"
+	}
+	later := p.add(p.founder.Next(op.Schema{Text: text}))
+	r := p.replica(t)
+	if e := r.Explain(r.Pos(p.write)); e.Live || e.By != later.Op().ID {
+		t.Errorf("the explanation is %q", e.Reason)
+	}
 }

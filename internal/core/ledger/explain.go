@@ -73,14 +73,14 @@ func (l *Ledger) withdrawalOf(p Pos) *act {
 }
 
 func (l *Ledger) describeBar(p Pos) (by op.ID, reason string) {
-	j := policyJudge{source: &l.source, bars: l.now.bars}
+	objectors := l.objectorsTo(p, l.authority.Reaches)
 	var ids []string
-	for _, change := range j.concurrent(p, l.source.partitionAt(p), l.source.versions(l.log.Entry(p).Mark)) {
+	for _, change := range objectors {
 		by = change.version.Op
-		if j.by[change.number].barred.Has(p) {
-			return by, fmt.Sprintf("it was written concurrently with schema change %s, whose policies do not allow it", by)
-		}
 		ids = append(ids, by.String())
+	}
+	if len(objectors) == 1 {
+		return by, fmt.Sprintf("it was written concurrently with schema change %s, whose policies do not allow it", by)
 	}
 	return by, fmt.Sprintf("it was written concurrently with schema changes %s, whose policies together do not allow it", strings.Join(ids, " and "))
 }

@@ -111,13 +111,23 @@ func (p *planner) plan() error {
 	if len(theirs) == 0 && !l.isFounder(p.target) {
 		return fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, p.target.Short())
 	}
-	theirs = slices.DeleteFunc(theirs, p.isOutOfReach)
+	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.firstAble(p.mine, g) < 0 })
 	if len(theirs) == 0 {
 		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, p.target.Short())
 	}
+	var unwritable []string // the groups in which the device knows of grants to end, and cannot write
+	for _, g := range theirs {
+		if p.isOutOfReach(g) {
+			unwritable = append(unwritable, g.Partition)
+		}
+	}
+	theirs = slices.DeleteFunc(theirs, p.isOutOfReach)
+	if len(theirs) == 0 {
+		return l.checkFollowed(unwritable[0])
+	}
 	p.end(theirs)
-	p.checkUnseenGrants()
+	p.checkUnseenGrants(unwritable)
 	if !p.isAffordable() {
 		p.endOnlyLive(theirs)
 	}
@@ -125,8 +135,8 @@ func (p *planner) plan() error {
 }
 
 // checkUnseenGrants refuses the plan if the revoker could end grants in groups that it does not keep up with,
-// and so cannot know of. If the revoker has accepted that, it only warns.
-func (p *planner) checkUnseenGrants() {
+// and so cannot know of, or knows of and cannot end. If the revoker has accepted that, it only warns.
+func (p *planner) checkUnseenGrants(unwritable []string) {
 	c := p.l.catalog()
 	unseen := slices.DeleteFunc(p.l.groupsLeftOut(), func(group string) bool {
 		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
@@ -134,11 +144,16 @@ func (p *planner) checkUnseenGrants() {
 			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
 		})
 	})
+	unseen = slices.Compact(slices.Sorted(slices.Values(append(unseen, unwritable...))))
 	if len(unseen) == 0 {
 		return
 	}
+	example := unseen[0]
+	if len(unwritable) > 0 {
+		example = unwritable[0]
+	}
 	reason := fmt.Sprintf("this device has left out %d of the groups that it manages, such as %q, and cannot end a grant that key %s may have there",
-		len(unseen), unseen[0], p.target.Short())
+		len(unseen), example, p.target.Short())
 	if p.keep.Partial {
 		p.warn("%s; revoke it also from a device that follows them", reason)
 	} else if p.refusal == nil {
@@ -202,7 +217,10 @@ func (p *planner) leftIn(g authority.Grant, partition string) uint64 {
 	return left
 }
 
-func (p *planner) isOutOfReach(g authority.Grant) bool { return p.l.firstAble(p.mine, g) < 0 }
+// isOutOfReach reports whether the revoker is not above a grant, or cannot write where it was made.
+func (p *planner) isOutOfReach(g authority.Grant) bool {
+	return p.l.firstAble(p.mine, g) < 0 || p.l.checkFollowed(g.Partition) != nil
+}
 
 // grantsEverMade is a key's grants, but for those of some operations. The live ones come first, so that
 // the first revocation of a plan ends some that are in force, and those that are revoked already come

@@ -602,6 +602,31 @@ func TestARevokerWhoCannotSeeSomeGrantsMustAcceptAPartialRevocation(t *testing.T
 	}
 }
 
+// The revoker still holds the south, from before it was narrowed.
+func TestAPartialRevocationPassesOverTheGrantsInGroupsThatAreLeftOut(t *testing.T) {
+	g := newPartitioned()
+	southerner := g.enrol(g.founder, "southerner", "coordinator", "south")
+	revoker := g.enrol(g.founder, "revoker", "lead", "*")
+	g.enrol(in("south", southerner), "volunteer", "volunteer", "south")
+	r := g.replica(t)
+	_, northern := in("north", g.lead).Enrol(signer("volunteer"), "volunteer", "north")
+	r.SetFollower(revoker.Key(), []string{"north"})
+	target, partial := signer("volunteer").Key(), ledger.Keep{None: true, Partial: true}
+	_, err := r.PlanRevocation(revoker.Key(), target, partial)
+	wantErr(t, err, schema.ErrForbidden)
+
+	r.Add(northern)
+	_, err = r.PlanRevocation(revoker.Key(), target, ledger.Keep{None: true})
+	wantErr(t, err, schema.ErrForbidden)
+	if plan := must(r.PlanRevocation(revoker.Key(), target, partial)); !strings.Contains(plan.Warning, `"south"`) {
+		t.Errorf("the plan warns %q", plan.Warning)
+	}
+	revoke(t, r, revoker.Signer, target, partial)
+	if groups := r.Access(target).Groups; !slices.Equal(groups, []string{"south"}) {
+		t.Errorf("the key may read %q", groups)
+	}
+}
+
 func TestAHeldGroupIsTakenOnlyByADeviceThatWasGrantedIt(t *testing.T) {
 	g := newPartitioned()
 	stranger := g.enrol(g.founder, "stranger", "coordinator", "south")

@@ -31,8 +31,28 @@ func (v *Version) Permits(own *Catalog, ch *op.Change, author op.Key, held []Hel
 // Dropping a table or a column cancels nothing, so the change is judged as if
 // nothing had been dropped.
 func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	return c.PermitsGiven(own, ch, author, held, nil)
+}
+
+// A Need is a grant that a policy asks for: one of just that role, in a scope that covers this one, or in any.
+type Need struct {
+	Role       RoleID
+	Scope      string
+	InAnyScope bool
+}
+
+// PermitsGiven is Permits for an author who may have further grants, too many to list. Meets reports whether one of those meets a need.
+func (c *Catalog) PermitsGiven(own *Catalog, ch *op.Change, author op.Key, held []Held, meets func(Need) bool) bool {
 	to, moved, err := c.restate(own, ch)
-	return err == nil && (to == nil || to.allows(moved, author, held))
+	if err != nil || to == nil {
+		return err == nil
+	}
+	return to.allowsGiven(moved, author, held, meets)
+}
+
+// PermitsGiven is to Permits as the catalog's is.
+func (v *Version) PermitsGiven(own *Catalog, ch *op.Change, author op.Key, held []Held, meets func(Need) bool) bool {
+	return v.with(own).PermitsGiven(own, ch, author, held, meets)
 }
 
 // TakesAway reports whether v replaces or drops a policy of its own past, on the table of a change that is valid under own,

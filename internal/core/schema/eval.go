@@ -57,6 +57,7 @@ type evaluator struct {
 	row    []op.Value // by column, if there is no change
 	author op.Key
 	held   []Held
+	meets  func(Need) bool // if not nil, it is asked for what the held grants lack
 	places []place
 
 	// unknown says that the value just computed rests on a column that the
@@ -218,6 +219,18 @@ func (e *evaluator) hasRole(n *node) bool {
 	}
 	for i := range e.held {
 		if h := &e.held[i]; (len(n.args) == 0 || covers(h.Scope, scope)) && slices.Contains(n.roles, h.Role) {
+			return true
+		}
+	}
+	if e.meets == nil {
+		return false
+	}
+	need := Need{Scope: scope}
+	if len(n.args) == 0 {
+		need = Need{InAnyScope: true}
+	}
+	for _, need.Role = range n.roles {
+		if e.meets(need) {
 			return true
 		}
 	}

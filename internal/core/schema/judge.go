@@ -214,13 +214,17 @@ func (c *Catalog) Allows(ch *op.Change, author op.Key, held []Held) error {
 }
 
 func (t *Table) allows(ch *op.Change, author op.Key, held []Held) bool {
+	return t.allowsGiven(ch, author, held, nil)
+}
+
+func (t *Table) allowsGiven(ch *op.Change, author op.Key, held []Held, meets func(Need) bool) bool {
 	if t.forbiddenSince(ch) != 0 {
 		return false
 	}
-	if t.Number == NamesNumber && t.catalog.mayName(ch, held) {
+	if t.Number == NamesNumber && t.catalog.mayName(ch, held, meets) {
 		return true
 	}
-	return isFounder(held) || t.allowing(&evaluator{change: ch, author: author, held: held}) != nil
+	return isFounder(held) || t.allowing(&evaluator{change: ch, author: author, held: held, meets: meets}) != nil
 }
 
 func isFounder(held []Held) bool {

@@ -101,8 +101,13 @@ func (c *Catalog) misfitName(ch *op.Change) string {
 	return ""
 }
 
-// mayName reports whether one of the held grants could have made the grant that is named.
-func (c *Catalog) mayName(ch *op.Change, held []Held) bool {
+// mayName reports whether one of the held grants, or one that meets knows of, could have made the grant that is named.
+func (c *Catalog) mayName(ch *op.Change, held []Held, meets func(Need) bool) bool {
 	grant := namedGrant(ch.Key)
-	return slices.ContainsFunc(held, func(h Held) bool { return c.Outranks(h.Role, grant.Role) && covers(h.Scope, grant.Scope) })
+	if slices.ContainsFunc(held, func(h Held) bool { return c.Outranks(h.Role, grant.Role) && covers(h.Scope, grant.Scope) }) {
+		return true
+	}
+	return meets != nil && slices.ContainsFunc(c.Roles, func(r *Role) bool {
+		return c.Outranks(r.ID, grant.Role) && meets(Need{Role: r.ID, Scope: grant.Scope})
+	})
 }

@@ -1,0 +1,17 @@
+# barred-write-blocks-leaving: the default cut is refused for a key with two scopes and a barred write
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
+
+**How it showed.** A member of two scopes had one offline write barred. `revoke --keep-all` was refused, and spoke of an earlier revocation that did not exist.
+
+**Cause.** The fix of promoted-writer-barred caused it. A barred write of a key with several roles or scopes counted as a leftover that a withdrawal may bring back.
+
+**Fix.** It counts so only if the key's standby grants would permit it, were none of them revoked.
+
+**Test.** `TestTheDefaultCutIsRefusedForABarredWriteOnlyIfAWithdrawalCouldBringItBack` in internal/core/ledger/excuses_test.go fails without the fix.
+
+**Cost.** To plan a default cut reads the key's barred leftovers, if it has several roles or scopes.
+
+**Attempts to break it.** None yet.
