@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/model"
@@ -147,6 +148,20 @@ func (j *judge) judgeFaults() {
 	}
 }
 
+// waitsBehindPartition reports whether a read was put off by a replica that had answered none since its start, during a partition.
+// A restored replica has to wait for its peers, whether or not its disk is full.
+func (j *judge) waitsBehindPartition(replica int, read *record.Event) bool {
+	if read.Stale || !strings.Contains(read.Name, "is a copy or has been restored") || !isCatchingUp(j.records[replica], read.Begin) {
+		return false
+	}
+	for _, f := range j.all(record.Fault) {
+		if strings.HasSuffix(f.Name, "partition") && f.Begin < read.End && read.Begin < f.End {
+			return true
+		}
+	}
+	return false
+}
+
 func (j *judge) judgeFullDisk(replica int, fault *record.Event) {
 	for _, e := range j.records[replica] {
 		if e.Begin < fault.Begin || e.End > fault.End || e.After != "" {
@@ -154,7 +169,7 @@ func (j *judge) judgeFullDisk(replica int, fault *record.Event) {
 		}
 		switch e.Kind {
 		case record.Read:
-			j.hold(record.FullDisk, answered(&e), replica, e.End, "with the disk full, a read got %d: %s", e.Status, e.Name)
+			j.hold(record.FullDisk, answered(&e) || j.waitsBehindPartition(replica, &e), replica, e.End, "with the disk full, a read got %d: %s", e.Status, e.Name)
 		case record.Write:
 			j.hold(record.FullDisk, e.Status != http.StatusInternalServerError, replica, e.End, "with the disk full, a write got %s", e.Detail)
 			if e.Status == http.StatusInsufficientStorage {
