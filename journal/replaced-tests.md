@@ -799,3 +799,25 @@ A reviewer who made none of these changes read their diffs, and ran the ledger's
 | a tester's recorder, which is not in this project | It withdraws its own revocations before it waits for the last retries | Right: a copied folder waits for its peers however long that takes, and a revocation cuts it off. The 40 s are the same. **Narrower:** a retry at a device that stays revoked need no longer be answered before the withdrawal |
 | internal/store/sandbox/respelt_random_test.go | The oracle skips a text that reads the view `n`, if the other side has dropped the author's `n` | The old oracle was right for the old rule, which schema.md has changed on purpose. **Weaker:** it does not demand the edited view's answer instead, so any answer passes there. Only `TestANewTextReadsAViewThatIsEditedConcurrently` holds that |
 | check/agent, check/replica | A folder that began empty, and has answered no synced read, may refuse an export. Its copy then counts as complete | Right: operating.md promises that refusal. As strict about what the folder holds, which is still judged in full. Any other refusal still fails, and so does this one after a synced read |
+
+## The outside check, file by file, since 7a117e8
+
+The author of this section has not read the engine, and held the changes that its fixers made in `check/` to the documents. **None has made the check less strict.**
+
+| file | change | verdict |
+| --- | --- | --- |
+| wire/op.go, wire/decode.go | Receipts, sources, and the export's version | They agree with the protocol, and the decoder still refuses what does not encode back to itself |
+| liar/message.go | The wire's version, and the layouts of `Confirm`, `Notice` and `Standing` | They agree with the protocol. Eavesdroppers still search every byte of them. None sends `Confirm`, as before |
+| model/rows.go | An opening adds nothing if an earlier one had its source | It agrees with the protocol, and changes nothing for a write with no source |
+| model/standby.go, and the rest of model/ | A barred write is judged by its author's standby grants too | It agrees with the protocol. A key with one grant is judged as before, and every verdict must still match exactly. The model is the work of the rule's author, so the new story, which asks no model, is the independent test |
+| liar/promotions.go, story/schema.go | Two attacks and a story on promotions | Stricter. The attacks during the faults are now drawn from a longer list, so an old seed no longer makes the same ones |
+| story/story.go | Two stories are no longer expected to fail | Stricter. Their assertions are unchanged, and both held |
+
+Two new things have no test in the check: no attack forges a receipt or a source, and `once` does not judge a retry across a restore.
+The first was tried once, at f86ea19 with the seed 11012. A receipt or a source of zeros, a receipt of 2^32 and an update with a source were refused, and thieves' made-up receipts and sources merged as the model says.
+
+The author changed two rules. One is that of a half-filled folder's export, which another has checked above. The other still wants another's check:
+
+| change | why | why it is as strict |
+| --- | --- | --- |
+| `full-disk` excuses a read that a restored replica puts off | With the seed 11026, the check filled the disk of a replica that its own partition had kept from its peers. Such a replica must not answer (P16) | The read must be refused as a copy's, and not be `stale`. The replica must have answered none since its start, and a partition must be in force. Any other failed read still counts |
