@@ -797,7 +797,7 @@ A reviewer who made none of these changes read their diffs, and ran the ledger's
 | starts_random_test.go, internal/sync/wire/wire_test.go, check/liar/message.go | Each seed has a wider twin, and `Standing` has two more scopes | As strict. The old seeds make the same draws, and the widened conditions are the same for their kinds of disk |
 | overwritten_test.go | The later of two equal moves must be told | The old case was not wrong: the needless line is a recorded cost of [a fix](bugs/equal-moves-drop-additions-untold.md). As strict, since it demands one exact answer, and the earlier writer must still not be told |
 | a tester's recorder, which is not in this project | It withdraws its own revocations before it waits for the last retries | Right: a copied folder waits for its peers however long that takes, and a revocation cuts it off. The 40 s are the same. **Narrower:** a retry at a device that stays revoked need no longer be answered before the withdrawal |
-| internal/store/sandbox/respelt_random_test.go | The oracle skips a text that reads the view `n`, if the other side has dropped the author's `n` | The old oracle was right for the old rule, which schema.md has changed on purpose. **Weaker:** it does not demand the edited view's answer instead, so any answer passes there. Only `TestANewTextReadsAViewThatIsEditedConcurrently` holds that |
+| internal/store/sandbox/respelt_random_test.go | The oracle skips a text that reads the view `n`, if the other side has dropped the author's `n` | The old oracle was right for the old rule, which schema.md has changed on purpose. **Weaker:** it does not demand the edited view's answer instead, so any answer passes there. It has since been made to demand the edited view's answer, and 1,500 seeds pass. Nobody else has read that line |
 | check/agent, check/replica | A folder that began empty, and has answered no synced read, may refuse an export. Its copy then counts as complete | Right: operating.md promises that refusal. As strict about what the folder holds, which is still judged in full. Any other refusal still fails, and so does this one after a synced read |
 
 ## The outside check, file by file, since 7a117e8

@@ -195,6 +195,19 @@ func (h *schemaHistory) answersOf(c *schema.Catalog) map[string]string {
 	return h.answers(db, c)
 }
 
+// answerOfN is for an n that has been edited, and so has one column.
+func (h *schemaHistory) answerOfN(c *schema.Catalog) (answer string) {
+	db := h.open(c)
+	defer db.Close()
+	stmt, _, err := db.Prepare("SELECT * FROM n")
+	h.check(err)
+	for stmt.Step() {
+		answer += " " + stmt.ColumnText(0)
+	}
+	h.check(stmt.Close())
+	return answer
+}
+
 func textOf(c *schema.Catalog, name string) string {
 	if v := c.View(name); v != nil {
 		return v.Rest
@@ -281,6 +294,9 @@ func (h *schemaHistory) merge(a, b *schema.Catalog) *schema.Catalog {
 		}
 		isAuthorsN := func(v *schema.View) bool { return author.View("n") != nil && v.ID == author.View("n").ID }
 		if strings.HasSuffix(text, "FROM n") && !slices.ContainsFunc(merged.Views, isAuthorsN) {
+			if edited := h.answerOfN(merged); got[name] != edited {
+				h.Fatalf("%s does not give what n does, which is %q", name, edited)
+			}
 			continue
 		}
 		// Each side may have changed a shared text's meaning in a way that shows only beside the other's change.
