@@ -334,6 +334,9 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, prevails bool, 
 		if followsSigned && len(lifts) <= mostLifts {
 			isBehind = isBehind.or(r.allCancelled(lifts))
 		}
+		if r.isSpent() { // Alternatives multiply, so only what holds now is kept.
+			rivalsAreBehind, isBehind = rivalsAreBehind.essence(), isBehind.essence()
+		}
 		r.work += len(isBehind) * rivalsAreBehind.terms()
 		rivalsAreBehind = rivalsAreBehind.and(isBehind)
 	}
