@@ -541,3 +541,133 @@ func TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome(t *testing.T) {
 	wantAnswer(t, phone)
 	wantRows(t, `[["north" 201]]`, tasksOf(t, phone))
 }
+
+// A first import is cut short, and the rest comes in a file that leaves out what the device holds.
+func TestTheRestOfAFirstImportFinishesIt(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north")
+	c.addNorthernBulk()
+	file := exportOf(t, c.hub)
+	wantCutShort(t, c.importInto(dir, file[:len(file)/2]))
+	phone := c.open(dir, tidewatch.Options{Offline: true})
+	var rest bytes.Buffer
+	must(0, c.hub.Export(t.Context(), &rest, must(phone.Holdings())))
+	must(0, phone.Close())
+	must(0, c.importInto(dir, rest.Bytes()))
+	wantAnswer(t, c.open(dir, tidewatch.Options{Offline: true}))
+}
+
+// A first download is cut off, and a whole export is then carried to the device.
+func TestAWholeFileFinishesAFirstDownload(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north")
+	c.addNorthernBulk()
+	must(0, c.halfFill(dir).Close())
+	must(0, c.importInto(dir, exportOf(t, c.hub)))
+	wantAnswer(t, c.open(dir, tidewatch.Options{Offline: true}))
+}
+
+// A folder with half of the north has settled for the south. Its export then fills another folder of the same device.
+func TestAPartThatIsExportedAndImportedCompletesNoDownload(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir, halfDir := c.newClerk("north", "south"), c.newClerk("north")
+	c.addNorthernBulk()
+	must(0, c.halfFill(dir).Close())
+	must(0, c.halfFill(halfDir).Close())
+	narrowed := c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{"south"}})
+	wantAnswer(t, narrowed)
+	file := exportOf(t, narrowed)
+	must(0, narrowed.Close())
+	must(0, c.hub.Close())
+
+	dir = keyOnly(t, dir)
+	must(0, c.importInto(dir, file))
+	restored := c.open(dir, tidewatch.Options{})
+	phone := c.open(halfDir, tidewatch.Options{Peers: must(restored.Status()).Addrs})
+	wantAllOrNoAnswer(t, phone, 4*limit.CatchUpPatience)
+}
+
+// None of the files comes from a device that has the whole of what the folder has begun.
+func TestAFileThatIsOlderOrIsItselfAPartFinishesNoDownload(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir, otherDir, emptyDir := c.newClerk("north"), c.newClerk("north"), c.newClerk("north")
+	early := c.open(c.newClerk("north"), tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, early)
+	must(0, early.Pause())
+	c.addNorthernBulk()
+	must(0, c.halfFill(dir).Close())
+	must(0, c.halfFill(otherDir).Close())
+	other := c.open(otherDir, tidewatch.Options{Offline: true})
+	restFor := func(dir string, from *tidewatch.DB) []byte {
+		db := c.open(dir, tidewatch.Options{Offline: true})
+		var file bytes.Buffer
+		must(0, errors.Join(from.Export(t.Context(), &file, must(db.Holdings())), db.Close()))
+		return file.Bytes()
+	}
+	var forAnother bytes.Buffer
+	must(0, c.hub.Export(t.Context(), &forAnother, must(c.hub.Holdings())))
+	for _, file := range [][]byte{exportOf(t, early), restFor(dir, early), forAnother.Bytes(), restFor(dir, other)} {
+		must(0, c.importInto(dir, file))
+		c.wantPartRefused(dir)
+	}
+	must(0, c.importInto(emptyDir, restFor(emptyDir, other)))
+	c.wantPartRefused(emptyDir)
+
+	for _, dir := range []string{dir, emptyDir} {
+		must(0, c.importInto(dir, restFor(dir, c.hub)))
+		phone := c.open(dir, tidewatch.Options{Offline: true})
+		wantAnswer(t, phone)
+		wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
+	}
+}
+
+// The founder has left the north. A clerk of the south is given that, and writes there before all of it has been handed over.
+func TestAWriteDuringAHandoverDoesNotKeepItFromCompletingTheDownload(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	newDir := c.newClerk("north")
+	clerk, dir := c.enrol("clerk", "south")
+	must(0, clerk.Close())
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "north")
+	c.addNorthernBulk()
+	must(0, c.hub.Close())
+	c.hub = c.open(c.dir, tidewatch.Options{Follow: []string{"south"}})
+	hub := must(c.hub.Status()).Addrs[0]
+
+	clerk = c.halfFill(dir)
+	wantAnswer(t, clerk)
+	must(clerk.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -1, '')`))
+	must(0, clerk.Close())
+	clerk = c.open(dir, tidewatch.Options{Peers: []string{hub}})
+	wantAnswer(t, clerk)
+	eventually(t, "all of the north has come", func() bool {
+		return must(clerk.Status()).Position > must(c.hub.Status()).Position
+	})
+
+	wantAnswer(t, c.open(newDir, tidewatch.Options{Peers: []string{hub, must(clerk.Status()).Addrs[0]}}))
+}
+
+// A clerk has half of the north from one leaver, and writes there. Another, who left after the first row, hands that over.
+func TestAWriteDoesNotHideThatAHandoverLacksWhatHadCome(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	newDir, earlyDir := c.newClerk("north"), c.newClerk("north", "south")
+	clerk, dir := c.enrol("clerk", "south")
+	must(0, clerk.Close())
+	c.grant(must(tidewatch.DeviceKey(dir)), "clerk", "north")
+	must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -2, '')`))
+	early := c.open(earlyDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, early)
+	must(0, early.Close())
+	c.addNorthernBulk()
+	must(0, c.hub.Close())
+	narrowed := tidewatch.Options{Follow: []string{"south"}}
+	c.hub = c.open(c.dir, narrowed)
+	clerk = c.halfFill(dir)
+	wantAnswer(t, clerk)
+	must(clerk.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -1, '')`))
+	must(0, errors.Join(clerk.Close(), c.hub.Close()))
+
+	early = c.open(earlyDir, narrowed)
+	clerk = c.open(dir, tidewatch.Options{Peers: must(early.Status()).Addrs})
+	wantAnswer(t, clerk)
+	wantNoAnswer(t, c.open(newDir, tidewatch.Options{Peers: must(clerk.Status()).Addrs}), 3*limit.CatchUpPatience)
+}

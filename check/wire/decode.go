@@ -231,7 +231,7 @@ func Import(file []byte) (ops []*Op, err error) {
 		if r.Failed || crc32.Checksum(payload, castagnoli) != uint32(header>>32) {
 			return nil, fmt.Errorf("the export is damaged after %d operations", len(ops))
 		}
-		if len(payload) == 1 && len(r.Rest) == 0 {
+		if len(payload) > 0 && payload[0] == 0 && len(r.Rest) == 0 { // The end mark's notes are of no use here.
 			return ops, nil
 		}
 		op, err := Decode(payload)

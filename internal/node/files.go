@@ -69,7 +69,8 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if except.IsZero() && errors.Is(n.CatchingUp(), errCopied) {
 		return errNoBackupOfCopy
 	}
-	if except.IsZero() && n.isHalfFilled() {
+	isHalfFilled := n.isHalfFilled()
+	if except.IsZero() && isHalfFilled {
 		return errNoBackupOfPart
 	}
 	credentials, err := except.VerifyCredentials()
@@ -82,7 +83,11 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 				return nil, fmt.Errorf("%w: the device %s may read nothing here: %s", schema.ErrForbidden, except.Key.Short(), access.Reason)
 			}
 		}
-		return n.replica.PlanExport(except)
+		export, err := n.replica.PlanExport(except)
+		if err == nil {
+			n.noteParts(export, isHalfFilled)
+		}
+		return export, err
 	})
 	if err != nil {
 		return err
@@ -100,12 +105,20 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
 		file := newImportedFile()
-		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress), file)
+		start, err := locked(n, n.importStart)
+		if err != nil {
+			return replica.ImportReport{}, err
+		}
+		err = n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress), file)
 		report, _ := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		before := n.peers.restoreState()
 		if err == nil {
+			others := int(n.history.Len()) - report.Imported // the operations that the file has not brought
+			isRest := start.digest != "" && file.notes.RestOf == start.digest && others == start.ops
+			isWhole := file.founds && report.Known >= others
+			file.covers = report.Refused == 0 && (isRest || isWhole)
 			n.noteImported(file)
 		}
 		n.saveIfChanged(before)
@@ -114,19 +127,38 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	})
 }
 
+// An importStart is what a half-filled folder held when an import began. It is zero for any other folder.
+type importStart struct {
+	digest string // of its holdings
+	ops    int
+}
+
+func (n *Node) importStart() (importStart, error) {
+	if !n.peers.filling {
+		return importStart{}, nil
+	}
+	holdings, err := n.replica.Holdings()
+	return importStart{holdings.Digest(), int(n.history.Len())}, err
+}
+
 // An importedFile sums up what an import has read.
 type importedFile struct {
 	founds     bool // it has the genesis
+	covers     bool // its writer had all that the log has, and the log now has all that its writer could give
 	partitions map[string]bool
+	notes      opfile.Notes
 }
 
 func newImportedFile() *importedFile { return &importedFile{partitions: map[string]bool{}} }
+
+func (f *importedFile) has(partition string) bool { return f.partitions[partition] }
 
 // A chunk is a batch of a file, and what ended the file if anything did.
 type chunk struct {
 	replica.Checked
 	db     op.ID // as the file's header says
 	offset int64
+	notes  opfile.Notes // those of the end mark, in the last chunk
 	err    error
 }
 
@@ -150,7 +182,7 @@ func readChunks(r io.Reader, newReader func(io.Reader) *opfile.Reader) (_ <-chan
 				return
 			}
 			c.Checked, c.err = replica.ReadChecked(file, &verifier)
-			c.offset = counted.n
+			c.offset, c.notes = counted.n, file.Notes()
 		}
 	})
 	return chunks, func() {
@@ -202,6 +234,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 		ops += int64(c.Len())
 		meter.Mark(ops, c.offset, size)
 		if errors.Is(c.err, io.EOF) {
+			file.notes = c.notes
 			return nil
 		} else if c.err != nil {
 			return fmt.Errorf("after %d operations: %w", ops, c.err)

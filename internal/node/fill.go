@@ -3,7 +3,9 @@ package node
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -80,6 +82,11 @@ func (d download) after(supplies []supply, followed []string) download {
 	return d.completed(completed)
 }
 
+// begun returns the download with some more groups begun, which are in ascending order.
+func (d download) begun(groups []string) download {
+	return download{d.Whole, slices.DeleteFunc(slices.Clone(wire.Scope{Groups: d.Begun}.Union(wire.Scope{Groups: groups}).Groups), d.Whole.Has)}
+}
+
 // completed returns the download with some more groups whole, which are in ascending order.
 func (d download) completed(groups []string) download {
 	whole := d.Whole.Union(wire.Scope{Groups: groups})
@@ -136,13 +143,32 @@ func (n *Node) recallFill(f fill, dropped []string) {
 	n.reviewFill(nil)
 }
 
-// noteImported takes in a file that has been imported to its end. If it has filled the folder, it is
-// a final source of the groups that it has. Any other is a provisional source of those that are not begun.
+// noteParts has an export say of which partitions the log holds only a part. A folder that is waiting to be filled names the root too.
+func (n *Node) noteParts(e *replica.Export, isHalfFilled bool) {
+	f := n.peers.fill
+	isGiven := func(group string) bool { return n.holds(group) && e.MayRead(group) }
+	e.Notes.FinalParts, e.Notes.ProvisionalParts = only(f.Final.Begun, isGiven), only(f.Provisional.Begun, isGiven)
+	if isHalfFilled {
+		e.Notes.FinalParts = slices.Insert(e.Notes.FinalParts, 0, schema.Root)
+	}
+}
+
+// noteImported takes in a file that has been imported to its end. It begins the groups that it has brought and calls parts.
+// If it has filled the folder, it is a final source of the other groups that it has. Any other is a provisional source of those that are not begun.
 func (n *Node) noteImported(file *importedFile) {
 	w, following := &n.peers, n.following.Load()
 	next := w.fill.fill
-	brought := only(following.groups, func(group string) bool { return file.partitions[group] && n.holds(group) })
-	hasFilled := file.founds && (next.IsImporting || w.wasEmpty && n.config.AcceptOldDisk)
+	finalParts, provisionalParts := n.heldOf(file.notes.FinalParts), n.heldOf(file.notes.ProvisionalParts)
+	next.Final = next.Final.begun(only(finalParts.Groups, file.has))
+	next.Provisional = next.Provisional.begun(only(provisionalParts.Groups, file.has))
+
+	isFirst := file.founds && (next.IsImporting || w.wasEmpty && n.config.AcceptOldDisk)
+	// A narrowed run cannot tell whether the groups that it leaves out are filled.
+	isRest := file.covers && w.filling && len(n.replica.Ledger.Narrowed()) == 0
+	brought := only(following.groups, func(group string) bool {
+		return (file.has(group) || isRest) && n.holds(group) && !finalParts.Has(group) && !provisionalParts.Has(group)
+	})
+	hasFilled := (isFirst || isRest) && !slices.Contains(file.notes.FinalParts, schema.Root)
 	if !hasFilled {
 		next.Provisional = next.Provisional.completed(only(brought, func(group string) bool { return !next.IsImporting && !next.hasBegun(group) }))
 		n.setFill(next)
@@ -226,6 +252,13 @@ func (n *Node) setFill(next fill) {
 }
 
 func (n *Node) holds(group string) bool { return n.replica.Ledger.Log().Holds(group) }
+
+// heldOf is those of some groups, in any order, of which the log holds something.
+func (n *Node) heldOf(groups []string) wire.Scope {
+	held := only(groups, func(group string) bool { return group != schema.Root && n.holds(group) })
+	slices.Sort(held)
+	return wire.Scope{Groups: slices.Compact(held)}
+}
 
 // isPart reports whether the log holds something of a group whose first download has yet to be completed.
 func (n *Node) isPart(group string) bool { return n.peers.fill.hasBegun(group) && n.holds(group) }

@@ -16,9 +16,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times slows every write with a few more
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
-- [exported-part-passes-for-whole](exported-part-passes-for-whole.md): a part of a group that is exported and imported counts as the whole
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
-- [file-cannot-finish-download](file-cannot-finish-download.md): a whole export does not finish a first download that was cut off
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
@@ -29,7 +27,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [kept-connection-unseen](kept-connection-unseen.md): except on Linux, `serve` does not notice a connection that a squatter has kept on its fixed `--api` port
 - [late-promotion-misses-cut](late-promotion-misses-cut.md): the default cut leaves out a barred write that a promotion on its way would bring back
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
-- [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
@@ -41,7 +38,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
-- [rest-of-import-leaves-waiting](rest-of-import-leaves-waiting.md): a first import that was cut short is not finished by a file with the rest
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
@@ -59,7 +55,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
-- [write-spoils-handover](write-spoils-handover.md): one write during a handover leaves a group whose new devices never answer
 
 ## Fixed: saved writes, repair and backups
 
@@ -371,6 +366,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [export-overwrites-key](export-overwrites-key.md): `export` replaced a replica's key or log, if that was the file that was named
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
+- [exported-part-passes-for-whole](exported-part-passes-for-whole.md): a part of a group that is exported and imported counts as the whole †
 - [failed-answer-hides-retry](failed-answer-hides-retry.md): the request id of a write that had failed could outrank that of its retry, so that a later retry wrote twice
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
 - [failed-fsync-answered-503](failed-fsync-answered-503.md): when the disk went away, a write was told that nothing was saved, and was there after the restart
@@ -383,6 +379,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed
 - [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed
 - [field-notice-blocks-the-rest](field-notice-blocks-the-rest.md): a notice that could not be explained hid all later ones in the volunteers' app
+- [file-cannot-finish-download](file-cannot-finish-download.md): a whole export does not finish a first download that was cut off †
 - [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
@@ -436,6 +433,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [leftover-barred-after-widening](leftover-barred-after-widening.md): a change of a policy that had never allowed a cancelled write helped to bar it
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
+- [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket †
 - [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups †
 - [live-query-dies-on-pause](live-query-dies-on-pause.md): a live query ended for good if its replica was suspended while it ran
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
@@ -556,6 +554,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
 - [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed
+- [rest-of-import-leaves-waiting](rest-of-import-leaves-waiting.md): a first import that was cut short is not finished by a file with the rest †
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again
 - [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md): a restored device's guess at its branch decided what `keep_through` cancelled
@@ -689,5 +688,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacked a column that was added later
+- [write-spoils-handover](write-spoils-handover.md): one write during a handover leaves a group whose new devices never answer †
 - [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md): a row that devices with wrong clocks have often entered again gets its old count
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

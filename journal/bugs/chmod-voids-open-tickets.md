@@ -13,6 +13,5 @@
 **Test.** `TestOnlyARestoreVoidsTheOpenTickets` in internal/cli/chmod_linux_test.go fails without the fix with "the ticket is not open". It also holds that a restore in place voids them.
 
 **Cost.** Folder: `origin-tickets`. Go: `Options.HasLatestTickets`. The false sign still voids the tickets off Linux, on a file system with no times of birth, and if they had changed in a run that was killed.
-A backup by hard links keeps the old file itself, so a restore by renaming that is not noticed here. It shares the log's file with the original, which shows the use unless the log has since moved to another file.
 
 **Attempts to break it.** A tester ran `chmod -R`, and restored backups by hard links, in place and by renaming. The ticket outlasted the first, and a use outlasted the others, unless a group had been dropped: [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md).

@@ -9,6 +9,6 @@
 **Cause.** The key and the file are just what they would be at a first join by file, after which a device must work with no peer.
 
 **What was tried.** Only reasoning. To take every first import for a restore would stop a new device that has no network, and warn it before each write.
-An export could say which device made it. That changes the format, and was not built. An export that is made after the first write is safe.
+An export could say which device made it, in a note of its end mark. That was not built. An export that is made after the first write is safe.
 
 **Test.** `TestBugADeviceWithNoTicketAnswersFromAnExportOlderThanItsFirstWrite` in bug_early_export_without_ticket_test.go is expected to fail, with "it answers with".

@@ -1,13 +1,17 @@
 # write-spoils-handover: one write during a handover leaves a group whose new devices never answer
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [handed-prefix-completes-part](handed-prefix-completes-part.md) caused it.
 
 **How it showed.** The founder had left the north, and was its only holder. A member of the south was given the north, and wrote one row there while the handover was stalled. It then fetched the rest. A new device that was linked to both still refused to answer after 25 s, and nothing was left to come. Without the write, or before the fix, it answers within a second.
 
-**Cause.** `reviewMatched` in internal/sync/engine/handover.go wants each of the reader's heads to be a leaver's. The reader's own write is a head that no leaver fetches, so its download stays begun for good. It then begins the download of each new device, and completes none.
+**Cause.** `reviewMatched` in internal/sync/engine/handover.go wanted each of the reader's heads to be a leaver's. The reader's own write is a head that no leaver fetches, so its download stays begun for good. It then begins the download of each new device, and completes none.
 
-**What was tried.** Nothing has been built. The reader's own writes could be left out of the comparison, so that it goes by the heads of what it has fetched.
+**Fix.** The reader leaves its own writes out of the comparison. Each operation that would be a head without them must have been handed over. It does so only if no follower has finally begun the download, since that may have brought writes of the reader's own.
 
-**Test.** `TestBugAWriteDuringAHandoverLeavesTheGroupWithNoSource` in bug_write_spoils_handover_test.go is expected to fail, with "it does not answer".
+**Test.** `TestAWriteDuringAHandoverDoesNotKeepItFromCompletingTheDownload` in filling_test.go fails without the fix with "it does not answer". `TestAWriteDoesNotHideThatAHandoverLacksWhatHadCome` holds that an early leaver still completes nothing.
+
+**Cost.** Up to 4,096 records are read for a group when a leaver's standing changes. A reader that needs more, or that has writes of a third device which no leaver has, still waits for a follower of the group.
+
+**Attempts to break it.** None yet.

@@ -72,7 +72,7 @@ func MarkOrigin(dir string) {
 	}
 	_ = rewrite(folder, stampFile, rand.Text()) // The old stamp is better than no mark.
 	_ = rewrite(folder, originFile, origin(dir))
-	markTickets(folder, dir)
+	markTickets(dir)
 }
 
 // rewrite replaces a small file. If that fails, as on a full disk, it overwrites the file in place, which takes no more room.

@@ -7,14 +7,14 @@ import (
 	"path/filepath"
 
 	"tidewatch.example/tidewatch/internal/node/invite"
-	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // ticketsMarkFile says which file had the tickets when the folder was last marked. That file is replaced
 // by a new one before each use of a ticket, and no restore can give a file an earlier time of birth.
 const ticketsMarkFile = "origin-tickets"
 
-// ticketsOrigin sums up this machine, and the birth and contents of the tickets' file. It is empty if any is unknown.
+// ticketsOrigin sums up this machine, the birth of the folder, and the birth and contents of the tickets' file.
+// It is empty if any is unknown. A backup by hard links shares the file, but not the folder.
 func ticketsOrigin(dir string) string {
 	path := filepath.Join(dir, invite.BookFile)
 	born := fileBirth(path)
@@ -23,12 +23,13 @@ func ticketsOrigin(dir string) string {
 		return ""
 	}
 	machine, _ := os.ReadFile("/etc/machine-id")
-	return fmt.Sprintf("%x\n", sha256.Sum256(fmt.Appendf(machine, "%s\n%s", born, contents)))
+	return fmt.Sprintf("%x\n", sha256.Sum256(fmt.Appendf(machine, "%s\n%s\n%s", fileBirth(dir), born, contents)))
 }
 
-func markTickets(folder disk.FS, dir string) {
+// markTickets writes the mark in place, so that a backup by hard links does not keep one that fits its old tickets.
+func markTickets(dir string) {
 	if present := ticketsOrigin(dir); present != "" && !HasLatestTickets(dir) {
-		_ = rewrite(folder, ticketsMarkFile, present) // With an older mark, a copy voids its tickets.
+		_ = os.WriteFile(filepath.Join(dir, ticketsMarkFile), []byte(present), 0o600) // With no mark that fits, a copy voids its tickets.
 	}
 }
 

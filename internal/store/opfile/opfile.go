@@ -58,8 +58,11 @@ func (w *Writer) frame(b []byte) error {
 }
 
 // Close writes the end mark and flushes. It leaves the underlying writer open.
-func (w *Writer) Close() error {
-	if err := w.frame([]byte{0}); err != nil {
+func (w *Writer) Close() error { return w.CloseWith(Notes{}) }
+
+// CloseWith is Close, with some notes in the end mark.
+func (w *Writer) CloseWith(notes Notes) error {
+	if err := w.frame(notes.append([]byte{0})); err != nil {
 		return err
 	}
 	return w.w.Flush()
@@ -77,6 +80,7 @@ type Reader struct {
 	count   int
 	buf     []byte
 	err     error
+	notes   Notes
 
 	salvaging bool // see NewSalvageReader
 	skipped   bool // it has passed over damage
@@ -143,11 +147,17 @@ func (r *Reader) next() (*op.Op, error) {
 		return nil, err
 	case crc32.Checksum(b, castagnoli) != sum:
 		return nil, fmt.Errorf("%w: its checksum is wrong; copy or export the file again", ErrMalformed)
-	case size == 1 && b[0] == 0:
+	case size > 0 && b[0] == 0:
+		if r.notes, err = parseNotes(b[1:]); err != nil {
+			return nil, err
+		}
 		return nil, r.end()
 	}
 	return op.Parse(b)
 }
+
+// Notes is what the end mark says, once Next has returned io.EOF.
+func (r *Reader) Notes() Notes { return r.notes }
 
 // end refuses bytes after the end mark, or of two files joined into one the
 // second would be dropped in silence.

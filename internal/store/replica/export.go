@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
@@ -63,6 +64,18 @@ func (h Holdings) IsZero() bool {
 	return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil
 }
 
+// Digest is the SHA-256 of the key, if there is one, and the ids of the tips.
+func (h Holdings) Digest() string {
+	sum := sha256.New()
+	if h.Key != nil {
+		sum.Write(h.Key[:])
+	}
+	for _, tip := range h.Tips {
+		sum.Write(tip.Op[:])
+	}
+	return string(sum.Sum(nil))
+}
+
 // Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {
 	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
@@ -104,6 +117,9 @@ func checkpoints(end Pos) (marks []Pos) {
 
 // An Export is a file that is yet to be written.
 type Export struct {
+	// Notes goes into the file's end mark.
+	Notes opfile.Notes
+
 	log    *oplog.Reader
 	tips   []Pos // this log's
 	shared []Pos // what the holdings name, with 0 for what is not here
@@ -140,6 +156,10 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 			return nil, err
 		}
 	}
+	hasAllNamed := len(e.shared) == len(except.Heads)+len(except.Checkpoints)+len(except.Tips) && !slices.Contains(e.shared, 0)
+	if hasAllNamed && len(except.Tips) > 0 {
+		e.Notes.RestOf = except.Digest()
+	}
 	return e, r.Log.Err()
 }
 
@@ -171,6 +191,9 @@ func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
 	return nil
 }
 
+// MayRead reports whether the file may have something of a partition.
+func (e *Export) MayRead(partition string) bool { return e.mayHave(1, partition) }
+
 // mayHave reports whether the file may have the operation at p.
 func (e *Export) mayHave(p Pos, partition string) bool {
 	return p <= e.last && (e.readable.Has(partition) || p <= e.lost[partition])
@@ -198,7 +221,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	if err := e.log.Err(); err != nil {
 		return err
 	}
-	return out.Close()
+	return out.CloseWith(e.Notes)
 }
 
 // held finds the shared operations and their ancestors, which the other replica

@@ -318,19 +318,70 @@ func (l *link) noteTheirHead(head dag.Index) {
 }
 
 // reviewMatched works out in which of the groups that the peer has handed over nothing is held here but what was handed over.
+// This device's own writes do not count, since no leaver fetches them, unless a follower has begun the download and may have brought them.
 func (l *link) reviewMatched() {
-	handed := l.believed.Handed.Groups
-	if len(handed) == 0 {
+	e, handed := l.engine, l.believed.Handed
+	if len(handed.Groups) == 0 {
 		l.matched = wire.Scope{}
 		return
 	}
 	isAhead := map[string]bool{}
-	for _, head := range l.engine.history.Heads() {
-		group := l.engine.groupOf(head)
-		hasHandedIt := func(other *link) bool { return other.theirHeads[head] && other.believed.Handed.Has(group) }
-		if !slices.ContainsFunc(l.engine.links, hasHandedIt) {
-			isAhead[group] = true
+	for _, head := range e.history.Heads() {
+		group := e.groupOf(head)
+		if !handed.Has(group) || isAhead[group] || e.wasHandedOver(head) {
+			continue
 		}
+		isOwn := e.history.KeyOf(e.history.Entry(head).Author) == e.config.Key
+		isAhead[group] = !isOwn || e.final.Begun.Has(group) || !e.coversNoOtherHead(head)
 	}
-	l.matched = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(handed), func(group string) bool { return isAhead[group] })}
+	l.matched = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(handed.Groups), func(group string) bool { return isAhead[group] })}
+}
+
+// wasHandedOver reports whether an operation is a head of some peer that has handed its group over.
+func (e *Engine) wasHandedOver(i dag.Index) bool {
+	group := e.groupOf(i)
+	return slices.ContainsFunc(e.links, func(l *link) bool { return l.theirHeads[i] && l.believed.Handed.Has(group) })
+}
+
+// coverReads is how many records coversNoOtherHead may read before it says no.
+const coverReads = 4096
+
+// coversNoOtherHead reports whether every operation that would be a head without the chain that ends at own was handed over.
+func (e *Engine) coversNoOtherHead(own dag.Index) bool {
+	h, chain, group := e.history, e.history.Entry(own).Author, e.groupOf(own)
+	reads := 0
+	read := func(i dag.Index) (r dag.Record, ok bool) {
+		reads++
+		r, err := h.Record(nil, i) // The history remembers a failure.
+		return r, err == nil && reads <= coverReads
+	}
+	hasOtherChild := func(parent dag.Index) bool {
+		if !slices.Contains(h.Tips(h.Entry(parent).Author), parent) {
+			return true
+		}
+		for i := parent + 1; i <= h.Len(); i++ {
+			r, ok := read(i)
+			if !ok {
+				return false
+			}
+			if r.Author != chain && h.PartitionOf(r.Author) == group && slices.Contains(r.Parents, parent) {
+				return true
+			}
+		}
+		return false
+	}
+	for own != 0 {
+		r, ok := read(own)
+		if !ok {
+			return false
+		}
+		for _, parent := range r.Parents {
+			isOthers := parent != r.Prev && e.groupOf(parent) == group
+			if isOthers && !e.wasHandedOver(parent) && !hasOtherChild(parent) {
+				return false
+			}
+		}
+		own = r.Prev
+	}
+	return true
 }

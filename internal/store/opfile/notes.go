@@ -1,0 +1,61 @@
+package opfile
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Notes is what the writer of a file says of how complete that is. Most files have none.
+type Notes struct {
+	// FinalParts and ProvisionalParts are the partitions of which the writer held only a part,
+	// by the grade of the source that had begun its download.
+	FinalParts, ProvisionalParts []string
+	// RestOf, unless it is empty, is the digest of some holdings. The writer had all of those, and the file has the rest.
+	RestOf string
+}
+
+// The kinds of note.
+const (
+	noteFinalPart = 1 + iota
+	noteProvisionalPart
+	noteRestOf
+)
+
+func (n Notes) append(b []byte) []byte {
+	add := func(kind byte, values ...string) {
+		for _, value := range values {
+			b = append(binary.AppendUvarint(append(b, kind), uint64(len(value))), value...)
+		}
+	}
+	add(noteFinalPart, n.FinalParts...)
+	add(noteProvisionalPart, n.ProvisionalParts...)
+	if n.RestOf != "" {
+		add(noteRestOf, n.RestOf)
+	}
+	return b
+}
+
+var errBadNote = fmt.Errorf("%w: the end mark has a note that cannot be read", ErrMalformed)
+
+func parseNotes(b []byte) (n Notes, err error) {
+	for len(b) > 0 {
+		kind := b[0]
+		length, width := binary.Uvarint(b[1:])
+		if width <= 0 || length > uint64(len(b)-1-width) {
+			return Notes{}, errBadNote
+		}
+		value := string(b[1+width:][:length])
+		b = b[1+width+len(value):]
+		switch kind {
+		case noteFinalPart:
+			n.FinalParts = append(n.FinalParts, value)
+		case noteProvisionalPart:
+			n.ProvisionalParts = append(n.ProvisionalParts, value)
+		case noteRestOf:
+			n.RestOf = value
+		default:
+			return Notes{}, errBadNote
+		}
+	}
+	return n, nil
+}
