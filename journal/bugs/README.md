@@ -33,6 +33,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
+- [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that is restored from an export, and is given no peer, answers at once without its own later writes
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
