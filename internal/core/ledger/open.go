@@ -199,6 +199,9 @@ func (l *Ledger) restore(c *checkpoint) {
 			}
 		}
 	})
+	if l.failure() != nil { // The checkpoint may name versions of the schema that were not read.
+		return
+	}
 	l.policy = newPolicyState(c.bars, &s.schemas)
 	l.now = View{
 		Len: c.length, Catalog: l.catalog(), Leftover: c.history.leftover,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -596,5 +597,32 @@ func TestAnswersThatHaveLeftTheRingDoNotReturnAfterACut(t *testing.T) {
 		if _, isKnown := ring.byKey[keyOfRequest(fmt.Sprint(i))]; !isKnown {
 			t.Errorf("request %d is forgotten", i)
 		}
+	}
+}
+
+// The ledger's checkpoint names policy changes that come after the damage, which is found only as they are read.
+func TestDamageBeforeACheckpointsPolicyChangesIsCutAtTheStart(t *testing.T) {
+	d := foundDevice(t)
+	var middle int
+	for most := range 3 {
+		before := len(must(disk.ReadFile(d.fs, "ops.log")))
+		policy := fmt.Sprintf(`CREATE OR REPLACE POLICY own ON stock FOR ALL USING (has_role('clerk', org)) WITH CHECK (n <= %d);`, 50-most)
+		must(d.Ledger.Write(founder, millis(epoch), op.Schema{Text: policy}))
+		must(0, d.commit())
+		middle = cmp.Or(middle, (before+len(must(disk.ReadFile(d.fs, "ops.log"))))/2)
+	}
+	for id := range 20 {
+		d.exec(fmt.Sprintf(`INSERT INTO stock VALUES ('north', '%d', 1)`, id))
+	}
+	must(0, d.Close())
+	d.fs.Flip("ops.log", int64(middle), 0)
+	d.fs.Flip("ops.log", int64(middle)+1, 0)
+	large := small
+	large.Log.CheckBytes, large.Log.RecentBytes = 1, 1
+	r, _, err := Open(d.fs, founder, large)
+	must(0, err)
+	defer r.Close()
+	if r.Log.Damage() == nil {
+		t.Error("the log was not cut")
 	}
 }
