@@ -1159,3 +1159,92 @@ func TestATableThatHasBeenCopiedCannotBeDropped(t *testing.T) {
 		CREATE POLICY p ON books USING (TRUE)
 		DROP TABLE tasks`)
 }
+
+const usersAndBans = `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE banned (id INT PRIMARY KEY, email TEXT)`
+
+// The ban may be refused, but must not delete a user who is not banned.
+func TestAnEditUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
+	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	play(t, a, `INSERT INTO users VALUES ('ann')
+		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
+	play(t, b, `DROP VIEW base
+		CREATE VIEW base AS SELECT id, email AS address FROM banned`)
+	exchange(t, a, b)
+	_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
+	t.Log("the ban gives", err)
+	play(t, a, `SELECT email FROM users => [["ann"]]`)
+}
+
+// The migration may be refused.
+func TestAMigrationsRenameLetsNoNameInItsOwnTriggerFallToAnOuterQuery(t *testing.T) {
+	db := found(t, usersAndBans)
+	_, err := db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE banned ADD reason TEXT;
+		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM banned); END;
+		ALTER TABLE banned RENAME email TO address`})
+	t.Log("the migration gives", err)
+	play(t, db, `INSERT INTO users VALUES ('ann')
+		INSERT INTO banned (id) VALUES (1)
+		SELECT email FROM users => [["ann"]]`)
+}
+
+func TestAnOlderTriggerFollowsATableThatIsMadeAnewDuringTwoRenames(t *testing.T) {
+	inEitherOrder(t, twoColumns+`; CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.a); END`,
+		"ALTER TABLE log RENAME TO audit\nALTER TABLE t RENAME a TO x",
+		"DROP TABLE log\nCREATE TABLE log (m TEXT)",
+		`INSERT INTO t (x) VALUES ('x')
+		SELECT m FROM log => [["x"]]`)
+}
+
+func TestATableThatATriggerHasCopiedCannotBeDropped(t *testing.T) {
+	play(t, found(t, usersAndBans), `INSERT INTO users VALUES ('ann')
+		BEGIN
+		CREATE TABLE people (address TEXT PRIMARY KEY)
+		CREATE TRIGGER fill AFTER INSERT ON banned BEGIN INSERT INTO people SELECT * FROM users; END
+		INSERT INTO banned VALUES (1, 'bob')
+		DROP TRIGGER fill
+		DROP TABLE users => !seems to be a copy`)
+}
+
+func TestAMigrationMayCreateTextsAroundARenameThatSparesThem(t *testing.T) {
+	db := found(t, twoColumns)
+	must(db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE t ADD c TEXT DEFAULT 'c';
+		CREATE TABLE u (a TEXT);
+		CREATE VIEW early AS SELECT u.a, c FROM u, t;
+		CREATE VIEW ahead AS SELECT x FROM t;
+		ALTER TABLE t RENAME a TO x;
+		CREATE VIEW late AS SELECT x FROM t;
+		ALTER TABLE t RENAME b TO y`}))
+	play(t, db, `INSERT INTO t (x) VALUES ('x')
+		INSERT INTO u VALUES ('u')
+		SELECT * FROM early, ahead, late => [["u" "c" "x" "x"]]`)
+}
+
+func TestANewTriggerOutlivesAHarmlessEditUnderAStarView(t *testing.T) {
+	const tables = twoColumns + `; CREATE VIEW base AS SELECT id, a FROM t; CREATE VIEW whole AS SELECT * FROM base`
+	const trigger = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT a FROM whole; END`
+	for _, edit := range []string{
+		"DROP VIEW base\nCREATE VIEW base AS SELECT b, a FROM t",
+		"DROP VIEW whole\nDROP VIEW base\nCREATE VIEW whole AS SELECT a FROM t",
+	} {
+		inEitherOrder(t, tables, trigger, edit, `INSERT INTO t VALUES (1, 'aa', 'bb')
+			ALTER TABLE log ADD later TEXT
+			SELECT m FROM log => [["aa"]]`)
+	}
+}
+
+func TestANewTriggerFailsIfItTakesReorderedColumnsByPosition(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE TABLE pairs (a TEXT, b TEXT); CREATE VIEW base AS SELECT a, b FROM t; CREATE VIEW whole AS SELECT * FROM base`
+		edit   = "DROP VIEW base\nCREATE VIEW base AS SELECT b, a FROM t"
+		insert = `INSERT INTO t VALUES (1, 'aa', 'bb')`
+		fails  = insert + " => !could not be respelt\nALTER TABLE log ADD later TEXT\n" + insert + " => !could not be respelt"
+		works  = insert + "\n" + `SELECT a, b FROM pairs => [["aa" "bb"]]`
+	)
+	for query, check := range map[string]string{
+		`SELECT * FROM base`:  fails,
+		`SELECT * FROM whole`: fails,
+		`SELECT a, b FROM whole WHERE EXISTS (SELECT * FROM base)`: works,
+	} {
+		inEitherOrder(t, tables, `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO pairs `+query+`; END`, edit, check)
+	}
+}

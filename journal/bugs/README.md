@@ -12,7 +12,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
-- [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times slows every write with a few more
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
@@ -31,7 +30,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
-- [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that is restored from an export, and is given no peer, answers at once without its own later writes
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
@@ -43,14 +41,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
-- [second-rename-fails-trigger](second-rename-fails-trigger.md): an older trigger fails if one founder makes two renames in it while another makes its table anew
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
-- [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants
@@ -312,6 +308,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
+- [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger †
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
@@ -460,6 +457,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
 - [migration-rename-captures-name](migration-rename-captures-name.md): after a migration's RENAME, a name in a trigger or a view silently meant something else
+- [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created †
 - [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
@@ -539,6 +537,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column
 - [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text
 - [reordered-tree-revives-deleted-rows](reordered-tree-revives-deleted-rows.md): a row under ancestors that had changed places gets its old counts and children back
+- [reordered-view-swaps-values](reordered-view-swaps-values.md): a new trigger wrote values to the wrong columns if a view's columns were reordered concurrently †
 - [repair-lets-thief-lure](repair-lets-thief-lure.md): after a repair or a restore, a thief's longer branch took over the owner's next write
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`
 - [repeated-join-evicts](repeated-join-evicts.md): a member that repeated its join cost a fellow its link each time
@@ -605,6 +604,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [second-drop-forgets-heads](second-drop-forgets-heads.md): a second drop forgot the heads that the first had recorded, and a migration cancelled settled rows
 - [second-drop-overwrites-kept-work](second-drop-overwrites-kept-work.md): a second drop of a group overwrote the file in which the first had kept the only copy of a write
 - [second-join-ends-early](second-join-ends-early.md): a member's join for a wider grant ended with none of its new groups
+- [second-rename-fails-trigger](second-rename-fails-trigger.md): an older trigger fails if one founder makes two renames in it while another makes its table anew †
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
 - [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md): two concurrent policy changes together barred a cancelled write that one founder had held
 - [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
@@ -635,6 +635,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [standby-cut-drops-leftover](standby-cut-drops-leftover.md): the default cut silently leaves out a write that a standby grant would bring back †
 - [standby-grants-stall-replica](standby-grants-stall-replica.md): each small grant of a thief's stops a replica's writes for ten seconds †
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
+- [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently †
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances

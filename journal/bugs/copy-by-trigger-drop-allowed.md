@@ -1,6 +1,6 @@
 # copy-by-trigger-drop-allowed: a table can be dropped by the transaction that has copied it with a trigger
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md), on real processes. No fix caused it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `planWrite` in internal/store/sandbox/plan.go takes the sources of a copy only from the statement's own words.
 
-**What was tried.** Nothing was built, for lack of time. The bodies of the triggers that a statement fires could be searched too. That was only reasoned.
+**Fix.** The inserts of each trigger that a statement may fire count as its own do (`addCopies` in internal/store/sandbox/plan.go).
 
-**Test.** `TestBugATableThatATriggerHasCopiedCannotBeDropped` in bug_schema_texts_test.go. It fails with `want an error with "seems to be a copy"`.
+**Test.** `TestATableThatATriggerHasCopiedCannotBeDropped` in migration_test.go.
+
+**Cost.** A transaction cannot drop a table that such an insert into a newer table names, even if the trigger did not run. A migration can. A trigger that copies row by row from `new` or `old` names no source, and is still not taken for a copy: it looks just like an audit trigger.
+
+**Attempts to break it.** None yet.

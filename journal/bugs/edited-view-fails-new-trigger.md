@@ -14,4 +14,4 @@
 
 **Cost.** One more check for such a text. It still fails if a table that it names is concurrently dropped and made again, or if a founder changes the schema after a merge that has the view's drop but not yet its creation.
 
-**Attempts to break it.** A tester raced 13 edits, each in two orders, on real processes: circular views, `INSTEAD OF` triggers, two edits at once and 2,000 columns. The replicas agreed. A new trigger that inserts `SELECT *` from a view whose columns are reordered now writes them in the new order, as it would after a later edit, where it used to fail. An edit under another view is missed, as before: [star-view-hides-edit](star-view-hides-edit.md).
+**Attempts to break it.** A tester raced 13 edits, each in two orders, on real processes: circular views, `INSTEAD OF` triggers, two edits at once and 2,000 columns. The replicas agreed. A new trigger that inserts `SELECT *` from a view whose columns are reordered wrote them in the new order, where it used to fail: [reordered-view-swaps-values](reordered-view-swaps-values.md). An edit under another view was missed, as before: [star-view-hides-edit](star-view-hides-edit.md).

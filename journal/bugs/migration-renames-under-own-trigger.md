@@ -1,6 +1,6 @@
 # migration-renames-under-own-trigger: a migration's RENAME silently changes the meaning of a trigger that the same migration has created
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [migration-rename-captures-name](migration-rename-captures-name.md), on real processes. That fix left it, and did not cause it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `RenameTrials` in internal/core/schema/original.go compares only the texts that existed before the migration.
 
-**What was tried.** Nothing was built, for lack of time. Refusing a `RENAME` of something that an earlier `CREATE` of the same migration may name might cure it. That was only reasoned.
+**Fix.** Each text that a migration creates is compared with what it was just before the first `RENAME` that follows it (`refuseOwnCaptures` in internal/store/sandbox/define.go). If its meaning would change, the migration is refused.
 
-**Test.** `TestBugAMigrationsRenameLetsNoNameInItsOwnTriggerFallToAnOuterQuery` in bug_schema_texts_test.go. It fails with `got [], want [["ann"]]`.
+**Test.** `TestAMigrationsRenameLetsNoNameInItsOwnTriggerFallToAnOuterQuery` in migration_test.go. `TestAMigrationMayCreateTextsAroundARenameThatSparesThem` guards against refusing too much.
+
+**Cost.** Such a migration must create the text after the `RENAME`. The statements before that `RENAME` are compiled once more, and must be valid by themselves.
+
+**Attempts to break it.** None yet.

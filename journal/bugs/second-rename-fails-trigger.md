@@ -1,6 +1,6 @@
 # second-rename-fails-trigger: an older trigger fails if one founder makes two renames in it while another makes its table anew
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [undone-rename-fails-trigger](undone-rename-fails-trigger.md), on real processes. That fix records it as a cost, and did not cause it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** From reading `keepOriginals` in internal/core/schema/original.go: the first rename leaves the original alone, but the second replaces it with the renamer's text, which has the name that the drop has undone.
 
-**What was tried.** Nothing was built, for lack of time. The undone names could be put back in each later original. That was only reasoned.
+**Fix.** A version leaves the original alone if any rename in its text, its own or an earlier one, is of something that was dropped concurrently (`keepOriginals`).
 
-**Test.** `TestBugAnOlderTriggerFollowsATableThatIsMadeAnewDuringTwoRenames` in bug_schema_texts_test.go. It fails with `the trigger g could not be respelt`.
+**Test.** `TestAnOlderTriggerFollowsATableThatIsMadeAnewDuringTwoRenames` in migration_test.go.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

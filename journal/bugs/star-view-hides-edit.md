@@ -1,6 +1,6 @@
 # star-view-hides-edit: a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md), on real processes. No fix caused it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `droppedUnder` in internal/core/schema/original.go looks only at the trigger's own referents. `base` is not among them, so its edit starts no trial.
 
-**What was tried.** Nothing was built, for lack of time. Looking at the views under those that a text names might cure it. That was only reasoned.
+**Fix.** An original also records the views that reach it through a `*` (`viewsUnder` in internal/core/schema/original.go). A concurrent edit of one starts the same trial as that of a view which the text names.
 
-**Test.** `TestBugAnEditUnderAStarViewLetsNoNameFallToAnOuterQuery` in bug_schema_texts_test.go. It fails with `got [], want [["ann"]]`.
+**Test.** `TestAnEditUnderAStarViewLetsNoNameFallToAnOuterQuery` in migration_test.go. `TestANewTriggerOutlivesAHarmlessEditUnderAStarView` guards against refusing too much.
+
+**Cost.** Each schema change reads the `*` views under each text, which is quadratic in the length of a chain of them. A text that fails the trial must be created again. If the lower view is dropped and a table takes its name, no trial is held.
+
+**Attempts to break it.** None yet.

@@ -12,6 +12,6 @@
 
 **Test.** `TestAnOlderTriggerFollowsATableThatIsMadeAnewDuringARename` in migration_test.go.
 
-**Cost.** None known. The trigger can still fail the check, and must then be created again, if the renamer makes further changes to what it names before the merge.
+**Cost.** None known. A further rename before the merge still failed the trigger, until [second-rename-fails-trigger](second-rename-fails-trigger.md) was fixed.
 
 **Attempts to break it.** A tester raced six such changes, each in two orders, on real processes. A view, and a rename of both the table and its column, held. The trigger still fails if the renamer gives the old name to another table, or renames something else in it: [second-rename-fails-trigger](second-rename-fails-trigger.md).

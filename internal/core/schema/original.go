@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -17,6 +18,8 @@ type original struct {
 	version   *Version
 	texts     []string
 	referents []referent
+	// viewsUnder are the views whose columns may reach the text through another view's *.
+	viewsUnder []referent
 }
 
 // A provenance is what a view or a trigger keeps of what its authors saw.
@@ -32,14 +35,48 @@ type provenance struct {
 }
 
 // isInDoubt reports whether d, with its present referents, differs from its original.
-func isInDoubt(d dependent, referents []referent) bool {
+func isInDoubt(d dependent, referents []referent, stars starGraph) bool {
 	o := d.provenanceOf().original
-	return !slices.Equal(d.texts(), o.texts) || !slices.Equal(referents, o.referents)
+	return !slices.Equal(d.texts(), o.texts) || !slices.Equal(referents, o.referents) || !slices.Equal(stars.viewsUnder(referents), o.viewsUnder)
+}
+
+// A starGraph has, by the id of each view that may select *, the views that it names.
+type starGraph map[[16]byte][]referent
+
+func (c *Catalog) starGraph() starGraph {
+	graph := starGraph{}
+	for _, v := range c.Views {
+		if strings.Contains(v.Rest, "*") {
+			graph[v.ID] = slices.DeleteFunc(c.viewReferents(v), func(r referent) bool {
+				return r.column != (ColumnID{}) || c.View(r.name) == nil
+			})
+		}
+	}
+	return graph
+}
+
+// viewsUnder lists the further views that those among some referents may read with a *, at any depth.
+func (g starGraph) viewsUnder(referents []referent) []referent {
+	isSeen := map[[16]byte]bool{}
+	for _, r := range referents {
+		isSeen[r.object] = true
+	}
+	all := slices.Clip(referents)
+	for i := 0; i < len(all); i++ {
+		for _, r := range g[all[i].object] {
+			if !isSeen[r.object] {
+				isSeen[r.object] = true
+				all = append(all, r)
+			}
+		}
+	}
+	return all[len(referents):]
 }
 
 // noteDoubts is for the start of a text. It has the version inherit the trials of its past.
 func (c *compiler) noteDoubts() {
-	if slices.ContainsFunc(c.catalog.dependents(), func(d dependent) bool { return isInDoubt(d, c.referents[d.id()]) }) {
+	stars := c.catalog.starGraph()
+	if slices.ContainsFunc(c.catalog.dependents(), func(d dependent) bool { return isInDoubt(d, c.referents[d.id()], stars) }) {
 		v := c.version
 		v.pastTrials = sync.OnceValue(func() []Trial { return Merge(v.past).openTrials() })
 	}
@@ -50,16 +87,20 @@ func (c *compiler) keepOriginals() {
 	if c.version.IsEmpty() {
 		return
 	}
+	stars := c.catalog.starGraph()
 	for _, d := range c.catalog.dependents() {
 		c.catalog.relist(d)
 		referents := d.referentsIn(c.catalog)
 		c.respellOlder(d, referents)
-		if !isInDoubt(d, referents) {
+		if !isInDoubt(d, referents, stars) {
 			continue
 		}
-		id, seen := d.id(), original{c.version, d.texts(), referents}
+		id, seen := d.id(), original{c.version, d.texts(), referents, stars.viewsUnder(referents)}
 		dropped := slices.DeleteFunc(slices.Clone(c.referents[id]), c.catalog.has)
 		renamed := slices.DeleteFunc(slices.Clone(c.referents[id]), func(r referent) bool { return !c.catalog.hasRenamed(r) })
+		// The names that earlier versions have put into the text are in this original too.
+		renamed = append(renamed, d.provenanceOf().renamed...)
+		renamed = slices.DeleteFunc(renamed, func(r referent) bool { return !c.catalog.has(r) })
 		isMissed := c.hasMissed(d, referents)
 		c.edit(func(c *Catalog) {
 			d := c.dependent(id)
@@ -181,9 +222,9 @@ func (c *Catalog) Trials(yield func(Trial) bool) {
 
 // openTrials lists the trials of the views and triggers that no author has seen as they are now.
 func (c *Catalog) openTrials() (trials []Trial) {
-	subjects := map[*Version][]dependent{}
+	subjects, stars := map[*Version][]dependent{}, c.starGraph()
 	for _, d := range c.dependents() {
-		if v := d.provenanceOf().original.version; isInDoubt(d, d.referentsIn(c)) {
+		if v := d.provenanceOf().original.version; isInDoubt(d, d.referentsIn(c), stars) {
 			subjects[v] = append(subjects[v], d)
 		}
 	}
@@ -242,6 +283,11 @@ func (c *Catalog) droppedUnder(d dependent, known *Catalog) (dropped []referent,
 			dropped = append(dropped, r)
 		}
 	}
+	for _, r := range p.original.viewsUnder {
+		if !c.has(r) && c.View(r.name) != nil {
+			editedViews = append(editedViews, r.name)
+		}
+	}
 	return dropped, editedViews
 }
 
@@ -254,11 +300,12 @@ func indexAlike(a, b *FullText, referents []referent) bool {
 
 // RenameTrials is for a catalog that one migration has made of another. It compares each view and trigger that may name something
 // which the migration has renamed with what it was before. It leaves out a name that has passed to a new thing in the same place.
-func (c *Catalog) RenameTrials(before *Catalog) (trials []Trial) {
+// Before may be the catalog after a part of the migration. It also leaves out the texts of checked, unless that is nil.
+func (c *Catalog) RenameTrials(before, checked *Catalog) (trials []Trial) {
 	names, authors := before.names(), Merge(c.versions)
 	for _, was := range before.dependents() {
 		d := c.dependent(was.id())
-		if d == nil {
+		if d == nil || checked != nil && checked.dependent(was.id()) != nil {
 			continue
 		}
 		referents := d.referentsIn(c)

@@ -61,10 +61,15 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 // Extend gives the catalog that a schema change would lead to, or c if it changes nothing.
 // The ids of new things are not those that the operation will give them.
 func Extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
+	return extendByPrefix(c, text, len(text))
+}
+
+// extendByPrefix is Extend for the first bytes of a text. New things have the ids that the whole text gives them.
+func extendByPrefix(c *schema.Catalog, text string, length int) (*schema.Catalog, error) {
 	hash := c.Hash()
 	id := sha256.Sum256(append(hash[:], text...))
 	depth := math.MaxUint32/2 + uint32(len(c.Versions())) // after every real version
-	version, err := schema.Compile(c, id, depth, text)
+	version, err := schema.Compile(c, id, depth, text[:length])
 	if err != nil || version.IsEmpty() {
 		return c, err
 	}
@@ -77,16 +82,46 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
-	if err := refuseCaptures(s.catalog, next); err != nil {
+	if err := refuseCaptures(next.RenameTrials(s.catalog, nil)); err != nil {
+		return err
+	}
+	if err := refuseOwnCaptures(s.catalog, next, text); err != nil {
 		return err
 	}
 	return s.change(ctx, text)
 }
 
+// refuseOwnCaptures is refuseCaptures for the views and triggers that the migration itself creates.
+// Each is compared with what it was just before the first RENAME that follows it.
+func refuseOwnCaptures(current, next *schema.Catalog, text string) error {
+	checked, hasNewText := current, false
+	var first, previous token // The first is that of the present statement.
+	for t := range tokens(text) {
+		if previous.text == "" || previous.is(";") {
+			first = t
+		}
+		previous = t
+		switch {
+		case first.is("CREATE") && t.is("VIEW", "TRIGGER"):
+			hasNewText = true
+		case first.is("ALTER") && t.is("RENAME") && hasNewText:
+			before, err := extendByPrefix(current, text, first.start)
+			if err != nil {
+				return err
+			}
+			if err := refuseCaptures(next.RenameTrials(before, checked)); err != nil {
+				return err
+			}
+			checked, hasNewText = before, false
+		}
+	}
+	return nil
+}
+
 // refuseCaptures refuses a migration whose RENAME leaves a name in a view or a trigger to mean something else,
 // such as an outer query's column or an alias. A text that no longer compiles does no such harm: it fails when it is used.
-func refuseCaptures(current, next *schema.Catalog) error {
-	for _, trial := range next.RenameTrials(current) {
+func refuseCaptures(trials []schema.Trial) error {
+	for _, trial := range trials {
 		isSame, err := compare(trial)
 		switch {
 		case isSame || errors.Is(err, errNoProgram):
@@ -103,7 +138,7 @@ func refuseCaptures(current, next *schema.Catalog) error {
 
 func changedMeaning(kind, name string) error {
 	return fmt.Errorf("%w: the %s %s would change its meaning, since a migration's RENAME does not rewrite it; "+
-		"send the RENAME as SQL, or drop it and create it again in the same migration", ErrSyntax, kind, name)
+		"send the RENAME as SQL, or drop it and create it again in the same migration, after the RENAME", ErrSyntax, kind, name)
 }
 
 // change adds a schema change to the transaction, if the rows and SQLite allow it.

@@ -137,14 +137,7 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	case t == nil:
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
 	}
-	for name := range tokens(w.sql) {
-		if !w.inserts || !name.isName() {
-			continue
-		}
-		for _, source := range p.catalog.TablesUnder(name.name()) {
-			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
-		}
-	}
+	p.addCopies(w)
 	if p.own, err = c.planUpdate(w, t); err != nil {
 		return err
 	}
@@ -156,6 +149,22 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 		p.stmt, _, err = c.db.Prepare(rewritten)
 	}
 	return err
+}
+
+// addCopies records the tables that a write may copy, if it inserts into a table.
+func (p *plan) addCopies(w *write) {
+	t := p.catalog.Table(w.table)
+	if t == nil || !w.inserts {
+		return
+	}
+	for name := range tokens(w.sql) {
+		if !name.isName() {
+			continue
+		}
+		for _, source := range p.catalog.TablesUnder(name.name()) {
+			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
+		}
+	}
 }
 
 // compiles reports whether SQLite accepts a statement, without running it.

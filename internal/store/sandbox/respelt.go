@@ -111,6 +111,7 @@ func compare(trial schema.Trial) (isSame bool, err error) {
 
 // sidesOfEdit gives the original side twice, with a table in the place of each edited view. That has the columns of the old view
 // and of the new. On the first side only those of the new view have their names, and on the second only those of the old.
+// A trigger may take columns by position. So for a trigger, a view that is only reordered selects from that table in each side's order.
 func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 	var columns [2]map[string][]string
 	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
@@ -122,9 +123,16 @@ func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 		side := trial.Original
 		isEdited := func(name string) bool { return hasName(trial.Edited, name) }
 		side.Definitions = slices.DeleteFunc(slices.Clone(side.Definitions), func(d schema.Definition) bool { return isEdited(d.Name) })
-		side.WrittenViews = slices.DeleteFunc(slices.Clone(side.WrittenViews), isEdited)
-		for _, view := range trial.Edited {
+		for n, view := range trial.Edited {
 			now, was := columns[0][view], columns[1][view]
+			if side.Trigger != nil && isReordered(was, now) {
+				table := fmt.Sprintf("_tw_edited_%d", n)
+				side.Definitions = append(side.Definitions,
+					schema.Definition{Name: table, SQL: fmt.Sprintf("CREATE TABLE %s (%s)", table, strings.Join(was, ", "))},
+					schema.Definition{Name: view, SQL: fmt.Sprintf("CREATE VIEW %s AS SELECT %s FROM %s", Quote(view), strings.Join(columns[i][view], ", "), table)})
+				continue
+			}
+			side.WrittenViews = slices.DeleteFunc(slices.Clone(side.WrittenViews), func(name string) bool { return strings.EqualFold(name, view) })
 			gained := slices.DeleteFunc(slices.Clone(now), func(name string) bool { return hasName(was, name) })
 			all := slices.Concat(was, gained)
 			for place, name := range all {
@@ -138,6 +146,12 @@ func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 		sides[i] = side
 	}
 	return sides, nil
+}
+
+// isReordered reports whether two lists have the same names in different orders.
+func isReordered(was, now []string) bool {
+	hasGained := slices.ContainsFunc(now, func(name string) bool { return !hasName(was, name) })
+	return len(was) == len(now) && !hasGained && !slices.EqualFunc(was, now, strings.EqualFold)
 }
 
 func hasName(names []string, name string) bool {
