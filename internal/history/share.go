@@ -155,6 +155,42 @@ func (s *shares) take(now time.Time, t turn, visits int) {
 	}
 }
 
+// ChargeReread charges for the history of a row that showing some operations has read again. Each
+// sample stands for limit.RereadSample writes.
+//
+// A sponsor pays only for the writes that are its own. Otherwise a thief could crowd a row,
+// and so use up the share of whoever wrote to it next.
+func (h *History) ChargeReread(now time.Time, by, samples []Pos) {
+	if !h.shares.isContended(now, op.Key{}) {
+		return
+	}
+	counts := map[op.Key]int{}
+	for _, p := range samples {
+		counts[h.log.KeyOf(h.log.Entry(p).Author)]++
+	}
+	charged := map[account]bool{}
+	for _, p := range by {
+		o, err := h.log.Op(p)
+		if err != nil {
+			return // The log keeps the error.
+		}
+		sponsor := h.ledger.SponsorOf(o)
+		a := accountOf(sponsor, workOf(o))
+		if !sponsor.Limited || charged[a] {
+			continue
+		}
+		charged[a] = true
+		writes := 0
+		for author, count := range counts {
+			if !h.ledger.IsIndependent(author, sponsor) {
+				writes += count * limit.RereadSample
+			}
+		}
+		// The work is the same whatever the size of the operation, so it is priced as for a small one.
+		h.shares.charge(now, a, account{small: true}.earns(writes/limit.RereadsPerRow))
+	}
+}
+
 // isVouchedFor reports whether a member who is independent of a sponsor has listed an operation.
 func (h *History) isVouchedFor(how Arrival, sponsor ledger.Sponsor) bool {
 	return how.Listers == nil || how.Listers.Any(func(k op.Key) bool { return h.ledger.IsIndependent(k, sponsor) })

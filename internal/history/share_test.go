@@ -191,3 +191,23 @@ func TestARoleWithNoAllowanceIsNotPaced(t *testing.T) {
 		}
 	}
 }
+
+func TestASponsorPaysForRereadingOnlyItsOwnWrites(t *testing.T) {
+	f := newFlood(t)
+	save := func(v op.Verified) []Pos {
+		if err := f.take(v, Arrival{}); err != nil {
+			t.Fatal(err)
+		}
+		f.wantSaved(time.Second, true)
+		return []Pos{f.log.Find(v.Op().ID)}
+	}
+	crowd := slices.Repeat(save(f.puppets[1].Next(report())), 2*limit.ShareBurst*limit.RereadsPerRow/limit.RereadSample)
+	thiefs, honest := save(f.thief.Next(report())), save(f.honest.Next(report()))
+	f.ChargeReread(f.now, slices.Concat(honest, thiefs), crowd)
+	if err := f.take(f.honest.Next(report()), listedBy(f.honest)); err != nil {
+		t.Errorf("a write by another sponsor: %v", err)
+	}
+	if err := f.take(f.thief.Next(report()), listedBy(f.thief)); !errors.Is(err, ErrPaced) {
+		t.Errorf("a write by the sponsor that crowded the row: %v", err)
+	}
+}

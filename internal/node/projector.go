@@ -25,9 +25,10 @@ type projector struct {
 	mu      sync.Mutex
 	taken   sync.Cond // the goroutine has taken next, or ended
 	running bool
-	next    *replica.Saved // the last of the batches that wait for the goroutine
-	waiting int            // the operations in all of them
-	hurry   chan struct{}  // holds a token if the goroutine should not wait for more
+	next    *replica.Saved   // the last of the batches that wait for the goroutine
+	waiting int              // the operations in all of them
+	hurry   chan struct{}    // holds a token if the goroutine should not wait for more
+	rereads []replica.Reread // that have yet to be charged for
 
 	// These belong to the tables' owner.
 	cancelled     int           // how many operations were, when last shown
@@ -181,9 +182,28 @@ func (p *projector) advance(saved replica.Saved) {
 	if !p.bulk && p.node.replica.IsDearToReplay() {
 		p.checkpointNow()
 	}
+	p.noteRereads(snapshot.Rereads())
 	p.node.shown.publish(snapshot)
 	p.busyNanos.Add(int64(time.Since(start)))
 	p.tend()
+}
+
+// noteRereads leaves them for chargeRereads, since the projector must not wait for the step's lock.
+func (p *projector) noteRereads(rereads []replica.Reread) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rereads = append(p.rereads, rereads...)
+}
+
+// chargeRereads charges the sponsors' shares. The caller holds the step's lock.
+func (p *projector) chargeRereads(now time.Time) {
+	p.mu.Lock()
+	rereads := p.rereads
+	p.rereads = nil
+	p.mu.Unlock()
+	for _, r := range rereads {
+		p.node.history.ChargeReread(now, r.By, r.Samples)
+	}
 }
 
 func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {

@@ -232,6 +232,7 @@ func (s *saveCounts) anyoneWroteLately() bool {
 // noteSave logs only the first of a run of failures: a full disk makes many.
 func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 	s, ops, now := &n.saves, len(batch.Ops), time.Now()
+	n.projector.chargeRereads(now)
 	fresh := freshSpan(s.since, now)
 	for _, a := range batch.Ops {
 		switch {

@@ -263,6 +263,10 @@ const (
 	ShareBurst = 8192
 	// VisitsPerRow is how many rows that a barrier or a cascade visits count as one that is written.
 	VisitsPerRow = 16
+	// RereadSample is how many earlier writes to a row the tables weigh again for each that they report.
+	RereadSample = 4096
+	// RereadsPerRow is how many of those writes count as one row that is written.
+	RereadsPerRow = 32
 	// SmallRows is the most rows of an operation that is counted apart from the large ones.
 	SmallRows = 8
 	// ActRows is how many rows a grant or a barrier counts for. Each needs a save to itself.

@@ -80,6 +80,12 @@ func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
 // Awaits reports whether any operation could, because a cause may mention it.
 func (s *Snapshot) Awaits() bool { return s.state.Awaits() }
 
+// A Reread says that new changes to a row have made the tables weigh its history again.
+type Reread = tables.Reread
+
+// Rereads are those that showing the snapshot's last batch took.
+func (s *Snapshot) Rereads() []Reread { return s.state.Rereads }
+
 // LastCause is the position of the last operation that any cause mentions, or 0.
 func (s *Snapshot) LastCause() Pos { return s.state.LastCause() }
 

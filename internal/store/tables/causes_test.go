@@ -340,3 +340,25 @@ func TestWorkingOutACauseDoesNotClimbAWholeChainThatShows(t *testing.T) {
 		t.Errorf("a chain of 100 takes %.0f allocations, and one of 1,000 takes %.0f", short, long)
 	}
 }
+
+func TestAChangeThatRereadsACrowdedRowIsReported(t *testing.T) {
+	r, liar := forged(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)`)
+	add := op.Change{Verb: op.Update, Key: []op.Value{op.Int(1)}, Sets: []op.Set{{Column: 1, Add: true, Value: op.Int(1)}}}
+	var rows op.Rows
+	for i := range 2 * limit.RereadSample {
+		rows = append(rows, op.Change{Verb: op.Insert, Key: add.Key, Sets: add.Sets, Source: uint64(i + 1)})
+	}
+	crowd := r.admit(liar.Next(rows))
+	r.commit()
+	r.admit(liar.Next(op.Rows{add}))
+	r.commit()
+	if got := r.state.Rereads; len(got) > 0 {
+		t.Errorf("an addition has reread %v", got)
+	}
+	last := r.admit(liar.Next(rows[:1]))
+	r.commit()
+	got := r.state.Rereads
+	if len(got) != 1 || !slices.Equal(got[0].By, []Pos{last}) || !slices.Contains(got[0].Samples, crowd) {
+		t.Errorf("the insert at %d has reread %v, want the writes at %d", last, got, crowd)
+	}
+}

@@ -38,6 +38,8 @@ type fold struct {
 
 	unsaved int // rows visited, or their like in other work, since the last checkpoint began
 
+	rereads []Reread // since the last Advance ended
+
 	catalog  *schema.Catalog
 	tables   []*table                  // by the catalog's numbers
 	strata   []*stratum                // parents first

@@ -14,12 +14,13 @@ import (
 // nothing, so it can be done on any core; fold.commit does the rest.
 type outcome struct {
 	touch
-	cached *cachedRow
-	stored []byte        // its state before the edits
-	loaded bool          // stored came from the tree, and is not in the cache yet
-	hash   lsm.Hash      // of the key, if it was loaded
-	spare  []byte        // for that
-	wanted []merge.Stamp // if any, the rest is void: fetch these and try again
+	cached  *cachedRow
+	stored  []byte        // its state before the edits
+	loaded  bool          // stored came from the tree, and is not in the cache yet
+	hash    lsm.Hash      // of the key, if it was loaded
+	spare   []byte        // for that
+	wanted  []merge.Stamp // if any, the rest is void: fetch these and try again
+	samples []Pos         // see Reread
 
 	showed bool
 	shift  merge.Shift
@@ -52,6 +53,8 @@ type merger struct {
 	wanted []merge.Stamp // all that Value needs from fold.fetched
 	lacks  bool          // some of them were not fetched
 	buf    []byte
+
+	sampler sampler // of the writes that resolving a row weighs
 
 	layout    *layout     // of the row's table
 	read      merge.Stamp // the write that was last read from the log
@@ -91,7 +94,9 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 		row.Reconsider()
 	}
 	m.layout, m.wanted, m.lacks, o.wanted = t.layout, nil, false, nil
+	m.sampler.isOn = true
 	m.db.ok(asDamage(row.Resolve(&m.archive, m)))
+	o.samples = m.sampler.stop()
 	o.shift = row.Shift()
 	o.links = o.links || o.shift != merge.Shift{}
 	if m.lacks {
@@ -177,6 +182,14 @@ func (m *merger) Author(p Pos) uint32 {
 func (m *merger) IsLeftover(p Pos) bool { return m.fold.view.Leftover.Has(p) }
 
 func (m *merger) Live(p Pos) bool {
+	isLive := m.isLive(p)
+	if m.sampler.isOn {
+		m.sampler.note(p, isLive)
+	}
+	return isLive
+}
+
+func (m *merger) isLive(p Pos) bool {
 	if p >= firstProvisional {
 		s := m.fold.provisional
 		return s != nil && s.pos == p && s.live

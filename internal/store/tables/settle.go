@@ -201,6 +201,7 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 			again, wanted = append(again, o.touch), append(wanted, o.wanted)
 			return
 		}
+		f.noteReread(o)
 		f.commit(t, o)
 	}
 	for len(rows) > 0 && f.db.err == nil {

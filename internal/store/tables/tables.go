@@ -94,6 +94,8 @@ type State struct {
 	// Cancelled and Revived are the earlier operations whose verdict changed in
 	// the Advance that made this state, ascending.
 	Cancelled, Revived []Pos
+	// Rereads are those of the same Advance.
+	Rereads []Reread
 
 	view   ledger.View
 	states lsm.Index // of the merge states in Snapshot
@@ -274,6 +276,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		return nil, fmt.Errorf("advance the tables: %w", err)
 	}
 	s.Cancelled, s.Revived = cancelled, revived
+	s.Rereads, f.rereads = f.rereads, nil
 	return s, nil
 }
 
