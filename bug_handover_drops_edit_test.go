@@ -36,5 +36,5 @@ func TestBugAHandoverDropsAConcurrentEditToARowWhoseKeyItChanges(t *testing.T) {
 	phone := c.open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 	carry(other, c.hub)
-	wantRows(t, `[[edited]]`, must(c.hub.Query(ctx, `SELECT text FROM remarks WHERE about = ?`, phone.Key())))
+	wantRows(t, `[["edited"]]`, must(c.hub.Query(ctx, `SELECT text FROM remarks WHERE about = ?`, phone.Key())))
 }

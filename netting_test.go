@@ -316,3 +316,46 @@ func TestARowUnderAParentThatIsEnteredAgainWithItsCascadeInheritsNothing(t *test
 	must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
 	play(t, mine, `SELECT n FROM t => [[1]]`)
 }
+
+// The row's first list goes only after the row has been entered elsewhere, so that is no reason for it to have gone.
+func TestALaterDeleteInTheTransactionEndsNoRowThatWasEnteredAgain(t *testing.T) {
+	const schema = `CREATE TABLE lists (id INTEGER PRIMARY KEY);
+		CREATE TABLE t (id INTEGER PRIMARY KEY, list INTEGER REFERENCES lists ON DELETE CASCADE, n COUNTER);`
+	for sql, want := range map[string]string{
+		`DELETE FROM lists WHERE id = 2; INSERT INTO t VALUES (1, 3, 5); DELETE FROM lists WHERE id = 1`:                                 `[[405]]`,
+		`DELETE FROM lists WHERE id = 2; DELETE FROM lists WHERE id = 1; INSERT INTO t VALUES (1, 3, 5)`:                                 `[[5]]`,
+		`DELETE FROM lists WHERE id = 2; INSERT INTO t VALUES (1, 3, 5); DELETE FROM lists WHERE id = 1; INSERT INTO t VALUES (2, 3, 7)`: `[[405] [7]]`,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			mine, thief := twoFounded(t, schema, "INSERT INTO lists VALUES (1), (2), (3)\nINSERT INTO t VALUES (1, 1, 400), (2, 1, 30)")
+			play(t, thief, `UPDATE t SET list = 2`)
+			carry(t, thief, mine)
+			must(mine.Write(t.Context(), transactionOf(sql)))
+			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			wantRows(t, want, must(mine.Query(t.Context(), `SELECT n FROM t ORDER BY id`)))
+		})
+	}
+}
+
+// A thief has deleted the row, so the transaction's cascade stops short of it.
+func TestARowThatACascadeWouldHaveReachedButForAThiefInheritsNothing(t *testing.T) {
+	const schema = `CREATE TABLE t (id INTEGER PRIMARY KEY, up INTEGER REFERENCES t ON DELETE CASCADE, n COUNTER)`
+	for sql, want := range map[string]string{
+		`DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5)`:                                      `[[5]]`,
+		`DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5), (2, NULL, 0)`:                        `[[5]]`,
+		`UPDATE t SET n = n + 1; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5)`:              `[[5]]`,
+		`INSERT INTO t VALUES (3, NULL, 5); DELETE FROM t WHERE id = 1`:                                      `[[405]]`,
+		`UPDATE t SET up = NULL WHERE id = 2; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5)`: `[[405]]`,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			mine, thief := twoFounded(t, schema, `INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0), (3, 2, 400)`)
+			play(t, thief, `DELETE FROM t WHERE id = 3`)
+			carry(t, thief, mine)
+			must(mine.Write(t.Context(), transactionOf(sql)))
+			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			wantRows(t, want, must(mine.Query(t.Context(), `SELECT n FROM t WHERE id = 3`)))
+		})
+	}
+}

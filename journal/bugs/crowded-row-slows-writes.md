@@ -1,4 +1,4 @@
-# crowded-row-slows-writes: a liar who has inserted one row tens of thousands of times slows every write with a few more
+# crowded-row-slows-writes: a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 
 **Status:** open.
 
@@ -7,10 +7,22 @@
 **How it showed.** A member with an allowance of 4 MB inserts one row of 8 counters 40,000 times, each with another source, and then 20 more times a second. Honest writes to another row take half a second, on a busy machine.
 With 400,000 inserts they took 6 s. Inserts with ends do nearly as well, and did before there were sources. It ends with the revocation.
 
-**Cause.** Such an insert can change which earlier ones count, so the fold totals each counter again from the row's history. A sponsor's share counts rows, and not that work.
+**Cause.** Such an insert can change which earlier ones count, so the fold totals each counter again from the row's history. A sponsor's share counted rows, and not that work.
 The fix of [same-move-doubles-counters](same-move-doubles-counters.md) added the way in by sources.
 
-**What was tried.** The repeated inserts are now found once for the row, and no longer once for each counter. That was built, and lowers only the constant. In one rerun of the smaller case, on a quieter machine, honest writes took 3 ms and the replica still used half a core.
-An index of each source's first insert would close one way in, and leave the other. The cure is to charge the share for the history that a change makes the fold read. That was not built.
+**What was tried.** The repeated inserts are now found once for the row, and no longer once for each counter. That was built, and lowers only the constant. An index of each source's first insert would close one way in, and leave the others.
+
+The share is now charged, which covers every way in. The fold samples the writes that it weighs again, and the sponsor of the change pays a row for every 32 of those that are its own.
+It pays nothing for others' writes, or a thief could crowd a row and use up the share of whoever wrote to it next. The tester's script gave these times for honest writes, once each on a busy machine:
+
+| the liar's row | median before | median after | worst before | worst after |
+| --- | --- | --- | --- | --- |
+| 40,000 inserts with sources | 20 ms | 4 ms | 60 ms | 67 ms |
+| 30,000 inserts with ends | 254 ms | 4 ms | 414 ms | 278 ms |
+| 400,000 inserts with sources | 1,136 ms | 7 ms | 1,555 ms | 1,488 ms |
+
+So the liar can no longer slow every write. The bug stays open because each insert that is let in still makes the writes behind it wait, and a row that another sponsor has crowded is read free of charge.
+A speculation would not hide that wait, since the row is read again when the operation gets its true position.
 
 **Test.** `TestBugOneInsertReadsAllOfACrowdedRow` in internal/core/merge, which is expected to fail.
+`TestAChangeThatRereadsACrowdedRowIsReported` in internal/store/tables and `TestASponsorPaysForRereadingOnlyItsOwnWrites` in internal/history hold the charge.

@@ -15,4 +15,4 @@
 **Cost.** Such a transaction reads the histories of the row's ancestors, and may wait for an earlier one's fsync.
 The cause still always holds if it would need more than 13 terms, since a cause that is cut short would let the new row inherit at once.
 
-**Attempts to break it.** A tester found [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md), which this fix caused. The counts are also still lost, as before the fix, if the transaction goes on to delete the row's first parent. 7,700 transactions by eight clients at once matched SQLite.
+**Attempts to break it.** A tester found [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md), which this fix caused. It also found [later-delete-outlasts-thief](later-delete-outlasts-thief.md), which this fix left. 7,700 transactions by eight clients at once matched SQLite.

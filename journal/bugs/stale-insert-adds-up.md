@@ -37,6 +37,17 @@ The old bug loses nothing and the new ones did, so the fix was undone.
 A design that stays within one row was reasoned about later, and not built. Each new insert under a reused parent would sign a cause, and end every insert whose reference names only that parent's ended inserts.
 A `REPLACE` would sign none, so it could not turn a count into 0. But it mends only the first test's case. A stale insert that is the later still stands, with its children, and brings a deleted row back. And every child of a reused parent would pay for a cause.
 
+That design was then built as a prototype, in the writer, the fold and the slow model, with a stale insert barred from standing. It passed the first three tests of this bug, and 100 seeds each of the judge of thefts and of the slow model's histories. It was left out for these:
+
+| case | without it | with it | right |
+| --- | --- | --- | --- |
+| A member enters a line of 400, and saves it back with its order. The founder replaces that order, and enters the line with 5 | 405 | 5 | 405 |
+| `TestANewRowUnderALineThatWasSavedBackInheritsNothing` | 2, and no label | 42, and a label | 2, and no label |
+| The stale insert's writer adds 30 to it, later than the new insert of 5 | 435 | 35 | 5 |
+
+So it loses a count without a thief, as the first attempt did. The change stream also told of an overwrite that had not happened, and the last two tests of this bug still failed.
+An update names no parent, and a writer's causes cannot foresee which inserts will prove stale. A cure must put the row's life into every update, and into causes.
+
 **Test.** Those in bug_stale_insert_adds_up_test.go, which are expected to fail. The first is the reproduction. Another attempt must also pass those in nested_keys_test.go, which hold what this one broke.
 Those in reopened_parent_test.go hold that revoking a thief restores the counts and children, with or without this bug.
 `TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.

@@ -9,7 +9,7 @@ From reading, if her insert is the later then its reference prevails, and the ta
 
 **Cause.** Two inserts of one key are one row, and the later one's foreign key prevails. So the founder's insert acts as a concurrent move, which saves a row from a cascade.
 
-**What was tried.** The attempt at that bug had the fold leave out an insert whose own reference fails, but only where the row cannot move. Three ways to extend that were reasoned about, and none was built, since each loses work in a history without a thief:
+**What was tried.** The attempt at that bug had the fold leave out an insert whose own reference fails, but only where the row cannot move. Three ways to extend that were reasoned about, and not built at first, since each loses work in a history without a thief:
 
 - To judge every insert by its own reference. A task that is entered at one shelter and moved to another would lose its assignments when the first is deleted.
 - To judge it by the reference that prevails just before the next insert. Two devices enter one task, at two shelters, and it shows at the later. It would lose the other's assignments when that one's shelter is deleted, however much later.
@@ -17,5 +17,9 @@ From reading, if her insert is the later then its reference prevails, and the ta
   To spare a row that has been moved brings the old assignments back whenever the new task moves.
 
 A move does not say which inserts of its own row its writer held, so the fold cannot tell those two moves apart. A cure needs that in the format, and an index from each parent to all rows that have ever pointed at it.
+
+The third way was later built, as a part of the prototype that [stale-insert-adds-up](stale-insert-adds-up.md) describes. The new insert signed which inserts of its parent had ended, and ended each insert that named only those.
+It passed this bug's test, and 100 seeds each of the judge of thefts and of the slow model's histories. But it lost work as foreseen. A member enters a row with a count of 400 and a child, and moves it to another parent before she hears of the closing.
+It then shows there with only the founder's 5, and no child, where now it has 405 and the child. So it was left out.
 
 **Test.** `TestBugAnUnseenTaskAtAnOldShelterGivesTheNewOneItsAssignments` in bug_stale_insert_merges_by_column_test.go, which is expected to fail.

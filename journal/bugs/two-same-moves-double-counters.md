@@ -14,4 +14,4 @@
 
 **Cost.** What the later of two equal moves adds in the same statement is lost with its other counts, and its writer is told.
 
-**Attempts to break it.** A tester raced swaps, shifts, moves there and back, and moves onto deleted keys. None doubled. But it found [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md). And two rows that came of one keep one source, so if two devices later move them to one key, the counts of the later are dropped, and it is told.
+**Attempts to break it.** A tester raced swaps, shifts, moves there and back, and moves onto deleted keys. None doubled. But it found [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md). And two rows that came of one keep one source, so if two devices later move them to one key, the counts of the later are dropped, and it is told: [split-row-keeps-one-source](split-row-keeps-one-source.md).

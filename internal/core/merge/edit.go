@@ -14,6 +14,9 @@ type Edit struct {
 	// EndsReferences says, for an insert, that a cascade removed the row which had its key, and that no child
 	// has stayed behind to point at the new one. So the new row inherits none, under any kind of foreign key.
 	EndsReferences bool
+	// MadeAt is the moment of the transaction at which the change was begun. FirstRemovedAt is the one
+	// at which a row with its key was first removed, or 0.
+	MadeAt, FirstRemovedAt int64
 	// From is, for an insert, the key that the row had when the transaction began, if its counts have moved here since.
 	From []op.Value
 	// BeforeParents lists, by number, the foreign keys that were set before the transaction's last insert

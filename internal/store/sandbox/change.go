@@ -21,7 +21,8 @@ type change struct {
 	values     []op.Value
 	kinds      []setKind
 	references []reference // the row's, as of writtenAt
-	writtenAt  moment      // the last time that a statement added to it
+	madeAt     moment
+	writtenAt  moment // the last time that a statement added to it
 }
 
 // An origin says what an insert follows.
@@ -35,7 +36,7 @@ const (
 )
 
 func (r *row) newChange(verb op.Verb, earlier *change) *change {
-	c := &change{verb: verb, earlier: earlier, writtenAt: r.at}
+	c := &change{verb: verb, earlier: earlier, madeAt: r.at, writtenAt: r.at}
 	if verb != op.Delete {
 		c.values, c.kinds = make([]op.Value, len(r.table.Columns)), make([]setKind, len(r.table.Columns))
 	}
@@ -187,6 +188,7 @@ func (c *change) fillsVacancy() bool { return c.origin == afterDelete || c.origi
 func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool) []merge.Edit {
 	r := c.row
 	edit := merge.Edit{Change: op.Change{Table: r.table.Number, Verb: c.verb, Key: r.id.key()}}
+	edit.MadeAt, edit.FirstRemovedAt = int64(c.madeAt), int64(r.firstRemovedAt)
 	recounts := false
 	switch {
 	case c.origin == afterNothing:
@@ -195,7 +197,9 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool
 	case c.origin == afterCascade && !hasStayed:
 		edit.Prior, edit.EndsReferences = merge.Replaced, true
 	case !hasStayed && cs.isPointedAt(r.table, anyKey):
-		edits = append(edits, merge.Edit{Change: op.Change{Table: edit.Table, Verb: op.Delete, Key: edit.Key}})
+		deletion := edit
+		deletion.Verb = op.Delete
+		edits = append(edits, deletion)
 	default:
 		// There is no reference to end, so a recount does all that the delete would.
 		edit.Prior, recounts = r.prior(), true

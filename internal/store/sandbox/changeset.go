@@ -86,6 +86,7 @@ type row struct {
 	deletedAt       moment // the last removal with ON DELETE actions, which a change of key is not
 	leftAt          moment // the last removal other than by REPLACE
 	firstInsertedAt moment
+	firstRemovedAt  moment
 
 	// These are deletedAt and leftAt as they were at the last insert.
 	deletedBeforeInsert, leftBeforeInsert moment
@@ -318,6 +319,7 @@ func (cs *changeSet) remove(t *schema.Table, old []op.Value, why removal, began 
 		r.delete()
 	}
 	r.shows, r.isOpen = false, false
+	r.firstRemovedAt = cmp.Or(r.firstRemovedAt, r.at)
 	r.removal, r.counters = why, countersOf(t, old)
 	if why == byNewKey {
 		r.moved = true

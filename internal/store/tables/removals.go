@@ -43,6 +43,8 @@ type removals struct {
 	writtenHere func(row stampKey) bool
 	// isAhead says that such changes may have hidden ancestors which still show in the tables.
 	isAhead bool
+	// mayHaveMoved, if it is set, limits that to the nearest ancestors, and to those of which it is false.
+	mayHaveMoved func(row stampKey) bool
 
 	parents map[string]*parentRow
 	broken  map[reference]condition // by writes to the parent itself
@@ -461,10 +463,18 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 		r.broken[ref] = broken
 	}
 	broken = broken.or(endedHere)
-	if parent.Shown && !r.isAhead && !r.mayHaveBeenRevived(parent) {
+	if parent.Shown && !r.mayBeHiddenHere(parent) && !r.mayHaveBeenRevived(parent) {
 		return broken
 	}
 	return broken.or(r.hiddenAncestor(parent.key))
+}
+
+// mayBeHiddenHere reports whether a row that shows is worth asking about, for the sake of changes that the tables do not show yet.
+func (r *removals) mayBeHiddenHere(parent *parentRow) bool {
+	if r.mayHaveMoved == nil {
+		return r.isAhead
+	}
+	return len(r.ancestry.path) < mostShownLevels && !r.mayHaveMoved(stampKey{parent.table.ID, parent.key[keyPrefix:]})
 }
 
 // mayHaveBeenRevived reports whether a row that shows is worth asking about all the same. Another

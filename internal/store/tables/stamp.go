@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -106,9 +107,11 @@ type stamper struct {
 	inserts  map[stampKey]op.Seen   // see insertsSeen
 	edited   map[stampKey]bool      // all the rows that it will change, or nil until writtenHere needs them
 	removals *removals
-	cascades *removals         // for the rows that the transaction itself has removed; nil until there is one
+	cascades *cascades         // for the rows that the transaction itself has removed; nil until there is one
 	anchors  int               // how many its changes have so far
 	causes   map[int]condition // by the place of their changes
+
+	nearCascades *cascades // for the rows that did not show; nil until there is one
 
 	restsOnStaged bool // see Stamped
 }
@@ -240,9 +243,9 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	switch {
 	case e.Verb != op.Insert:
 	case e.Prior == merge.Absent:
-		e.Entry, cause = s.entryOfAbsent(k, known, e.RemovedEarlier)
+		e.Entry, cause = s.entryOfAbsent(k, known, &e)
 	case e.EndsReferences:
-		e.Entry, cause = op.Again, s.causeOfOwnCascade(k, known)
+		e.Entry, cause = op.Again, s.causeOfOwnCascade(k, known, e.MadeAt)
 		known.cascade = known.cascade.or(cause)
 	case e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table):
 		e.Entry, e.Ends = op.Replace, s.withOwn(s.insertsSeen(k), known.insertDepth)
@@ -320,7 +323,7 @@ func (s *stamper) timing(k stampKey, known stagedRow) merge.Timing {
 }
 
 // entryOfAbsent gives the entry and the cause for an insert of a row that did not show when the transaction began.
-func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, removedEarlier bool) (op.Entry, condition) {
+func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, e *merge.Edit) (op.Entry, condition) {
 	s.noteReliance(k)
 	switch {
 	case known.deleted:
@@ -342,17 +345,44 @@ func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, removedEarlier bool
 		return op.First, never
 	case !row.WasWritten():
 		return op.Again, never // a liar has pointed at it
-	case row.Shown && isBehind && !removedEarlier:
+	case row.Shown && isBehind && !e.RemovedEarlier:
 		return op.First, never // it has come meanwhile, so this is a concurrent insert
 	case row.Shown:
 		return op.Again, always // a cascade of this device's has removed it, which the tables do not show yet
 	}
-	return op.Again, s.removals.hidden(row)
+	return op.Again, s.removals.hidden(row).or(s.hiddenByEarlierStatements(row, e.MadeAt))
+}
+
+// hiddenByEarlierStatements holds while the transaction's deletes before some moment would have cascaded
+// to a row that does not show. A thief may have taken the row out of their reach.
+func (s *stamper) hiddenByEarlierStatements(row *loadedRow, at int64) condition {
+	if s.nearCascades == nil {
+		s.nearCascades = s.newCascades()
+		s.nearCascades.mayHaveMoved = s.movedRows()
+	}
+	s.nearCascades.turnTo(at)
+	if s.nearCascades.past == 0 || s.nearCascades.turns >= mostTurns {
+		return never
+	}
+	return s.nearCascades.hidden(row)
+}
+
+// movedRows gives a test of whether a row may have other parents than the tables say. One that the
+// transaction enters again after a cascade had those parents until it went.
+func (s *stamper) movedRows() func(stampKey) bool {
+	moved := map[stampKey]bool{}
+	for _, e := range s.tx.Edits {
+		table := s.tx.Catalog.TableByNumber(e.Table)
+		if !e.EndsReferences && (e.Verb == op.Insert || setsForeignKey(table, e.Sets)) {
+			moved[stampKeyOf(table.ID, e.Key)] = true
+		}
+	}
+	return func(k stampKey) bool { return moved[k] || s.tables.stamped[k].depth != 0 }
 }
 
 // causeOfOwnCascade is the cause for an insert of a row that a cascade of the same transaction has removed. A thief may have
 // put the row under the deleted parent. Where the tables do not explain the cascade briefly, it is taken as certain.
-func (s *stamper) causeOfOwnCascade(k stampKey, known stagedRow) condition {
+func (s *stamper) causeOfOwnCascade(k stampKey, known stagedRow, at int64) condition {
 	f := s.tables.fold
 	if known.depth != 0 || !s.stored(k).Shown {
 		return always
@@ -360,6 +390,7 @@ func (s *stamper) causeOfOwnCascade(k stampKey, known stagedRow) condition {
 	if s.cascades == nil {
 		s.cascades = s.newCascades()
 	}
+	s.cascades.turnTo(at)
 	cause := s.cascades.hidden(s.cascades.load(f.tableOf(f.catalog.TableByID(k.table)), k.key))
 	const surelyKept = limit.BodyTerms / limit.Changes // by shortenCauses
 	if essence := cause.essence(); len(essence) == 0 || essence.terms() > surelyKept {
@@ -368,26 +399,55 @@ func (s *stamper) causeOfOwnCascade(k stampKey, known stagedRow) condition {
 	return cause
 }
 
-// newCascades gives a removals that knows of all the transaction's deletes and replacements, whatever their order.
-func (s *stamper) newCascades() *removals {
-	ended := map[stampKey]merge.Kinds{}
+// A cascades is a removals that knows of the transaction's deletes and replacements up to some moment.
+type cascades struct {
+	removals
+	moments []int64 // of those, ascending
+	past    int     // how many of them it knows of
+	turns   int     // how often that has changed
+}
+
+const mostTurns = 16
+
+// turnTo has it know of those before a moment. Each turn forgets the ancestors, so
+// after many it keeps to all of them, and a cause may then hold more often than it should.
+func (c *cascades) turnTo(moment int64) {
+	past, _ := slices.BinarySearch(c.moments, moment)
+	if c.turns >= mostTurns {
+		past = len(c.moments)
+	}
+	if past != c.past {
+		c.past, c.ancestry = past, ancestry{}
+		c.turns++
+	}
+}
+
+func (c *cascades) isPast(moment int64) bool {
+	return c.past == len(c.moments) || moment < c.moments[c.past]
+}
+
+func (s *stamper) newCascades() *cascades {
+	c := &cascades{removals: removals{fold: s.tables.fold, writer: s.removals.writer, writtenHere: s.writtenHere, isAhead: true}}
+	ended, endedAt := map[stampKey]merge.Kinds{}, map[stampKey]int64{}
 	for _, e := range s.tx.Edits {
 		k := stampKeyOf(s.tx.Catalog.TableByNumber(e.Table).ID, e.Key)
-		switch {
-		case e.Verb == op.Delete:
-			ended[k] = merge.Kinds{Cascading: true, Plain: true}
-		case e.Prior == merge.Replaced && !e.EndsReferences:
-			ended[k] = merge.Kinds{Cascading: true, Plain: ended[k].Plain}
+		if e.Verb == op.Delete || e.Prior == merge.Replaced && !e.EndsReferences {
+			ended[k] = merge.Kinds{Cascading: true, Plain: ended[k].Plain || e.Verb == op.Delete}
+			endedAt[k] = e.FirstRemovedAt
 		}
 	}
-	endedHere := func(k stampKey, plain bool) condition {
-		c := s.endedHere(k, plain)
-		if ended[k].For(plain) {
+	c.moments = slices.Sorted(maps.Values(endedAt))
+	c.endedHere = func(k stampKey, plain bool) condition {
+		byStamped := s.endedHere(k, plain)
+		switch {
+		case !ended[k].For(plain):
+			return byStamped
+		case c.isPast(endedAt[k]) || s.tables.stamped[k].ended.For(plain):
 			return always
 		}
-		return c
+		return s.tables.stamped[k].cascade
 	}
-	return &removals{fold: s.tables.fold, writer: s.removals.writer, endedHere: endedHere, writtenHere: s.writtenHere, isAhead: true}
+	return c
 }
 
 // hasWaiting reports whether a child may be waiting for a row.
