@@ -345,6 +345,7 @@ func TestARowThatACascadeWouldHaveReachedButForAThiefInheritsNothing(t *testing.
 		`DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5)`:                                      `[[5]]`,
 		`DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5), (2, NULL, 0)`:                        `[[5]]`,
 		`UPDATE t SET n = n + 1; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5)`:              `[[5]]`,
+		`UPDATE t SET n = n + 1; INSERT INTO t VALUES (3, NULL, 5); DELETE FROM t WHERE id = 2`:              `[[405]]`,
 		`INSERT INTO t VALUES (3, NULL, 5); DELETE FROM t WHERE id = 1`:                                      `[[405]]`,
 		`UPDATE t SET up = NULL WHERE id = 2; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, NULL, 5)`: `[[405]]`,
 	} {

@@ -12,7 +12,7 @@
 
 **Test.** `TestARowThatACascadeWouldHaveReachedButForAThiefInheritsNothing` in netting_test.go.
 
-**Cost.** Such an insert has its cause worked out twice, and reads up to 32 more ancestors. The row still inherits if the delete is further above it than that, if the transaction also moves or replaces
+**Cost.** Such an insert reads up to 32 more ancestors. The row still inherits if the delete is further above it than that, if the transaction also moves or replaces
 an ancestor in between, or once deletes and such inserts have taken 16 turns in it. Nothing is lost in those cases.
 
 **Attempts to break it.** None yet.

@@ -471,7 +471,7 @@ func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) co
 
 // mayBeHiddenHere reports whether a row that shows is worth asking about, for the sake of changes that the tables do not show yet.
 func (r *removals) mayBeHiddenHere(parent *parentRow) bool {
-	if r.mayHaveMoved == nil {
+	if !r.isAhead || r.mayHaveMoved == nil {
 		return r.isAhead
 	}
 	return len(r.ancestry.path) < mostShownLevels && !r.mayHaveMoved(stampKey{parent.table.ID, parent.key[keyPrefix:]})

@@ -350,21 +350,23 @@ func (s *stamper) entryOfAbsent(k stampKey, known stagedRow, e *merge.Edit) (op.
 	case row.Shown:
 		return op.Again, always // a cascade of this device's has removed it, which the tables do not show yet
 	}
-	return op.Again, s.removals.hidden(row).or(s.hiddenByEarlierStatements(row, e.MadeAt))
+	return op.Again, s.hiddenAt(row, e.MadeAt)
 }
 
-// hiddenByEarlierStatements holds while the transaction's deletes before some moment would have cascaded
-// to a row that does not show. A thief may have taken the row out of their reach.
-func (s *stamper) hiddenByEarlierStatements(row *loadedRow, at int64) condition {
+// hiddenAt holds while a row that did not show would be hidden at some moment of the transaction. The deletes
+// before that count, since a thief may have taken the row out of their reach, and those after it do not.
+func (s *stamper) hiddenAt(row *loadedRow, at int64) condition {
 	if s.nearCascades == nil {
 		s.nearCascades = s.newCascades()
 		s.nearCascades.mayHaveMoved = s.movedRows()
 	}
-	s.nearCascades.turnTo(at)
-	if s.nearCascades.past == 0 || s.nearCascades.turns >= mostTurns {
-		return never
+	c := s.nearCascades
+	c.turnTo(at)
+	if len(c.moments) == 0 || c.turns >= mostTurns {
+		return s.removals.hidden(row)
 	}
-	return s.nearCascades.hidden(row)
+	c.isAhead = c.past > 0
+	return c.hidden(row)
 }
 
 // movedRows gives a test of whether a row may have other parents than the tables say. One that the
