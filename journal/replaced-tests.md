@@ -797,7 +797,7 @@ A reviewer who made none of these changes read their diffs, and ran the ledger's
 | starts_random_test.go, internal/sync/wire/wire_test.go, check/liar/message.go | Each seed has a wider twin, and `Standing` has two more scopes | As strict. The old seeds make the same draws, and the widened conditions are the same for their kinds of disk |
 | overwritten_test.go | The later of two equal moves must be told | The old case was not wrong: the needless line is a recorded cost of [a fix](bugs/equal-moves-drop-additions-untold.md). As strict, since it demands one exact answer, and the earlier writer must still not be told |
 | a tester's recorder, which is not in this project | It withdraws its own revocations before it waits for the last retries | Right: a copied folder waits for its peers however long that takes, and a revocation cuts it off. The 40 s are the same. **Narrower:** a retry at a device that stays revoked need no longer be answered before the withdrawal |
-| internal/store/sandbox/respelt_random_test.go | The oracle skips a text that reads the view `n`, if the other side has dropped the author's `n` | The old oracle was right for the old rule, which schema.md has changed on purpose. **Weaker:** it does not demand the edited view's answer instead, so any answer passes there. It has since been made to demand the edited view's answer, and 1,500 seeds pass. Nobody else has read that line |
+| internal/store/sandbox/respelt_random_test.go | The oracle skips a text that reads the view `n`, if the other side has dropped the author's `n` | The old oracle was right for the old rule, which schema.md has changed on purpose. **Weaker:** it does not demand the edited view's answer instead, so any answer passes there. It has since been made to demand the edited view's answer, and 1,500 seeds pass. A tester has checked that line below |
 | check/agent, check/replica | A folder that began empty, and has answered no synced read, may refuse an export. Its copy then counts as complete | Right: operating.md promises that refusal. As strict about what the folder holds, which is still judged in full. Any other refusal still fails, and so does this one after a synced read |
 
 ## The outside check, file by file, since 7a117e8
@@ -816,8 +816,21 @@ The author of this section has not read the engine, and held the changes that it
 Two new things have no test in the check: no attack forges a receipt or a source, and `once` does not judge a retry across a restore.
 The first was tried once, at f86ea19 with the seed 11012. A receipt or a source of zeros, a receipt of 2^32 and an update with a source were refused, and thieves' made-up receipts and sources merged as the model says.
 
-The author changed two rules. One is that of a half-filled folder's export, which another has checked above. The other still wants another's check:
+The author changed two rules. One is that of a half-filled folder's export, which another has checked above. A tester has checked the other below:
 
 | change | why | why it is as strict |
 | --- | --- | --- |
 | `full-disk` excuses a read that a restored replica puts off | With the seed 11026, the check filled the disk of a replica that its own partition had kept from its peers. Such a replica must not answer (P16) | The read must be refused as a copy's, and not be `stale`. The replica must have answered none since its start, and a partition must be in force. Any other failed read still counts |
+
+## A full disk behind a partition, an edited view's answer, and an export's notes
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| check/judge/across.go | `full-disk` excuses a read that a restored replica puts off during a partition | The old rule was wrong, since it demanded an answer that P16 forbids. The exception is narrow, but **a little wider than it need be:** it takes the replica's word that it was restored, and does not ask the record. So a replica that wrongly took itself for a copy would pass this rule while a partition lasts. Also, a scenario's `cutOff` records no beginning, so it counts from the run's start. The record of the seed 11026 was not read |
+| internal/store/sandbox/respelt_random_test.go | A text that reads an edited view `n` must give what `n` gives (`answerOfN`) | Right, and stricter than the skip that it replaces. With the comparison inverted, the seed 90 of the default 100 fails, and so do many later ones, so it is reached. The expected answer comes from the merged catalog, so it holds the text to `n`, and not `n` to its author's meaning |
+| groups_test.go | The default cut must be refused with `Partial` too | Right, and only an addition. With the refusal in `checkUnfollowed` taken out, the test fails at this assertion and at no earlier one |
+| check/wire/decode.go | The end mark of an export may have notes | It follows the protocol, and no operation begins with a zero. It is looser than the protocol, since it does not parse the notes, and stricter than before about the first byte. Every operation is decoded as before |
+| internal/cli/chmod_linux_test.go | A restored backup by hard links must void the tickets | Only an addition |
+| migration_test.go | Four marked tests become ordinary | Only their names and marks differ |

@@ -41,6 +41,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
+- [second-promotion-splits-replicas](second-promotion-splits-replicas.md): replicas differ on a barred write if a second promotion makes its policy fail
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key
@@ -281,7 +282,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
-- [barred-write-blocks-leaving](barred-write-blocks-leaving.md): the default cut is refused for a key with two scopes and a barred write †
+- [barred-write-blocks-leaving](barred-write-blocks-leaving.md): the default cut is refused for a key with two scopes and a barred write
 - [barriers-are-quadratic](barriers-are-quadratic.md): a revoked thief's puppet could stop a replica's writes each time that it called
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [broken-trace-cancels-work](broken-trace-cancels-work.md): `keep_through` cancelled earlier work in a partition where the trace that leads to it was broken
@@ -501,7 +502,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
-- [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out †
+- [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back
 - [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md): a copy that was made before its first link answered at once, and forked its key
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
@@ -635,8 +636,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
-- [standby-cut-drops-leftover](standby-cut-drops-leftover.md): the default cut silently leaves out a write that a standby grant would bring back †
-- [standby-grants-stall-replica](standby-grants-stall-replica.md): each small grant of a thief's stops a replica's writes for ten seconds †
+- [standby-cut-drops-leftover](standby-cut-drops-leftover.md): the default cut silently leaves out a write that a standby grant would bring back
+- [standby-grants-stall-replica](standby-grants-stall-replica.md): each small grant of a thief's stops a replica's writes for ten seconds
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
 - [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently †
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent

@@ -14,4 +14,4 @@
 
 **Cost.** To plan a default cut reads the key's barred leftovers, if it has several roles or scopes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the reproduction, and made default cuts for keys with several roles, scopes and barred writes in random stories on real processes. Each that was accepted did what its dry run had said.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had a narrowed lead revoke keys with grants in both groups, in the left-out one alone, and in that one and `*`, and the founder end the rest. Each was refused or warned of as it should be, and no kept write was lost.

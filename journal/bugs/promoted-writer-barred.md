@@ -19,7 +19,7 @@ An earlier, partial fix had the writer use a promotion by the founders. It is go
 The barred writes of a key with several roles or scopes are read again at each start, and when a grant that bears on them changes. Each change of authority looks at the grants of every key that has a barred write.
 
 **Attempts to break it.** A tester, on real processes, promoted a device whose writes need two lower roles, and wrote until its allowances were spent. It went back to the lower grants, and the log verified. But its rows use up the allowance from which it makes grants, so an enrolment that used to succeed was refused until a top-up.
-That was the partial fix. Another tester ran 60 random stories of promotions, policy changes, revocations and withdrawals on real processes. Replicas agreed in every order, after restarts and with their dry runs, and a demoted lead kept no forbidden write.
+That was the partial fix. Another tester ran 60 random stories of promotions, policy changes and revocations on real processes. (Their withdrawals went to a wrong path, and so did nothing. Later stories, in [standby-grants-stall-replica](standby-grants-stall-replica.md), have some.) Replicas agreed in every order, after restarts and with their dry runs, and a demoted lead kept no forbidden write.
 But with 20,000 standby grants and 100,000 barred rows, each further grant from a thief stopped a replica's writes for 10 to 14 s. `explain` blamed a change that a standby had satisfied.
 The default cut was refused needlessly for a key with two scopes, and in two cases silently left out a write that a standby would have brought back.
 All but [late-promotion-misses-cut](late-promotion-misses-cut.md) are fixed: [standby-grants-stall-replica](standby-grants-stall-replica.md), [explain-blames-excused-barrier](explain-blames-excused-barrier.md), [barred-write-blocks-leaving](barred-write-blocks-leaving.md) and [standby-cut-drops-leftover](standby-cut-drops-leftover.md).

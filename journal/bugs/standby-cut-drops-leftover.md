@@ -16,4 +16,4 @@ The tester's second case is open, as [late-promotion-misses-cut](late-promotion-
 **Cost.** One more case asks the revoker to choose a cut.
 There is still no refusal if the grant that the write uses is itself cancelled, and is out of the revoker's reach. That case was only reasoned.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester only reran the reproduction on real processes. Its first case is now refused, and the second, which is open, warns.

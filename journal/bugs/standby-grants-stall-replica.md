@@ -17,4 +17,5 @@ Its writes are read again only if one of those changes. In the tester's case the
 A grant that meets an unmet need, or the end of one that was relied on, has that chain's barred writes read once more, which the key's allowance bounds.
 Standbys of one role and scope that were revoked with different cuts are searched one by one, for each write. The last two were not measured.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran over 200 random stories on real processes, over 80 of them with withdrawals. Replicas agreed in every order, after restarts, with `verify` and with their dry runs.
+But a directed case made them differ, which this fix caused: [second-promotion-splits-replicas](second-promotion-splits-replicas.md). The stall was not measured again.
