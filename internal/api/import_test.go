@@ -34,7 +34,8 @@ func TestAnImportThatHasSavedAPartHasNoErrorStatus(t *testing.T) {
 	a.AddShelter("gym")
 	_, file := apitest.Send(a.Request("POST /v1/export", ""))
 	b := apitest.NewDevice(t).Start(tidewatch.Options{DB: must(tidewatch.ParseID(a.OK("GET /v1/status", "").At("db"))), Offline: true})
-	status, answer := apitest.Send(b.Request("POST /v1/import", string(file[:len(file)-20])))
+	const endMark = 9 + 34 // A backup has a note of its device's key.
+	status, answer := apitest.Send(b.Request("POST /v1/import", string(file[:len(file)-endMark-11])))
 	if status != http.StatusOK || !strings.Contains(string(answer), `"imported":1`) || !strings.Contains(string(answer), `"error"`) {
 		t.Errorf("the import of a cut file got %d: %s", status, answer)
 	}

@@ -84,10 +84,14 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 			}
 		}
 		export, err := n.replica.PlanExport(except)
-		if err == nil {
-			n.noteParts(export, isHalfFilled)
+		if err != nil {
+			return nil, err
 		}
-		return export, err
+		n.noteParts(export, isHalfFilled)
+		if except.IsZero() {
+			export.Notes.BackupOf = string(n.key[:])
+		}
+		return export, nil
 	})
 	if err != nil {
 		return err
@@ -218,7 +222,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 		if foundsAnother && n.db() == (op.ID{}) {
 			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, c.db, founded)
 		}
-		if err := n.noteRestore(c.SignedBy(n.key)); err != nil {
+		if err := n.noteRestore(c.SignedBy(n.key), c.notes.BackupOf == string(n.key[:])); err != nil {
 			return err
 		}
 		if founded != (op.ID{}) {
@@ -244,12 +248,14 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 
 // noteRestore takes in the device's own operations that a file is about to bring. If the log lacks one, the
 // folder is being restored from a backup, which may be old. So is an empty one of a device that has joined before,
-// whose backup may be older than its first write. A log that was cut has its own account of what it lacks.
-func (n *Node) noteRestore(own []op.ID) error {
+// whose backup may be older than its first write, and one that is being filled from the device's own backup.
+// A log that was cut has its own account of what it lacks.
+func (n *Node) noteRestore(own []op.ID, isOwnBackup bool) error {
 	n.mu.Lock()
 	w := &n.peers
 	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
-	hasLostAll := n.history.Len() == 0 && len(n.config.enrolments) > 0
+	isEmpty := n.history.Len() == 0
+	hasLostAll := isEmpty && len(n.config.enrolments) > 0 || isOwnBackup && (isEmpty || w.awaitsImport())
 	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && (hasLostAll || slices.ContainsFunc(own, isLacking))
 	if isNews {
 		w.restored, w.vouched = true, nil

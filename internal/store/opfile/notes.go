@@ -5,13 +5,15 @@ import (
 	"fmt"
 )
 
-// Notes is what the writer of a file says of how complete that is. Most files have none.
+// Notes is what the writer of a file says of how complete that is.
 type Notes struct {
 	// FinalParts and ProvisionalParts are the partitions of which the writer held only a part,
 	// by the grade of the source that had begun its download.
 	FinalParts, ProvisionalParts []string
 	// RestOf, unless it is empty, is the digest of some holdings. The writer had all of those, and the file has the rest.
 	RestOf string
+	// BackupOf is the writer's key, if the file is its backup.
+	BackupOf string
 }
 
 // The kinds of note.
@@ -19,6 +21,7 @@ const (
 	noteFinalPart = 1 + iota
 	noteProvisionalPart
 	noteRestOf
+	noteBackupOf
 )
 
 func (n Notes) append(b []byte) []byte {
@@ -31,6 +34,9 @@ func (n Notes) append(b []byte) []byte {
 	add(noteProvisionalPart, n.ProvisionalParts...)
 	if n.RestOf != "" {
 		add(noteRestOf, n.RestOf)
+	}
+	if n.BackupOf != "" {
+		add(noteBackupOf, n.BackupOf)
 	}
 	return b
 }
@@ -53,6 +59,8 @@ func parseNotes(b []byte) (n Notes, err error) {
 			n.ProvisionalParts = append(n.ProvisionalParts, value)
 		case noteRestOf:
 			n.RestOf = value
+		case noteBackupOf:
+			n.BackupOf = value
 		default:
 			return Notes{}, errBadNote
 		}
