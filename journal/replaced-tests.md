@@ -834,3 +834,4 @@ A tester who made none of these changes read their diffs.
 | check/wire/decode.go | The end mark of an export may have notes | It follows the protocol, and no operation begins with a zero. It is looser than the protocol, since it does not parse the notes, and stricter than before about the first byte. Every operation is decoded as before |
 | internal/cli/chmod_linux_test.go | A restored backup by hard links must void the tickets | Only an addition |
 | migration_test.go | Four marked tests become ordinary | Only their names and marks differ |
+| bug_handover_drops_edit_test.go | The marked test expects `[["edited"]]`, with quotes | The old test was wrong: no result prints as it expected, so no fix could have made it pass. As strict, and it still fails, with the row unedited |
