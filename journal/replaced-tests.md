@@ -835,3 +835,4 @@ A tester who made none of these changes read their diffs.
 | internal/cli/chmod_linux_test.go | A restored backup by hard links must void the tickets | Only an addition |
 | migration_test.go | Four marked tests become ordinary | Only their names and marks differ |
 | bug_handover_drops_edit_test.go | The marked test expects `[["edited"]]`, with quotes | The old test was wrong: no result prints as it expected, so no fix could have made it pass. As strict, and it still fails, with the row unedited |
+| internal/api/import_test.go | The cut file loses 54 bytes, and not 20 | It only follows the longer end mark. The same 11 bytes of the last operation are cut, and the assertion is the same |
