@@ -76,6 +76,8 @@ type gate struct {
 	soughtCarrier bool
 	// unsynced is the followed groups that no linked peer has brought up to date.
 	unsynced []string
+	// parts is the followed groups of which the log holds only a part. Those are not synced, whoever has vouched for them.
+	parts []string
 }
 
 // A lostWrite is an operation that this device has provably signed.
@@ -191,6 +193,12 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 		g.vouchedAt = now
 	}
 	wait(g.awaitVouchers(now, peers, unfed, mustWait))
+	for _, p := range peers {
+		// The rounds leave this wait out, since the peer may be waiting for this replica.
+		if w := g.waits[p.Key]; w != nil && g.mayCompletePart(p) {
+			wait(w.until)
+		}
+	}
 	// Absent peers are no reason here. The doubt alone decides for how long a copy waits for those.
 	if isFetching || mayLackOwn || g.holdsOnlyPart() {
 		g.rounds = wire.MaxRounds
@@ -302,6 +310,12 @@ func (g *gate) unfed(peers []engine.PeerStatus) []string {
 	return slices.DeleteFunc(slices.Clone(g.unsynced), func(group string) bool {
 		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) })
 	})
+}
+
+// mayCompletePart reports whether a member that has vouched has begun a group of which the replica holds a part. Word that it
+// has the whole is believed later than word that it has begun. A replica that follows all groups is synced without it.
+func (g *gate) mayCompletePart(p engine.PeerStatus) bool {
+	return !g.followsAll && isCaughtUp(p) && slices.ContainsFunc(g.parts, p.Final.Begun.Union(p.Provisional.Begun).Has)
 }
 
 // awaitVouchers works out the rounds, as they are if the replica is fetching nothing. It returns

@@ -164,6 +164,45 @@ func TestReplicasThatStartTogetherFinishTogether(t *testing.T) {
 	}
 }
 
+// The other member of the group has finished first, and has made the group's first writes. Those have come, with
+// word that it has begun the group. Until its word that it has the whole is believed, the group is not synced.
+func TestAMemberThatHasBegunAGroupIsAwaitedUntilItHasCompletedIt(t *testing.T) {
+	const never = 100
+	south := wire.Scope{Groups: []string{"south"}}
+	for name, test := range map[string]struct {
+		begun              wire.Scope
+		followsAll         bool
+		completesAt, opens int
+	}{
+		"it completes the group":     {begun: south, completesAt: 2, opens: 2},
+		"it never does":              {begun: south, completesAt: never, opens: 5},
+		"the part came from another": {completesAt: never},
+		"the replica is a hub":       {begun: south, followsAll: true, completesAt: never},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.unsynced, g.parts, g.followsAll = south.Groups, south.Groups, test.followsAll
+		peer := engine.PeerStatus{Key: op.Key{1}, Member: true, Started: true, CaughtUp: true, Lists: south, CaughtUpIn: south}
+		peer.Provisional.Begun = test.begun
+		second := 0
+		for ; second < never; second++ {
+			if second == test.completesAt {
+				g.parts = nil
+			}
+			again := g.review(start.Add(time.Duration(second)*time.Second), []engine.PeerStatus{peer}, 0, holding{ops: 1})
+			if g.rounds != 0 {
+				t.Fatalf("%s: after %d s it keeps its peer waiting", name, second)
+			}
+			if again.IsZero() {
+				break
+			}
+		}
+		if second != test.opens {
+			t.Errorf("%s: opens after %d s, want %d", name, second, test.opens)
+		}
+	}
+}
+
 // The only peer says for ever that it is catching up.
 func TestAPeerThatNeverFinishesIsGivenUpOn(t *testing.T) {
 	start := time.Unix(1e9, 0)

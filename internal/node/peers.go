@@ -413,6 +413,7 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	g.current = !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
 	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
 	g.unsynced, g.followsAll = following.unsynced, following.All
+	g.parts = only(following.groups, n.isPart)
 	g.isWary = !s.waited && s.wary
 	g.isOld = s.waitsAsOld()
 	g.isInDoubt = g.isOld && n.peers.doubt.level > 0

@@ -16,6 +16,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
+- [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
@@ -568,6 +569,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first
 - [restored-retry-precedes-its-write](restored-retry-precedes-its-write.md): a restored device answered a retry before the write showed †
+- [restored-together-answer-unsynced](restored-together-answer-unsynced.md): after a joint start, a replica stopped waiting a moment before its group was synced †
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
 - [resumed-stream-forgets-revived-winner](resumed-stream-forgets-revived-winner.md): a stream that was resumed after a revival named a second winner †

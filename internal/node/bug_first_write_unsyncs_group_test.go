@@ -1,0 +1,41 @@
+package node
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+// On real links the moment is short and rare, so the test plays what the engine reports of the group's other member.
+func TestBugAGroupIsUnsyncedForAMomentWhenItsFirstWriteComes(t *testing.T) {
+	knownbug.Expect(t, "first-write-unsyncs-group")
+	hub := foundWith(t, groupedNotes)
+	phone := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
+	grants := []replica.Grant{{Key: phone.key, Role: "clerk", Scope: "south"}, {Key: hub.key, Role: "clerk", Scope: "south"}}
+	must(hub.Do(hub.ctx(), replica.Action{Grants: grants}))
+	must(hub.noteOnce("first", `INSERT INTO notes VALUES ('south', 'first', NULL)`))
+	must(0, carryAll(hub, phone))
+
+	phone.mu.Lock()
+	defer phone.mu.Unlock()
+	phone.peers.fill = fillWatch{} // It has met no source of the group.
+	south := wire.Scope{Groups: []string{"south"}}
+	peers := []engine.PeerStatus{{Key: hub.key, Member: true, Started: true, CaughtUp: true, Lists: south, CaughtUpIn: south}}
+	isSynced := func() bool {
+		phone.reviewFill(peers)
+		phone.reviewGroups(peers, phone.history.Logged())
+		return phone.following.Load().isSynced("south")
+	}
+	if !isSynced() {
+		t.Skip("the group was not synced to begin with")
+	}
+	peers[0].Provisional.Begun = south // Its word that it has the whole is not believed yet.
+	if !isSynced() {
+		t.Error("a write by a member that it has caught up with makes the group unsynced")
+	}
+}
