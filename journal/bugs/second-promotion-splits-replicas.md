@@ -1,6 +1,6 @@
 # second-promotion-splits-replicas: replicas differ on a barred write if a second promotion makes its policy fail
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [standby-grants-stall-replica](standby-grants-stall-replica.md), on real processes. That fix caused it.
 
@@ -12,7 +12,10 @@ It showed in three runs of three. With valid JSON in the row, or with the build 
 Only for a clerk does the evaluation reach `->>`, which fails on plain text, and a failure refuses the whole rule. So the second grant changes the verdict, but the write is not judged again.
 The premise was false before that fix too. The second promotion then cancelled the write, on every replica alike.
 
-**What was tried.** Nothing was built. To remember the unmet needs of permitted rows too should make replicas agree, and would change no fresh verdict.
-To confine a failure to its own operand of `OR` would make the premise true and keep the write, but would change what is valid.
+**Fix.** The unmet needs of every row that was judged are remembered, permitted or not. A verdict follows from the answers to the needs that were asked about, so it is worked out again whenever one of those may change.
 
-**Test.** `TestBugAWriteHasOneVerdictThoughASecondPromotionMakesItsPolicyFail` in internal/core/ledger/bug_second_promotion_splits_replicas_test.go.
+**Test.** `TestAWriteHasOneVerdictThoughASecondPromotionMakesItsPolicyFail`, in internal/core/ledger.
+
+**Cost.** More grants have a chain's barred writes read again, which gives a thief more ways to the stall that [standby-grants-stall-replica](standby-grants-stall-replica.md) leaves. The write is cancelled everywhere, as the policy would refuse it of an author with both roles.
+
+**Attempts to break it.** None yet.

@@ -16,8 +16,8 @@ import (
 // change may ask for a role that only the later one gives. So the change also counts the author's standby grants:
 // those that were made without knowledge of it, and that would leave the write live if it had used them.
 //
-// The type bars judges by the used grants alone, which no revocation changes. More grants never allow less, so only
-// the writes that it bars can be excused by a standby grant. This file finds those, as the verdicts on grants change.
+// The type bars judges by the used grants alone, which no revocation changes. Standby grants are asked about only for
+// the writes that it bars. This file finds those, as the verdicts on grants change.
 
 // excuses says which barred writes their authors' standby grants permit. It is immutable.
 type excuses struct {
@@ -49,7 +49,7 @@ type standby struct {
 // grants, one at a time, and the writes are read again only for one that bears on these.
 type grounds struct {
 	relied map[standby]bool     // the standbys that have met a need
-	wanted map[schema.Need]bool // for each write that stays barred, the unmet needs of the row that was refused
+	wanted map[schema.Need]bool // the needs that a policy has asked about, and that no standby met
 }
 
 // clone returns a copy that may be added to.
@@ -255,11 +255,15 @@ func (c *barredChain) excuses(w write, o authority.Op, permits permissionGiven, 
 	}
 	for i := range w.rows {
 		unmet = unmet[:0]
-		if !permits(w.catalog, &w.rows[i], w.author, w.held, meets) {
-			for _, need := range unmet {
+		isPermitted := permits(w.catalog, &w.rows[i], w.author, w.held, meets)
+		// A permitted row's count too, since meeting one may lead its policy to a function that fails.
+		for _, need := range unmet {
+			if !c.grounds.wanted[need] {
 				need.Scope = strings.Clone(need.Scope) // It may be part of the whole operation's bytes.
 				c.grounds.wanted[need] = true
 			}
+		}
+		if !isPermitted {
 			return false
 		}
 	}
