@@ -41,7 +41,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
-- [second-promotion-splits-replicas](second-promotion-splits-replicas.md): replicas differ on a barred write if a second promotion makes its policy fail
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key
@@ -610,6 +609,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [second-drop-forgets-heads](second-drop-forgets-heads.md): a second drop forgot the heads that the first had recorded, and a migration cancelled settled rows
 - [second-drop-overwrites-kept-work](second-drop-overwrites-kept-work.md): a second drop of a group overwrote the file in which the first had kept the only copy of a write
 - [second-join-ends-early](second-join-ends-early.md): a member's join for a wider grant ended with none of its new groups
+- [second-promotion-splits-replicas](second-promotion-splits-replicas.md): replicas differ on a barred write if a second promotion makes its policy fail †
 - [second-rename-fails-trigger](second-rename-fails-trigger.md): an older trigger fails if one founder makes two renames in it while another makes its table anew †
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
 - [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md): two concurrent policy changes together barred a cancelled write that one founder had held
