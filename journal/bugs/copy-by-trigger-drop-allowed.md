@@ -14,4 +14,4 @@
 
 **Cost.** A transaction cannot drop a table that such an insert into a newer table names, even if the trigger did not run. A migration can. A trigger that copies row by row from `new` or `old` names no source, and is still not taken for a copy: it looks just like an audit trigger.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester copied row by row with triggers on `UPDATE` and `DELETE`, on real processes. The drop was allowed, as before the fix: [row-copy-drop-allowed](row-copy-drop-allowed.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A trigger that writes to the reordered view may fail too, even if it names the columns. A new view that selects `*` still follows the new order, also under a list of column names or in a `UNION`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried new views over the reordered one, on real processes. One that names the columns is right. One that takes `*` by position swaps them, as before the fix: [reordered-view-swaps-new-view](reordered-view-swaps-new-view.md).

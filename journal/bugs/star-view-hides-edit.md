@@ -14,4 +14,4 @@
 
 **Cost.** Each schema change reads the `*` views under each text, which is quadratic in the length of a chain of them. A text that fails the trial must be created again. If the lower view is dropped and a table takes its name, no trial is held.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had a table take the lower view's name, on real processes. Every user was deleted, as before the fix: [table-under-star-view-hides-edit](table-under-star-view-hides-edit.md).

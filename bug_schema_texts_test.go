@@ -1,0 +1,47 @@
+package tidewatch_test
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+// The ban may be refused, but must not delete a user who is not banned.
+func TestBugATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
+	knownbug.Expect(t, "table-under-star-view-hides-edit")
+	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	play(t, a, `INSERT INTO users VALUES ('ann')
+		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
+	play(t, b, `DROP VIEW base
+		CREATE TABLE base (id INT PRIMARY KEY, address TEXT)
+		INSERT INTO base VALUES (1, 'bob')`)
+	exchange(t, a, b)
+	_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
+	t.Log("the ban gives", err)
+	play(t, a, `SELECT email FROM users => [["ann"]]`)
+}
+
+func TestBugATableThatATriggerHasCopiedRowByRowCannotBeDropped(t *testing.T) {
+	knownbug.Expect(t, "row-copy-drop-allowed")
+	play(t, found(t, usersAndBans), `INSERT INTO users VALUES ('ann')
+		BEGIN
+		CREATE TABLE people (address TEXT PRIMARY KEY)
+		CREATE TRIGGER fill AFTER DELETE ON users BEGIN INSERT INTO people VALUES (old.email); END
+		DELETE FROM users
+		DROP TRIGGER fill
+		DROP TABLE users => !seems to be a copy`)
+}
+
+// The new view may fail, but must not give one column's values under the other's name.
+func TestBugANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
+	knownbug.Expect(t, "reordered-view-swaps-new-view")
+	a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+	play(t, a, `INSERT INTO t VALUES (1, 'aa', 'bb')
+		CREATE VIEW named (a, b) AS SELECT * FROM base`)
+	play(t, b, `DROP VIEW base
+		CREATE VIEW base AS SELECT b, a FROM t`)
+	exchange(t, a, b)
+	if _, err := a.Exec(t.Context(), `SELECT a, b FROM named`); err == nil {
+		play(t, a, `SELECT a, b FROM named => [["aa" "bb"]]`)
+	}
+}
