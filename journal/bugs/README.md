@@ -30,6 +30,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
+- [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
+- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export does not finish a first download in a run with `--follow`
+- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that is restored from another device's export answers without its own writes when cut off
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that is restored from an export, and is given no peer, answers at once without its own later writes
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
@@ -353,7 +356,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-false-overwrite](dropped-table-false-overwrite.md): after a table was dropped, a replay named a delete that had overwritten nothing
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off †
-- [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off †
+- [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
 - [early-kill-forgets-filling](early-kill-forgets-filling.md): a folder that was killed just after its first save answered from that part
 - [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
@@ -384,7 +387,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [field-app-dead-query](field-app-dead-query.md): the volunteers' app said that there were no shelters once a live query had failed
 - [field-app-forgets-notices](field-app-forgets-notices.md): the volunteers' app never told of an overwrite that came while it was closed
 - [field-notice-blocks-the-rest](field-notice-blocks-the-rest.md): a notice that could not be explained hid all later ones in the volunteers' app
-- [file-cannot-finish-download](file-cannot-finish-download.md): a whole export does not finish a first download that was cut off †
+- [file-cannot-finish-download](file-cannot-finish-download.md): a whole export does not finish a first download that was cut off
 - [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
@@ -439,7 +442,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [leftover-barred-after-widening](leftover-barred-after-widening.md): a change of a policy that had never allowed a cancelled write helped to bar it
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
-- [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket †
+- [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket
 - [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups †
 - [live-query-dies-on-pause](live-query-dies-on-pause.md): a live query ended for good if its replica was suspended while it ran
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
@@ -562,7 +565,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [respelling-ignores-scope](respelling-ignores-scope.md): after two founders added one column, a view could silently read the wrong one, and a trigger could refuse every write
 - [respelling-misreads](respelling-misreads.md): after two founders used one name, a trigger could cease to fire, and a view could read the other's table
 - [respelling-misses-filter](respelling-misses-filter.md): after two founders added one column, some views and triggers still read the other's column, or failed
-- [rest-of-import-leaves-waiting](rest-of-import-leaves-waiting.md): a first import that was cut short is not finished by a file with the rest †
+- [rest-of-import-leaves-waiting](rest-of-import-leaves-waiting.md): a first import that was cut short is not finished by a file with the rest
 - [restart-renews-loans](restart-renews-loans.md): each restart of a replica let a liar have its quota of branches stored again
 - [restore-forgets-request-ids](restore-forgets-request-ids.md): after a restore, the retry of a saved write writes again
 - [restore-takes-thiefs-first-branch](restore-takes-thiefs-first-branch.md): a restored device's guess at its branch decided what `keep_through` cancelled

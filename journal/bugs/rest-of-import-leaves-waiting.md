@@ -14,4 +14,4 @@
 
 **Cost.** Format: the end mark of an export may have notes. If the folder has gained anything since it gave its holdings, it must give them again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case on real processes, and carried writes both ways with `holdings` and `export --except`, with and without groups. All held.

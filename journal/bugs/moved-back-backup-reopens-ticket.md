@@ -1,0 +1,14 @@
+# moved-back-backup-reopens-ticket: a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
+
+**Status:** open.
+
+**Found by.** The author of the fix of [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md), by reasoning. A tester then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
+
+**How it showed.** An inviter with an open ticket for one device was backed up with `cp -al`. It dropped a group, a device joined, and the inviter was killed. The folder was emptied, and the backup's files were moved into it.
+The inviter caught up with two members who lacked the new grant, and let a second device in, which breaks P96. If it is stopped and not killed, the ticket is void.
+
+**Cause.** The mark in internal/cli/client/tickets.go is renewed at a start and at a clean stop, and not when a ticket is used. So after a kill it still fits the old file of the tickets, which the backup has kept, and the folder is the same one. The drop gave the log a new file, so the backup's log lacks the grant.
+
+**What was tried.** Only reasoning. The mark would have to be spoilt in place before each use of a ticket is saved. That was not built. Delete `invites.json` after such a restore.
+
+**Test.** `TestBugABackupThatIsMovedIntoTheFolderReopensAUsedTicket` in internal/cli/bug_moved_back_backup_linux_test.go is expected to fail, with "the used ticket is open again".
