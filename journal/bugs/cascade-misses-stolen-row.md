@@ -15,4 +15,4 @@
 **Cost.** Such an insert reads up to 32 more ancestors. The row still inherits if the delete is further above it than that, if the transaction also moves or replaces
 an ancestor in between, or once deletes and such inserts have taken 16 turns in it. Nothing is lost in those cases.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 104 new random histories of a thief and two honest devices on real processes, and compared the rows after the revocation with SQLite's. None differed.

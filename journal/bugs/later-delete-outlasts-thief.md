@@ -15,4 +15,4 @@ The same search then found that a row which the thief had deleted lost its count
 
 **Cost.** The writer searches the ancestors again whenever another delete comes between two such inserts. So after 16 of those in one transaction it no longer heeds their order.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 104 new random histories of a thief and two honest devices on real processes, and compared the rows after the revocation with SQLite's. None differed.

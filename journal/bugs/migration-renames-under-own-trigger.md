@@ -14,4 +14,4 @@
 
 **Cost.** Such a migration must create the text after the `RENAME`. The statements before that `RENAME` are compiled once more, and must be valid by themselves.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried ten orders of triggers, views and renames, on real processes. One still deleted every user: [forward-view-hides-own-rename](forward-view-hides-own-rename.md). If the migration adds a column under the old name, the trigger reads that one, with no error. The other eight were refused or kept their meaning.

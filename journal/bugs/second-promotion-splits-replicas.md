@@ -18,4 +18,4 @@ The premise was false before that fix too. The second promotion then cancelled t
 
 **Cost.** More grants have a chain's barred writes read again, which gives a thief more ways to the stall that [standby-grants-stall-replica](standby-grants-stall-replica.md) leaves. The write is cancelled everywhere, as the policy would refuse it of an author with both roles.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester repeated the case three times on real processes, and ran 63 new random histories of promotions, policies, revocations and withdrawals. Founders, joiners, restarts and `verify` agreed. In two histories a member's device lacked one whole group, as it would after losing its grant there; that was not traced.
