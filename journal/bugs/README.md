@@ -18,6 +18,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
+- [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
@@ -297,7 +298,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there
 - [cancelled-heads-scan-log](cancelled-heads-scan-log.md): revoking a thief who had written in many new groups read the whole log's index once for each
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
-- [cascade-misses-stolen-row](cascade-misses-stolen-row.md): a row that a thief deleted inherits, if one transaction deletes its grandparent and enters it again †
+- [cascade-misses-stolen-row](cascade-misses-stolen-row.md): a row that a thief deleted inherits, if one transaction deletes its grandparent and enters it again
 - [cascade-saves-trigger-updates](cascade-saves-trigger-updates.md): a plain DELETE saves what a trigger does to a row that its cascade then removes
 - [chmod-voids-open-tickets](chmod-voids-open-tickets.md): `chmod -R` on an inviter's folder voided its open tickets for good
 - [cleared-bit-taken-for-torn](cleared-bit-taken-for-torn.md): one bad bit that clears its byte, in a last save with a sector of zeros and no receipt, is taken for a torn write
@@ -436,7 +437,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one
-- [later-delete-outlasts-thief](later-delete-outlasts-thief.md): a delete later in the transaction keeps a row that was entered again from getting its counts back †
+- [later-delete-outlasts-thief](later-delete-outlasts-thief.md): a delete later in the transaction keeps a row that was entered again from getting its counts back
 - [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept
 - [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*`
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
@@ -467,7 +468,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md): after some concurrent changes, migrate refused the schema that the database printed
 - [migrate-races-with-write](migrate-races-with-write.md): on one device, a migration hid rows that were written and answered just before it
 - [migration-rename-captures-name](migration-rename-captures-name.md): after a migration's RENAME, a name in a trigger or a view silently meant something else
-- [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created †
+- [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created
 - [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
@@ -615,7 +616,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [second-drop-forgets-heads](second-drop-forgets-heads.md): a second drop forgot the heads that the first had recorded, and a migration cancelled settled rows
 - [second-drop-overwrites-kept-work](second-drop-overwrites-kept-work.md): a second drop of a group overwrote the file in which the first had kept the only copy of a write
 - [second-join-ends-early](second-join-ends-early.md): a member's join for a wider grant ended with none of its new groups
-- [second-promotion-splits-replicas](second-promotion-splits-replicas.md): replicas differ on a barred write if a second promotion makes its policy fail †
+- [second-promotion-splits-replicas](second-promotion-splits-replicas.md): replicas differ on a barred write if a second promotion makes its policy fail
 - [second-rename-fails-trigger](second-rename-fails-trigger.md): an older trigger fails if one founder makes two renames in it while another makes its table anew †
 - [second-view-hides-counter-intent](second-view-hides-counter-intent.md): through two triggers, an addition was still saved as a recount, and a recount as nothing
 - [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md): two concurrent policy changes together barred a cancelled write that one founder had held
