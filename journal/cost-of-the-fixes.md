@@ -68,3 +68,14 @@ These are the first three commands, for b834b71 against 26e39281, alternately on
 **`field` is clearly worse.** Its 100 replicas leave this machine almost no room, and with the fixes they fell behind in all three runs, against one of three before. Its median p99 is four times as high, as is that of a commit.
 An operation takes about 12% more of the processor, and a save has more fsyncs. Which of those tips it over was not measured, nor was a machine with room to spare. The virtual machine waited for its host for 67 to 137 s in each run.
 The 13 round trips of one `rejoin` have not been explained.
+
+## The fixes after 7a117e8e
+
+`field --nodes 50 --seconds 30`, `rejoin` and `storm` were run one after another for 7a117e8e and a8c9b102, alternately, three times each. Every command exited with 0. Their own figures were not kept, so this says nothing of latency.
+
+| figure, for the three together | 7a117e8e | a8c9b102 |
+| --- | --- | --- |
+| seconds | 158, 114, 108 | 150, 107, 109 |
+| seconds of the processors | 1,235, 1,003, 958 | 1,167, 963, 1,001 |
+
+That shows no difference. The costs that were measured alone are in each bug's file. The largest is that of [spoilt-length-deafens-link](bugs/spoilt-length-deafens-link.md): a link on loopback carries 500 MB/s, where it carried 840.
