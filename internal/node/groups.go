@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
@@ -37,6 +38,9 @@ type groupWatch struct {
 	showing  milestone
 
 	everSynced map[string]bool // the groups that have been synced at some time in this run
+
+	partSince map[string]time.Time // see awaitsWhole
+	graceEnds time.Time            // when the first of those graces that are running ends, or zero
 
 	heeded []string // the groups that the replica was last told are unfetched
 
@@ -97,8 +101,9 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	}
 	isFed := func(group string) bool {
 		isVoucher := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) }
-		return slices.ContainsFunc(peers, isVoucher) && !n.isPart(group)
+		return slices.ContainsFunc(peers, isVoucher) && (!n.isPart(group) || n.awaitsWhole(group))
 	}
+	w.graceEnds = time.Time{}
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })
 		w.showing = milestone{}
@@ -116,6 +121,27 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	})
 	n.following.Store(&next)
 	return len(w.arriving) == 0
+}
+
+// awaitsWhole reports whether a synced group stays so for now, though it has become a part. A member that first writes in a group
+// says that it has begun it, which counts at once, and that it has the whole, which is believed later. Each group has one such grace.
+func (n *Node) awaitsWhole(group string) bool {
+	w := &n.groups
+	if !n.following.Load().isSynced(group) || n.peers.fill.Final.hasBegun(group) {
+		return false
+	}
+	if w.partSince == nil {
+		w.partSince = map[string]time.Time{}
+	}
+	if w.partSince[group].IsZero() {
+		w.partSince[group] = time.Now()
+	}
+	ends := w.partSince[group].Add(limit.CatchUpPatience)
+	if time.Now().After(ends) {
+		return false
+	}
+	w.graceEnds = earlier(w.graceEnds, ends)
+	return true
 }
 
 // noteLeftOut counts as unfetched the groups that a narrowed replica does not follow. A later run

@@ -281,6 +281,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	shown := n.shown.position()
 	groupsShown := n.reviewGroups(peers, shown)
 	w.changed = w.changed || !groupsShown
+	again = earlier(again, n.groups.graceEnds)
 	n.reviewDropped(now)
 	n.reviewUnfetched()
 	again = earlier(again, n.reviewJoin(now, peers, shown))

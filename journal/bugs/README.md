@@ -16,7 +16,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
-- [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
@@ -394,6 +393,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
 - [first-serve-on-full-disk-fails](first-serve-on-full-disk-fails.md): `serve` did not start on a full disk if it had never run there †
+- [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes †
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
 - [foreign-key-check-sees-nothing](foreign-key-check-sees-nothing.md): `PRAGMA foreign_key_check` passed a transaction with a broken deferred key
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation

@@ -1,6 +1,6 @@
 # first-write-unsyncs-group: a synced group can be unsynced for a moment when its first write comes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [restored-together-answer-unsynced](restored-together-answer-unsynced.md), of which this is what remains.
 
@@ -9,7 +9,11 @@
 **Cause.** A member that first writes in a group says that it has begun the group, which counts at once, and that it has the whole, which is believed later.
 A replica that has met no source of the group, and saves the write in between, holds a part.
 
-**What was tried.** Only reasoning. If a synced group stayed synced, a replica whose peer begins a real download would call a part of it synced.
-The first word would have to say that the sender began the group by writing in it. That changes the protocol, and was not built.
+**Fix.** A group that is synced stays so for up to 5 s after it becomes a part, once in a run, if no final source has begun it and a member still vouches for it. The word of the whole comes within that time.
+`TestGroups` had then failed once in CI with the same signs, which was taken for this bug. Its record was not kept.
 
-**Test.** `TestBugAGroupIsUnsyncedForAMomentWhenItsFirstWriteComes` in internal/node/bug_first_write_unsyncs_group_test.go is expected to fail.
+**Test.** `TestAGroupStaysSyncedWhenItsFirstWriteComes`, in internal/node.
+
+**Cost.** A replica that was already synced with a peer, which then really begins to download the group from a provisional source, says so for up to 5 s more.
+
+**Attempts to break it.** None yet.

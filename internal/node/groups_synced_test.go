@@ -2,18 +2,17 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // On real links the moment is short and rare, so the test plays what the engine reports of the group's other member.
-func TestBugAGroupIsUnsyncedForAMomentWhenItsFirstWriteComes(t *testing.T) {
-	knownbug.Expect(t, "first-write-unsyncs-group")
+func TestAGroupStaysSyncedWhenItsFirstWriteComes(t *testing.T) {
 	hub := foundWith(t, groupedNotes)
 	phone := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
 	grants := []replica.Grant{{Key: phone.key, Role: "clerk", Scope: "south"}, {Key: hub.key, Role: "clerk", Scope: "south"}}
@@ -32,10 +31,14 @@ func TestBugAGroupIsUnsyncedForAMomentWhenItsFirstWriteComes(t *testing.T) {
 		return phone.following.Load().isSynced("south")
 	}
 	if !isSynced() {
-		t.Skip("the group was not synced to begin with")
+		t.Fatal("the group was not synced to begin with")
 	}
 	peers[0].Provisional.Begun = south // Its word that it has the whole is not believed yet.
 	if !isSynced() {
 		t.Error("a write by a member that it has caught up with makes the group unsynced")
+	}
+	phone.groups.partSince["south"] = time.Now().Add(-time.Minute)
+	if isSynced() {
+		t.Error("a part stays synced, though no word of the whole has come")
 	}
 }
