@@ -170,7 +170,8 @@ func (n *Node) reviewUnfetched() {
 	if w.restored {
 		n.noteUnheld()
 	}
-	isMissing := func(id op.ID) bool { return n.history.Find(id) == 0 }
+	// One that is only admitted is not back yet, since a change that is drafted now would not have seen it.
+	isMissing := func(id op.ID) bool { return n.history.PosOf(n.history.Find(id)) == 0 }
 	isDone := func(group string) bool {
 		// The peer may itself be new to the group, so its word is not enough for one that was dropped.
 		isBack := f.isSynced(group) && !slices.ContainsFunc(w.droppedAt[group], isMissing)

@@ -350,6 +350,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before
 - [drop-lets-thief-lure](drop-lets-thief-lure.md): after a group was dropped and fetched again, a thief's longer branch took over the owner's next write
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
+- [dropped-group-back-before-saved](dropped-group-back-before-saved.md): a policy change went ahead before a dropped group's work was saved again †
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
 - [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md): dropping a foreign key changes the count of a row that shows
 - [dropped-name-changes-hands](dropped-name-changes-hands.md): a view silently read another column, after a concurrent drop and addition

@@ -1,0 +1,17 @@
+# dropped-group-back-before-saved: a policy change went ahead before a dropped group's work was saved again
+
+**Status:** fixed.
+
+**Found by.** A run of CI at 96fb09b.
+
+**How it showed.** `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` failed once: the founder dropped a policy, and the south's task did not show. It did not repeat in a minute of reruns.
+
+**Cause.** This is inferred by reading. The group counted as fetched once its old heads were admitted from a peer. A change that was drafted before they were in the log would not keep them.
+
+**Fix.** They must be in the log.
+
+**Test.** Only that test, which shows it rarely. No steady test has been seen to fail without the fix.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
