@@ -154,6 +154,13 @@ func (j *judge) waitsBehindPartition(replica int, read *record.Event) bool {
 	if read.Stale || !strings.Contains(read.Name, "is a copy or has been restored") || !isCatchingUp(j.records[replica], read.Begin) {
 		return false
 	}
+	// The replica's word that it was restored is not enough.
+	isRestore := func(e record.Event) bool {
+		return e.Kind == record.Fault && (e.Name == "old disk" || e.Name == "empty disk") && e.Begin < read.End
+	}
+	if !slices.ContainsFunc(j.records[replica], isRestore) {
+		return false
+	}
 	for _, f := range j.all(record.Fault) {
 		if strings.HasSuffix(f.Name, "partition") && f.Begin < read.End && read.Begin < f.End {
 			return true

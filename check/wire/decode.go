@@ -231,8 +231,8 @@ func Import(file []byte) (ops []*Op, err error) {
 		if r.Failed || crc32.Checksum(payload, castagnoli) != uint32(header>>32) {
 			return nil, fmt.Errorf("the export is damaged after %d operations", len(ops))
 		}
-		if len(payload) > 0 && payload[0] == 0 && len(r.Rest) == 0 { // The end mark's notes are of no use here.
-			return ops, nil
+		if len(payload) > 0 && payload[0] == 0 && len(r.Rest) == 0 {
+			return ops, checkNotes(payload[1:])
 		}
 		op, err := Decode(payload)
 		if err != nil {
@@ -240,4 +240,16 @@ func Import(file []byte) (ops []*Op, err error) {
 		}
 		ops = append(ops, op)
 	}
+}
+
+// checkNotes demands that the notes of an export's end mark are well formed. What they say is of no use here.
+func checkNotes(notes []byte) error {
+	for r := (&Reader{Rest: notes}); len(r.Rest) > 0; {
+		kind, content := r.Byte(), r.Bytes()
+		isName, isHashOrKey := kind == 1 || kind == 2, (kind == 3 || kind == 4) && len(content) == 32
+		if r.Failed || !isName && !isHashOrKey {
+			return fmt.Errorf("the export's end mark has a malformed note of kind %d", kind)
+		}
+	}
+	return nil
 }

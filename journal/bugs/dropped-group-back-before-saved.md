@@ -6,11 +6,11 @@
 
 **How it showed.** `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` failed once: the founder dropped a policy, and the south's task did not show. It did not repeat in a minute of reruns.
 
-**Cause.** This is inferred by reading. The group counted as fetched once its old heads were admitted from a peer. A change that was drafted before they were in the log would not keep them.
+**Cause.** The group counted as fetched once its old heads were admitted from a peer. A change that was drafted before they were in the log would not keep them. That this is what failed in CI is inferred, since that run left no record.
 
 **Fix.** They must be in the log.
 
-**Test.** Only that test, which shows it rarely. No steady test has been seen to fail without the fix.
+**Test.** `TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved`, in internal/node, holds that moment open.
 
 **Cost.** None known.
 
