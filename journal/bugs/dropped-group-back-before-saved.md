@@ -4,9 +4,9 @@
 
 **Found by.** A run of CI at 96fb09b.
 
-**How it showed.** `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` failed once: the founder dropped a policy, and the south's task did not show. It did not repeat in a minute of reruns.
+**How it showed.** `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` failed once: the founder dropped a policy, and the south's task did not show. Later it repeated once in 900 runs on a busy machine.
 
-**Cause.** The group counted as fetched once its old heads were admitted from a peer. A change that was drafted before they were in the log would not keep them. That this is what failed in CI is inferred, since that run left no record.
+**Cause.** The group counted as fetched once its old heads were admitted from a peer. A change that was drafted before they were in the log would not keep them.
 
 **Fix.** They must be in the log.
 
