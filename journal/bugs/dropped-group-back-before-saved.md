@@ -4,7 +4,7 @@
 
 **Found by.** A run of CI at 96fb09b.
 
-**How it showed.** `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` failed once: the founder dropped a policy, and the south's task did not show. Later it repeated once in 900 runs on a busy machine.
+**How it showed.** `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` failed once: the founder dropped a policy, and the south's task did not show. Later it repeated once in 900 runs on a busy machine, and never in 900 with the fix.
 
 **Cause.** The group counted as fetched once its old heads were admitted from a peer. A change that was drafted before they were in the log would not keep them.
 
