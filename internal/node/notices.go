@@ -16,6 +16,8 @@ const noticesFile = "notices"
 type noticeKeeper struct {
 	saved uint64        // the notices' count of changes when the file was last made
 	due   chan struct{} // wakes keepNotices
+
+	warned map[string]bool // the groups whose want of room has been logged
 }
 
 // recallNotices reads the file, before the first step.
@@ -29,11 +31,18 @@ func (n *Node) recallNotices(signer *op.Signer) {
 	}
 	n.history.Notices().IssueAs(signer)
 	n.notices.due = make(chan struct{}, 1)
+	n.notices.warned = map[string]bool{}
 	n.busy.Go(n.keepNotices)
 }
 
-// reviewNotices has the file written if it is out of date. The caller holds the step's lock.
+// reviewNotices has the file written if it is out of date, and warns of notices that had no room. The caller holds the step's lock.
 func (n *Node) reviewNotices() {
+	for group := range n.history.Notices().CrowdedGroups() {
+		if !n.notices.warned[group] {
+			n.notices.warned[group] = true
+			n.logger.Warn("no room to tell other groups' devices of some revocations; unless another superior does, their keys can still read the root there", "group", group)
+		}
+	}
 	if n.history.Notices().Changes() == n.notices.saved {
 		return
 	}

@@ -9,15 +9,22 @@ So it was after 520 ordinary revocations. And a stolen lead who turned verdicts 
 
 **Cause.** A chain of notices has a fixed size, and never sheds one.
 
-**Fix.** In part. The fix of [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md) had made this 128 times cheaper. A notice now repeats no more entries than the cut could keep grants and withdrawals (`keptInNotice` in ledger/notice.go).
-So a coordinator needs over 500 revocations again. A lead can still use long lists, once a puppet of its has written thousands of operations.
+**Fix.** In part, twice. The fix of [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md) had made this 128 times cheaper, so a notice repeats no more entries than the cut could keep grants and withdrawals (`keptInNotice` in ledger/notice.go).
 
-**What was tried.** The rest was only reasoned.
-If a later round replaced an issuer's earlier notice, a thief with that issuer's key could erase the true notices that its revoker means to keep. A notice that a revocation does not stand must stay for as long as any replica may hold the opposite, so 500 cancelled revocations would still fill the room.
-A share for each author does not stop a lead, who has any number of puppets and can turn the verdicts on honest revocations. A whole fix seems to need a list that its issuer signs afresh and that replaces all before it, as a certificate revocation list does.
+An issuer now also charges each notice to the author of its revocation, and lets no author have more than is still free (ledger/noticequota.go). A notice that a revocation stands pays in advance for the one that takes it back, and to say it again is charged again.
+So one key, whether it revokes without end or has its verdicts turned, silences a witness only about its own revocations. The room is four times as large, so that an honest author's share is 1,536 notices. An issuer that has no room logs a warning.
 
-**Test.** `TestBugAWitnessOfManyRevocationsIsSilentAboutTheNext` in internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go is expected to fail. `TestMadeUpListsDoNotFillAWitnessesRoom` in notice_test.go fails without the partial fix.
+What is left: an author's 1,537th revocation in a group, about the 3,000th of all authors, and a thief with a dozen or so keys that can revoke, as a lead's puppets can. A lead can also spend an honest author's share, by turning the verdicts on its revocations.
 
-**Cost.** None known.
+**What was tried.** The shares were built, and the rest only reasoned.
+If a later round replaced an issuer's earlier notice, a thief with that issuer's key could erase the true notices that its revoker means to keep. A notice that a revocation does not stand must stay for as long as any replica may hold the opposite, so cancelled revocations would still fill the room.
+A share for each branch of the tree of grants would stop the puppets, but would silence the honest coordinators under the same lead with them.
+To win the room back from a thief seems to need a list that its issuer signs afresh and that replaces all before it, as a certificate revocation list does. Even that list would have a last entry: a bounded list cannot tell every set of revoked grants from the live ones.
+
+**Test.** `TestBugALeadsPuppetsSilenceAWitness` in internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go is expected to fail. In notice_test.go, `TestMadeUpListsDoNotFillAWitnessesRoom` fails without the first part of the fix.
+`TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers`, which has the old reproduction, and `TestTurnedVerdictsDoNotFillAWitnessesRoom` fail without the shares, even with the larger room. `TestAWitnessTellsOfFifteenHundredRevocationsByOneCoordinator` fails without the larger room.
+The tester's 520 revocations on real processes now end with the volunteer refused.
+
+**Cost.** A thief can have every device keep 32 MiB of notices, where it was 8, and can make the list in its own revocation four times as long. No format has changed.
 
 **Attempts to break it.** None yet.

@@ -42,18 +42,21 @@ type Notices struct {
 	logged map[op.Alias]Pos     // the revocations in groups that are in that view
 	listed map[op.ID][]op.Alias // the answers of listedBy since the last sweep
 	signer *op.Signer           // nil until IssueAs is called
-}
 
-// witnessBytes is how much of its chain an issuer fills with word of what others have done. The rest
-// is for its own revocations and corrections, which a thief's many revocations must not crowd out.
-const witnessBytes = limit.NoticeChainBytes / 4
+	// These are by group: see noticequota.go.
+	accounts map[string]*noticeAccount
+	crowded  map[string]bool
+}
 
 // spareRounds is how many rounds an issuer answers beyond one for each operation in its log.
 const spareRounds = 1 << 20
 
 // NewNotices makes an empty list, which the ledger consults from now on when it plans a revocation.
 func NewNotices(l *Ledger) *Notices {
-	l.notices = &Notices{noticeBook: newNoticeBook(), ledger: l, logged: map[op.Alias]Pos{}, listed: map[op.ID][]op.Alias{}}
+	l.notices = &Notices{
+		noticeBook: newNoticeBook(), ledger: l, logged: map[op.Alias]Pos{}, listed: map[op.ID][]op.Alias{},
+		accounts: map[string]*noticeAccount{}, crowded: map[string]bool{},
+	}
 	return l.notices
 }
 
@@ -215,7 +218,6 @@ func (ns *Notices) review(p Pos, isNews bool) {
 	if about.Stands {
 		about.Kept = l.keptInNotice(revocation)
 	}
-	isCrowded := revocation.author != about.Issuer && ns.chainBytes(about) >= witnessBytes
 	drafts := make([]op.Notice, len(own))
 	for i := range drafts {
 		drafts[i] = about
@@ -230,7 +232,11 @@ func (ns *Notices) review(p Pos, isNews bool) {
 		last, ours := ns.wordsOn(about, alias, g)
 		isSaid := about.Stands == (last != nil && last.Stands)
 		isRepeat := !isNews && ours != nil && ours.Stands == about.Stands
-		if isSaid || isRepeat || !ns.mayAnswer(last) || isCrowded && ours == nil {
+		if isSaid || isRepeat || !ns.mayAnswer(last) {
+			continue
+		}
+		if !ns.hasRoomFor(about, revocation.author, ours) {
+			ns.crowded[group] = true
 			continue
 		}
 		drafts[i].Grants = append(drafts[i].Grants, alias)
@@ -240,9 +246,7 @@ func (ns *Notices) review(p Pos, isNews bool) {
 	}
 	for i, draft := range drafts {
 		if len(draft.Grants) > 0 {
-			draft.Uses = l.ref(own[i].ID)
-			ns.signer.SignNotice(l.DB(), &draft)
-			ns.add(ns.entryFor(draft, own[i]))
+			ns.issue(draft, own[i], revocation.author)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -424,4 +425,94 @@ func witnessAfterAThief(t *testing.T, thiefRole, puppetRole string, revocations,
 func TestMadeUpListsDoNotFillAWitnessesRoom(t *testing.T) {
 	witnessAfterAThief(t, "coordinator", "observer", 8, 4096)
 	witnessAfterAThief(t, "lead", "coordinator", 8, 4096)
+}
+
+// chainLength is how many small notices fill a chain.
+const chainLength = limit.NoticeChainBytes / (limit.NoticeBytes / limit.Notices)
+
+func TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers(t *testing.T) {
+	witnessAfterAThief(t, "coordinator", "observer", 520, 0)
+
+	// This thief revokes the volunteer too, and goes on until it would have filled the chain.
+	o := newOutsider(t)
+	thief := in("north", o.enrol(o.founder, "thief", "coordinator", "north"))
+	witness := o.follower(t, o.founder)
+	puppet, planted := thief.Enrol(signer("puppet"), "observer", "north")
+	flood := []op.Verified{planted}
+	for i := range chainLength {
+		flood = append(flood, thief.Revoke(puppet))
+		if i == 1000 {
+			flood = append(flood, thief.Revoke(o.volunteer))
+		}
+	}
+	witness.save(flood...)
+	if crowded := slices.Collect(witness.CrowdedGroups()); !slices.Equal(crowded, []string{"north"}) {
+		t.Errorf("the witness says that it had no room in %q", crowded)
+	}
+
+	// A new start does not give the thief its share again.
+	issued := len(witness.notices())
+	restarted := &outsider{r: witness.r, Notices: ledger.NewNotices(witness.r.Ledger)}
+	restarted.Update()
+	restarted.hearFrom(witness)
+	restarted.IssueAs(o.founder.Signer)
+	if len(restarted.notices()) != issued {
+		t.Errorf("the witness had %d notices, and has %d after a new start", issued, len(restarted.notices()))
+	}
+
+	restarted.save(o.founder.Next(op.Revocation{Grants: thief.Uses}))
+	o.hearFrom(restarted)
+	if !o.letsIn() {
+		t.Error("the witness had no room to take back its word of the thief's revocations")
+	}
+	restarted.save(in("north", o.coordinator).Revoke(o.volunteer))
+	o.hearFrom(restarted)
+	if o.letsIn() {
+		t.Error("the revoked volunteer may read")
+	}
+}
+
+func TestAWitnessTellsOfFifteenHundredRevocationsByOneCoordinator(t *testing.T) {
+	o := newOutsider(t)
+	coordinator := in("north", o.enrol(o.founder, "busy", "coordinator", "north"))
+	var history []op.Verified
+	for i := range 1500 {
+		leaver, enrolment := coordinator.Enrol(signer(fmt.Sprint("leaver", i)), "observer", "north")
+		history = append(history, enrolment, coordinator.Revoke(leaver))
+	}
+	o.hearFrom(o.follower(t, o.founder, append(history, coordinator.Revoke(o.volunteer))...))
+	if o.letsIn() {
+		t.Error("the revoked volunteer may read")
+	}
+}
+
+// A stolen lead revokes its puppet and reinstates it, again and again. Each time, the verdicts on the puppet's revocations turn.
+func TestTurnedVerdictsDoNotFillAWitnessesRoom(t *testing.T) {
+	const revocations = 128
+	for _, isOwn := range []bool{true, false} {
+		o := newOutsider(t)
+		thief := in("north", o.enrol(o.founder, "thief", "lead", "north"))
+		puppet, planted := thief.Enrol(signer("puppet"), "coordinator", "north")
+		puppet.Partition = "north"
+		victim, enrolment := puppet.Enrol(signer("victim"), "observer", "north")
+		witness := o.follower(t, o.founder, planted, enrolment)
+		for range revocations {
+			witness.save(puppet.Revoke(victim))
+		}
+		for range chainLength / revocations / 2 {
+			fall := thief.Next(op.Revocation{Grants: puppet.Uses})
+			witness.save(fall)
+			witness.save(thief.Next(withdraw(fall)))
+		}
+		witness.save(o.founder.Next(op.Revocation{Grants: thief.Uses}))
+		revoker := o.coordinator
+		if isOwn {
+			revoker = o.founder
+		}
+		witness.save(in("north", revoker).Revoke(o.volunteer))
+		o.hearFrom(witness)
+		if o.letsIn() {
+			t.Errorf("the revoked volunteer may read (the revocation is the witness's own: %v)", isOwn)
+		}
+	}
 }

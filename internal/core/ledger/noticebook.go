@@ -77,14 +77,6 @@ func (b *noticeBook) findChain(tag uint64) (at int, found bool) {
 	return slices.BinarySearchFunc(b.chains, tag, func(c *NoticeChain, tag uint64) int { return cmp.Compare(c.Tag, tag) })
 }
 
-// chainBytes is what is charged to the chain that a notice would join.
-func (b *noticeBook) chainBytes(n op.Notice) int {
-	if at, found := b.findChain(tagOf(n)); found {
-		return b.chains[at].bytes
-	}
-	return 0
-}
-
 // add reports whether there was room for a notice.
 func (b *noticeBook) add(n *Notice) bool {
 	if b.byID[n.id] != nil {

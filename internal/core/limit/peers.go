@@ -98,7 +98,8 @@ var (
 
 // Notices of revocations in groups.
 const (
-	NoticeBytes      = 8 << 20 // in all
-	Notices          = 16_384  // in all, since each counts as at least NoticeBytes / Notices
-	NoticeChainBytes = 1 << 20 // by one issuer in one group
+	NoticeBytes      = 32 << 20 // in all
+	Notices          = 65_536   // in all, since each counts as at least NoticeBytes / Notices
+	NoticeChainBytes = 4 << 20  // by one issuer in one group
+	HeardChains      = 16_384   // that one Heard sums up
 )

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -70,7 +71,8 @@ func (l *link) askForNotices(now time.Time) {
 	l.askedAt, l.askGap = now, min(max(2*l.askGap, firstAskGap), lastAskGap)
 	l.missed, l.missedIn = false, e.history.Generation()
 	var m wire.Heard
-	for _, chain := range e.notices.Chains() {
+	chains := e.notices.Chains()
+	for _, chain := range chains[:min(len(chains), limit.HeardChains)] { // To leave some out only has more sent.
 		sum := chain.Sum
 		if chain.Full {
 			sum, l.missed = 0, true

@@ -26,7 +26,7 @@ func (m *Heard) Append(b []byte) []byte {
 }
 
 func (m *Heard) read(r *codec.Reader) {
-	m.Chains = make([]ChainSum, r.Count(limit.Notices, 16, "the number of chains"))
+	m.Chains = make([]ChainSum, r.Count(limit.HeardChains, 16, "the number of chains"))
 	for i := range m.Chains {
 		m.Chains[i] = ChainSum{r.Uint64(), r.Uint64()}
 	}
