@@ -7,21 +7,6 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// The ban may be refused, but must not delete a user who is not banned.
-func TestBugATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
-	knownbug.Expect(t, "table-under-star-view-hides-edit")
-	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
-	play(t, a, `INSERT INTO users VALUES ('ann')
-		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
-	play(t, b, `DROP VIEW base
-		CREATE TABLE base (id INT PRIMARY KEY, address TEXT)
-		INSERT INTO base VALUES (1, 'bob')`)
-	exchange(t, a, b)
-	_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
-	t.Log("the ban gives", err)
-	play(t, a, `SELECT email FROM users => [["ann"]]`)
-}
-
 func TestBugATableThatATriggerHasCopiedRowByRowCannotBeDropped(t *testing.T) {
 	knownbug.Expect(t, "row-copy-drop-allowed")
 	play(t, found(t, usersAndBans), `INSERT INTO users VALUES ('ann')

@@ -1248,3 +1248,56 @@ func TestANewTriggerFailsIfItTakesReorderedColumnsByPosition(t *testing.T) {
 		inEitherOrder(t, tables, `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO pairs `+query+`; END`, edit, check)
 	}
 }
+
+// The ban may be refused, but must not delete a user who is not banned.
+func TestATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
+	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	play(t, a, `INSERT INTO users VALUES ('ann')
+		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
+	play(t, b, `DROP VIEW base
+		CREATE TABLE base (id INT PRIMARY KEY, address TEXT)
+		INSERT INTO base VALUES (1, 'bob')`)
+	exchange(t, a, b)
+	_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
+	t.Log("the ban gives", err)
+	play(t, a, `SELECT email FROM users => [["ann"]]`)
+}
+
+func TestANewTriggerFailsIfWhatLiesUnderAStarViewChangesHands(t *testing.T) {
+	const (
+		view    = `CREATE VIEW base AS SELECT id, email FROM banned`
+		falls   = `DELETE FROM users WHERE email IN (SELECT email FROM whole)`
+		catches = `DELETE FROM users WHERE EXISTS (SELECT 1 FROM whole WHERE email = 'bob')`
+		ban     = `INSERT INTO banned VALUES (1, 'bob') => !could not be respelt`
+	)
+	for name, c := range map[string]struct{ base, statement, change, afterwards string }{
+		"a table":           {view, falls, "DROP VIEW base\nCREATE TABLE base (address)", ""},
+		"a later table":     {view, falls, "DROP VIEW base", "CREATE TABLE base (address)\n"},
+		"a full-text index": {view, falls, "DROP VIEW base\nCREATE VIRTUAL TABLE base USING fts5(id, content = 'banned')", ""},
+		"a table anew":      {`CREATE TABLE base (id)`, catches, "DROP TABLE base\nCREATE TABLE base (email)", ""},
+		"a view":            {`CREATE TABLE base (id)`, catches, "DROP TABLE base\nCREATE VIEW base AS SELECT 'bob' AS email", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEitherOrder(t, usersAndBans+";"+c.base+`; CREATE VIEW middle AS SELECT base.* FROM base; CREATE VIEW whole AS SELECT * FROM middle`,
+				`CREATE TRIGGER ban AFTER INSERT ON banned BEGIN `+c.statement+`; END`, c.change,
+				c.afterwards+ban+"\nCREATE TABLE other (n)\n"+ban)
+		})
+	}
+}
+
+func TestATriggerOutlivesChangesUnderAViewThatCannotMoveItsNames(t *testing.T) {
+	const (
+		tables  = twoColumns + `; CREATE TABLE base (n); CREATE VIEW whole AS SELECT * FROM base; CREATE VIEW total AS SELECT count(*) * 2 AS k FROM base;`
+		anew    = "DROP TABLE base\nCREATE TABLE base (n)"
+		check   = "INSERT INTO t (id) VALUES (1)\nSELECT count(*) FROM log => [[1]]"
+		onWhole = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT max(n) || new.a FROM whole; END`
+	)
+	inEitherOrder(t, tables, `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT k FROM total; END`, anew, check)
+	inEitherOrder(t, tables, `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES ('whole'); END`, anew, check)
+	inEitherOrder(t, tables, onWhole, `ALTER TABLE base RENAME TO other`, check)
+
+	// The founder who replaces the table knows of the trigger.
+	inEitherOrder(t, tables+onWhole, `ALTER TABLE t RENAME a TO x`, anew, check)
+	inEitherOrder(t, tables+onWhole, `ALTER TABLE base RENAME TO other`, anew, check)
+	inEitherOrder(t, tables+onWhole, "ALTER TABLE base RENAME TO other\nALTER TABLE t RENAME a TO x", anew, check)
+}

@@ -54,7 +54,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
-- [table-under-star-view-hides-edit](table-under-star-view-hides-edit.md): a name in a new trigger falls to an outer query if a table concurrently replaces the view under a `SELECT *` view
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants
@@ -663,6 +662,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
 - [sync-trusts-stale-ack](sync-trusts-stale-ack.md): `tidewatch sync` ended well though its peer had lost the device's writes
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
+- [table-under-star-view-hides-edit](table-under-star-view-hides-edit.md): a name in a new trigger falls to an outer query if a table concurrently replaces the view under a `SELECT *` view †
 - [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md): a thief with a copy of a key could move the owner's device onto the thief's branch
 - [thief-redirects-trace](thief-redirects-trace.md): a thief with a copy of a key could have `keep_through` keep its work, and cancel the owner's
 - [thiefs-clock-fakes-cause](thiefs-clock-fakes-cause.md): a row that only a thief's clock had removed loses its counts and children when it is typed in again

@@ -42,6 +42,8 @@ type compiler struct {
 	made    map[[16]byte]int // the ids of what this text declares, and where
 	// referents has what the names in each view and trigger meant when this text began, or declared it.
 	referents map[[16]byte][]referent
+	// stars is the catalog's starGraph when this text began.
+	stars starGraph
 }
 
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
@@ -77,6 +79,7 @@ func compileLeniently(text string) *compiler {
 func (c *compiler) read(text string) {
 	c.parser = parser{text: text, tokens: lex(text)}
 	c.referents = c.catalog.allReferents()
+	c.stars = c.catalog.starGraph()
 	c.noteDoubts()
 	for c.peek().kind != tokenEnd {
 		if c.accept(";") {

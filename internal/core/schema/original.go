@@ -18,8 +18,9 @@ type original struct {
 	version   *Version
 	texts     []string
 	referents []referent
-	// viewsUnder are the views whose columns may reach the text through another view's *.
-	viewsUnder []referent
+	// under are the tables, views and full-text indexes whose columns may reach the text through a view's *.
+	// The text depends on them just as on those that it names.
+	under []referent
 }
 
 // A provenance is what a view or a trigger keeps of what its authors saw.
@@ -37,29 +38,44 @@ type provenance struct {
 // isInDoubt reports whether d, with its present referents, differs from its original.
 func isInDoubt(d dependent, referents []referent, stars starGraph) bool {
 	o := d.provenanceOf().original
-	return !slices.Equal(d.texts(), o.texts) || !slices.Equal(referents, o.referents) || !slices.Equal(stars.viewsUnder(referents), o.viewsUnder)
+	return !slices.Equal(d.texts(), o.texts) || !slices.Equal(referents, o.referents) || !slices.Equal(stars.under(referents), o.under)
 }
 
-// A starGraph has, by the id of each view that may select *, the views that it names.
+// A starGraph has, by the id of each view that selects *, the tables, views and full-text indexes that it names.
 type starGraph map[[16]byte][]referent
 
 func (c *Catalog) starGraph() starGraph {
 	graph := starGraph{}
 	for _, v := range c.Views {
-		if strings.Contains(v.Rest, "*") {
-			graph[v.ID] = slices.DeleteFunc(c.viewReferents(v), func(r referent) bool {
-				return r.column != (ColumnID{}) || c.View(r.name) == nil
-			})
+		if selectsStar(v.Rest) {
+			graph[v.ID] = slices.DeleteFunc(c.viewReferents(v), func(r referent) bool { return r.column != (ColumnID{}) })
 		}
 	}
 	return graph
 }
 
-// viewsUnder lists the further views that those among some referents may read with a *, at any depth.
-func (g starGraph) viewsUnder(referents []referent) []referent {
+// selectsStar reports whether a text has a * that stands for columns, unlike that of count(*) or of a product.
+func selectsStar(text string) bool {
+	if !strings.Contains(text, "*") {
+		return false
+	}
+	var previous token
+	for _, t := range tokenize(text) {
+		if t.is("*") && previous.is("SELECT", "DISTINCT", "ALL", ",", ".") {
+			return true
+		}
+		previous = t
+	}
+	return false
+}
+
+// under lists the further objects that the views among some referents may read with a *, at any depth.
+func (g starGraph) under(referents []referent) []referent {
 	isSeen := map[[16]byte]bool{}
 	for _, r := range referents {
-		isSeen[r.object] = true
+		if r.column == (ColumnID{}) {
+			isSeen[r.object] = true
+		}
 	}
 	all := slices.Clip(referents)
 	for i := 0; i < len(all); i++ {
@@ -75,8 +91,7 @@ func (g starGraph) viewsUnder(referents []referent) []referent {
 
 // noteDoubts is for the start of a text. It has the version inherit the trials of its past.
 func (c *compiler) noteDoubts() {
-	stars := c.catalog.starGraph()
-	if slices.ContainsFunc(c.catalog.dependents(), func(d dependent) bool { return isInDoubt(d, c.referents[d.id()], stars) }) {
+	if slices.ContainsFunc(c.catalog.dependents(), func(d dependent) bool { return isInDoubt(d, c.referents[d.id()], c.stars) }) {
 		v := c.version
 		v.pastTrials = sync.OnceValue(func() []Trial { return Merge(v.past).openTrials() })
 	}
@@ -95,11 +110,17 @@ func (c *compiler) keepOriginals() {
 		if !isInDoubt(d, referents, stars) {
 			continue
 		}
-		id, seen := d.id(), original{c.version, d.texts(), referents, stars.viewsUnder(referents)}
-		dropped := slices.DeleteFunc(slices.Clone(c.referents[id]), c.catalog.has)
-		renamed := slices.DeleteFunc(slices.Clone(c.referents[id]), func(r referent) bool { return !c.catalog.hasRenamed(r) })
-		// The names that earlier versions have put into the text are in this original too.
+		id, seen := d.id(), original{c.version, d.texts(), referents, stars.under(referents)}
+		reached := slices.Concat(c.referents[id], c.stars.under(c.referents[id]))
+		dropped := slices.DeleteFunc(slices.Clone(reached), c.catalog.has)
+		renamed := slices.DeleteFunc(slices.Clone(reached), func(r referent) bool { return !c.catalog.hasRenamed(r) })
+		// The names that earlier versions have put into the text, or into a view whose * it reads, are in this original too.
 		renamed = append(renamed, d.provenanceOf().renamed...)
+		for _, r := range reached {
+			if stars[r.object] != nil {
+				renamed = append(renamed, c.catalog.dependent(r.object).provenanceOf().renamed...)
+			}
+		}
 		renamed = slices.DeleteFunc(renamed, func(r referent) bool { return !c.catalog.has(r) })
 		isMissed := c.hasMissed(d, referents)
 		c.edit(func(c *Catalog) {
@@ -231,9 +252,12 @@ func (c *Catalog) openTrials() (trials []Trial) {
 	for _, v := range slices.SortedFunc(maps.Keys(subjects), compareVersions) {
 		known := Merge(append(slices.Clip(v.past), v))
 		authors := Merge(c.versions)
+		// What lay under a view that has been dropped no longer reaches any text through it.
+		lasting := known.starGraph()
+		maps.DeleteFunc(lasting, func(view [16]byte, _ []referent) bool { return c.dependent(view) == nil })
 		for _, d := range subjects[v] {
 			trials = append(trials, c.trialOfNames(d, authors, known, true))
-			dropped, edited := c.droppedUnder(d, known)
+			dropped, edited := c.droppedUnder(d, known, lasting)
 			if len(dropped) > 0 {
 				trials = append(trials, known.trialWithout(d.id(), dropped))
 			}
@@ -268,11 +292,11 @@ func (c *Catalog) trialOfNames(d dependent, authors, known *Catalog, withLate bo
 	return Trial{ID: id, Merged: c.trialSide(id, used, known), Original: authors.trialSide(id, used, known)}
 }
 
-// droppedUnder lists the referents of d's original that were dropped by authors who did not know of d.
+// droppedUnder lists what d's original names, or reaches through some stars, and was dropped by authors who did not know of d.
 // A view or a full-text index can be edited only by dropping it and creating it again, so that counts as no drop. Such views are listed apart.
-func (c *Catalog) droppedUnder(d dependent, known *Catalog) (dropped []referent, editedViews []string) {
+func (c *Catalog) droppedUnder(d dependent, known *Catalog, stars starGraph) (dropped []referent, editedViews []string) {
 	p := d.provenanceOf()
-	for _, r := range p.original.referents {
+	for _, r := range slices.Concat(p.original.referents, stars.under(p.original.referents)) {
 		isObject := r.column == (ColumnID{})
 		switch {
 		case c.has(r) || p.hasReleased(r):
@@ -281,11 +305,6 @@ func (c *Catalog) droppedUnder(d dependent, known *Catalog) (dropped []referent,
 		case isObject && indexAlike(known.FullText(r.name), c.FullText(r.name), p.original.referents):
 		default:
 			dropped = append(dropped, r)
-		}
-	}
-	for _, r := range p.original.viewsUnder {
-		if !c.has(r) && c.View(r.name) != nil {
-			editedViews = append(editedViews, r.name)
 		}
 	}
 	return dropped, editedViews
