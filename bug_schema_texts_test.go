@@ -32,21 +32,3 @@ func TestBugANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
 	}
 }
 
-// The migration may be refused.
-func TestBugAMigrationsSecondRenameLetsNoNameInItsOwnTriggerFallToAnOuterQuery(t *testing.T) {
-	knownbug.Expect(t, "forward-view-hides-own-rename")
-	db := found(t, `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE banned (id INT PRIMARY KEY, email TEXT, note TEXT); CREATE TABLE sweeps (n INT)`)
-	_, err := db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE banned ADD reason TEXT;
-		CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END;
-		ALTER TABLE banned RENAME note TO remark;
-		CREATE VIEW whole AS SELECT * FROM banned;
-		ALTER TABLE banned RENAME email TO address`})
-	if err != nil {
-		t.Log("the migration gives", err)
-		return
-	}
-	play(t, db, `INSERT INTO users VALUES ('ann')
-		INSERT INTO banned (id) VALUES (1)
-		INSERT INTO sweeps VALUES (1)
-		SELECT email FROM users => [["ann"]]`)
-}

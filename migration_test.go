@@ -1301,3 +1301,57 @@ func TestATriggerOutlivesChangesUnderAViewThatCannotMoveItsNames(t *testing.T) {
 	inEitherOrder(t, tables+onWhole, `ALTER TABLE base RENAME TO other`, anew, check)
 	inEitherOrder(t, tables+onWhole, "ALTER TABLE base RENAME TO other\nALTER TABLE t RENAME a TO x", anew, check)
 }
+
+// The migration may be refused.
+func TestAMigrationsSecondRenameLetsNoNameInItsOwnTriggerFallToAnOuterQuery(t *testing.T) {
+	db := found(t, `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE banned (id INT PRIMARY KEY, email TEXT, note TEXT); CREATE TABLE sweeps (n INT)`)
+	_, err := db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE banned ADD reason TEXT;
+		CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END;
+		ALTER TABLE banned RENAME note TO remark;
+		CREATE VIEW whole AS SELECT * FROM banned;
+		ALTER TABLE banned RENAME email TO address`})
+	if err != nil {
+		t.Log("the migration gives", err)
+		return
+	}
+	play(t, db, `INSERT INTO users VALUES ('ann')
+		INSERT INTO banned (id) VALUES (1)
+		INSERT INTO sweeps VALUES (1)
+		SELECT email FROM users => [["ann"]]`)
+}
+
+func TestARenameIsCheckedWhicheverStatementGaveTheNameItsMeaning(t *testing.T) {
+	const (
+		tables  = usersAndBans + `; CREATE TABLE sweeps (n INT);`
+		trigger = `CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END;`
+		other   = `ALTER TABLE sweeps RENAME n TO m;`
+		rename  = `ALTER TABLE whole RENAME email TO address`
+	)
+	for name, c := range map[string]struct{ older, migration string }{
+		"a rename":         {"", trigger + `ALTER TABLE banned RENAME TO whole;` + rename},
+		"a new table":      {"", trigger + other + `CREATE TABLE whole (email);` + rename},
+		"a new column":     {`CREATE TABLE whole (id)`, trigger + other + `ALTER TABLE whole ADD email;` + rename},
+		"an older trigger": {`CREATE TABLE whole (email);` + trigger, `DROP TABLE whole; CREATE TABLE whole (email);` + rename},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wantRefusedMigration(t, found(t, tables+c.older), `ALTER TABLE banned ADD reason TEXT;`+c.migration, "the trigger ban would change its meaning")
+		})
+	}
+}
+
+func TestTheCheckOfEachRenameSparesSoundMigrations(t *testing.T) {
+	db := found(t, twoColumns+`; CREATE VIEW v AS SELECT a FROM t;
+		CREATE TABLE u (id INT PRIMARY KEY, p TEXT, q TEXT); CREATE POLICY edit ON u FOR UPDATE OF p USING (TRUE)`)
+	play(t, db, `INSERT INTO t VALUES (1, 'aa', 'bb')`)
+	for _, migration := range []string{
+		// A new column takes the place of an old one.
+		`ALTER TABLE t ADD fresh TEXT DEFAULT 'new'; ALTER TABLE t RENAME a TO stale; ALTER TABLE t RENAME fresh TO a`,
+		// A name comes back to its column.
+		`ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME x TO a`,
+		// The statements before the RENAME would not be valid by themselves.
+		`ALTER TABLE t ADD c TEXT; CREATE UNIQUE INDEX pair ON u (p, q); ALTER TABLE t RENAME b TO y; CREATE OR REPLACE POLICY edit ON u FOR UPDATE OF p, q USING (TRUE)`,
+	} {
+		must(db.Do(t.Context(), tidewatch.Action{Schema: migration}))
+		play(t, db, `SELECT * FROM v => [["new"]]`)
+	}
+}

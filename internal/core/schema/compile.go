@@ -15,6 +15,14 @@ func Compile(past *Catalog, id op.ID, depth uint32, text string) (_ *Version, er
 	return compile(past, id, depth, text).version, nil
 }
 
+// CompilePrefix is Compile for the first statements of a valid schema change. It leaves out the rule that only a whole text has to meet.
+func CompilePrefix(past *Catalog, id op.ID, depth uint32, text string) (_ *Version, err error) {
+	defer catch(text, &err)
+	c := newCompiler(past, id, depth)
+	c.read(text)
+	return c.version, nil
+}
+
 // CompileGenesis checks a genesis under the rules that it states.
 func CompileGenesis(id op.ID, depth uint32, g op.Genesis) (_ *Version, err error) {
 	defer catch(g.Schema, &err)
@@ -50,13 +58,17 @@ func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	return compileUnder(limit.Rules, past, id, depth, text)
 }
 
-// compileUnder takes the rules number from past, unless that is nil.
-func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text string) *compiler {
+func newCompiler(past *Catalog, id op.ID, depth uint32) *compiler {
 	v := &Version{Op: id, Depth: depth, wordings: map[policyID]*wording{}}
 	if past != nil {
 		v.past = past.versions
 	}
-	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
+	return &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
+}
+
+// compileUnder takes the rules number from past, unless that is nil.
+func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text string) *compiler {
+	c := newCompiler(past, id, depth)
 	if past == nil {
 		c.stateRules(rules)
 	} else if raise, ok := ParseRaise(text); ok {
@@ -64,6 +76,7 @@ func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text stri
 		return c
 	}
 	c.read(text)
+	c.requireWholeCells()
 	return c
 }
 
@@ -92,9 +105,6 @@ func (c *compiler) read(text string) {
 	}
 	c.flush()
 	c.keepOriginals()
-	if !c.catalog.lenient {
-		c.requireWholeCells()
-	}
 }
 
 // flush checks the declarations that have been read. It goes kind by kind, so a statement

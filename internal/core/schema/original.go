@@ -317,15 +317,19 @@ func indexAlike(a, b *FullText, referents []referent) bool {
 	})
 }
 
-// RenameTrials is for a catalog that one migration has made of another. It compares each view and trigger that may name something
-// which the migration has renamed with what it was before. It leaves out a name that has passed to a new thing in the same place.
-// Before may be the catalog after a part of the migration. It also leaves out the texts of checked, unless that is nil.
-func (c *Catalog) RenameTrials(before, checked *Catalog) (trials []Trial) {
-	names, authors := before.names(), Merge(c.versions)
+// RenameTrials is for a catalog that one migration has made of start. Before and after are the catalogs around some of its statements, or all.
+// It compares each view and trigger that may name something which those have renamed with what it was before them.
+// It leaves out a name that has passed to a new thing in the same place.
+func (c *Catalog) RenameTrials(start, before, after *Catalog) (trials []Trial) {
+	namesAtStart, namesBefore, authors := start.names(), before.names(), Merge(c.versions)
 	for _, was := range before.dependents() {
 		d := c.dependent(was.id())
-		if d == nil || checked != nil && checked.dependent(was.id()) != nil {
+		if d == nil {
 			continue
+		}
+		names := namesAtStart
+		if start.dependent(was.id()) == nil {
+			names = namesBefore
 		}
 		referents := d.referentsIn(c)
 		isLeftBehind := func(r referent) bool {
@@ -333,7 +337,7 @@ func (c *Catalog) RenameTrials(before, checked *Catalog) (trials []Trial) {
 				_, isOld := names[referent{object: now.object, column: now.column}]
 				return now.name == r.name && now.table() == r.table() && !isOld
 			}
-			return c.hasRenamed(r) && !slices.ContainsFunc(referents, isSuccessor)
+			return after.hasRenamed(r) && c.hasRenamed(r) && !slices.ContainsFunc(referents, isSuccessor)
 		}
 		if slices.ContainsFunc(was.referentsIn(before), isLeftBehind) {
 			trials = append(trials, c.trialOfNames(d, authors, before, false))

@@ -69,7 +69,11 @@ func extendByPrefix(c *schema.Catalog, text string, length int) (*schema.Catalog
 	hash := c.Hash()
 	id := sha256.Sum256(append(hash[:], text...))
 	depth := math.MaxUint32/2 + uint32(len(c.Versions())) // after every real version
-	version, err := schema.Compile(c, id, depth, text[:length])
+	compile := schema.Compile
+	if length < len(text) {
+		compile = schema.CompilePrefix
+	}
+	version, err := compile(c, id, depth, text[:length])
 	if err != nil || version.IsEmpty() {
 		return c, err
 	}
@@ -82,40 +86,48 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
-	if err := refuseCaptures(next.RenameTrials(s.catalog, nil)); err != nil {
-		return err
-	}
-	if err := refuseOwnCaptures(s.catalog, next, text); err != nil {
+	if err := checkRenames(s.catalog, next, text); err != nil {
 		return err
 	}
 	return s.change(ctx, text)
 }
 
-// refuseOwnCaptures is refuseCaptures for the views and triggers that the migration itself creates.
-// Each is compared with what it was just before the first RENAME that follows it.
-func refuseOwnCaptures(current, next *schema.Catalog, text string) error {
-	checked, hasNewText := current, false
+// checkRenames compares the views and triggers that a migration leaves with what they were at its start, and just before each RENAME.
+// Any statement may have given a name its meaning by then, so no one of those comparisons stands for another.
+func checkRenames(start, next *schema.Catalog, text string) error {
+	if len(next.Views)+len(next.Triggers) == 0 {
+		return nil
+	}
+	if err := refuseCaptures(next.RenameTrials(start, start, next)); err != nil {
+		return err
+	}
+	after := next
+	for _, offset := range slices.Backward(renamesIn(text)) {
+		before, err := extendByPrefix(start, text, offset)
+		if err != nil {
+			return err
+		}
+		if err := refuseCaptures(next.RenameTrials(start, before, after)); err != nil {
+			return err
+		}
+		after = before
+	}
+	return nil
+}
+
+// renamesIn lists the offsets at which a text's RENAME statements begin.
+func renamesIn(text string) (offsets []int) {
 	var first, previous token // The first is that of the present statement.
 	for t := range tokens(text) {
 		if previous.text == "" || previous.is(";") {
 			first = t
 		}
 		previous = t
-		switch {
-		case first.is("CREATE") && t.is("VIEW", "TRIGGER"):
-			hasNewText = true
-		case first.is("ALTER") && t.is("RENAME") && hasNewText:
-			before, err := extendByPrefix(current, text, first.start)
-			if err != nil {
-				return err
-			}
-			if err := refuseCaptures(next.RenameTrials(before, checked)); err != nil {
-				return err
-			}
-			checked, hasNewText = before, false
+		if first.is("ALTER") && t.is("RENAME") {
+			offsets = append(offsets, first.start)
 		}
 	}
-	return nil
+	return slices.Compact(offsets)
 }
 
 // refuseCaptures refuses a migration whose RENAME leaves a name in a view or a trigger to mean something else,
