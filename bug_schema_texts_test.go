@@ -7,17 +7,6 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugATableThatATriggerHasCopiedRowByRowCannotBeDropped(t *testing.T) {
-	knownbug.Expect(t, "row-copy-drop-allowed")
-	play(t, found(t, usersAndBans), `INSERT INTO users VALUES ('ann')
-		BEGIN
-		CREATE TABLE people (address TEXT PRIMARY KEY)
-		CREATE TRIGGER fill AFTER DELETE ON users BEGIN INSERT INTO people VALUES (old.email); END
-		DELETE FROM users
-		DROP TRIGGER fill
-		DROP TABLE users => !seems to be a copy`)
-}
-
 // The new view may fail, but must not give one column's values under the other's name.
 func TestBugANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
 	knownbug.Expect(t, "reordered-view-swaps-new-view")

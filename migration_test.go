@@ -1355,3 +1355,33 @@ func TestTheCheckOfEachRenameSparesSoundMigrations(t *testing.T) {
 		play(t, db, `SELECT * FROM v => [["new"]]`)
 	}
 }
+
+func TestATableThatATriggerHasCopiedRowByRowCannotBeDropped(t *testing.T) {
+	play(t, found(t, usersAndBans), `INSERT INTO users VALUES ('ann')
+		BEGIN
+		CREATE TABLE people (address TEXT PRIMARY KEY)
+		CREATE TRIGGER fill AFTER DELETE ON users BEGIN INSERT INTO people VALUES (old.email); END
+		DELETE FROM users
+		DROP TRIGGER fill
+		DROP TABLE users => !seems to be a copy`)
+}
+
+func TestACopyIsFollowedThroughTheRowsOfTriggers(t *testing.T) {
+	const (
+		tables = usersAndBans + `; CREATE TABLE people (address TEXT); CREATE VIEW everyone AS SELECT * FROM users;
+			CREATE VIEW inlet AS SELECT '' AS address;
+			CREATE TRIGGER pass INSTEAD OF INSERT ON inlet BEGIN INSERT INTO people VALUES (new.address); END`
+		refused = "\nDROP TABLE users => !seems to be a copy"
+	)
+	for _, script := range []string{
+		`INSERT INTO inlet SELECT * FROM users` + refused,
+		"CREATE TRIGGER fill AFTER UPDATE ON users BEGIN INSERT INTO inlet VALUES (NEW.email); END\nUPDATE users SET email = 'bob'" + refused,
+		"CREATE TRIGGER fill INSTEAD OF DELETE ON everyone BEGIN INSERT INTO people VALUES (old.email); END\nDELETE FROM everyone" + refused,
+		// These copy nothing of the table in the transaction that drops it.
+		"INSERT INTO inlet VALUES ('bob')\nDROP TABLE users",
+		"CREATE TRIGGER note AFTER DELETE ON users BEGIN INSERT INTO people VALUES ('gone'); END\nDELETE FROM users\nDROP TABLE users",
+		"CREATE TRIGGER audit AFTER DELETE ON users BEGIN INSERT INTO people VALUES (old.email); END\nDELETE FROM users\nCOMMIT\nDROP TABLE users",
+	} {
+		play(t, found(t, tables), "INSERT INTO users VALUES ('ann')\nBEGIN\n"+script)
+	}
+}

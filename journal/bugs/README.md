@@ -44,7 +44,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
-- [row-copy-drop-allowed](row-copy-drop-allowed.md): a table can be dropped by the transaction that has copied it row by row with a trigger
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
@@ -605,6 +604,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [root-key-change-hides-other-groups](root-key-change-hides-other-groups.md): a change of a root row's key removes its children in the groups that the writer does not follow
+- [row-copy-drop-allowed](row-copy-drop-allowed.md): a table can be dropped by the transaction that has copied it row by row with a trigger †
 - [rsync-skips-pulse](rsync-skips-pulse.md): `rsync -r` from a backup that had kept its times was not noticed, and the key forked
 - [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md): an unreadable sector in the salvage file hid every operation after it, and could keep the replica down
 - [salvage-stops-at-damage](salvage-stops-at-damage.md): one bad bit in the salvage file hid every operation after it

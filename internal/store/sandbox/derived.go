@@ -227,7 +227,7 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 		u.writes = IsWrite(w.sql)
 		p.inTriggers[w.trigger.Name] = append(p.inTriggers[w.trigger.Name], u)
 		p.replaces = p.replaces || w.replaces
-		p.addCopies(w)
+		p.addCopies(w, all)
 	}
 	return nil
 }

@@ -137,7 +137,7 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	case t == nil:
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
 	}
-	p.addCopies(w)
+	p.addCopies(w, nil)
 	if p.own, err = c.planUpdate(w, t); err != nil {
 		return err
 	}
@@ -151,17 +151,38 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	return err
 }
 
-// addCopies records the tables that a write may copy, if it inserts into a table.
-func (p *plan) addCopies(w *write) {
+// addCopies records the tables that a write may copy, if it inserts into a table. Others are the writes that may run with it.
+// A trigger's new and old hold a row of its own table or view, and whatever the write that fires it has read.
+func (p *plan) addCopies(w *write, others []*write) {
 	t := p.catalog.Table(w.table)
 	if t == nil || !w.inserts {
 		return
 	}
-	for name := range tokens(w.sql) {
-		if !name.isName() {
+	names, isFollowed := map[string]bool{}, map[string]bool{}
+	for queue := []*write{w}; len(queue) > 0; queue = queue[1:] {
+		readsRow := false
+		for name := range tokens(queue[0].sql) {
+			if name.isName() {
+				names[name.name()] = true
+				readsRow = readsRow || hasName([]string{"new", "old"}, name.name())
+			}
+		}
+		if queue[0].trigger == nil || !readsRow {
 			continue
 		}
-		for _, source := range p.catalog.TablesUnder(name.name()) {
+		target := p.catalog.Target(queue[0].trigger)
+		if isFollowed[target] {
+			continue
+		}
+		names[target], isFollowed[target] = true, true
+		for _, other := range others {
+			if strings.EqualFold(other.table, target) {
+				queue = append(queue, other)
+			}
+		}
+	}
+	for name := range names {
+		for _, source := range p.catalog.TablesUnder(name) {
 			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
 		}
 	}
