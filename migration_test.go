@@ -1385,3 +1385,46 @@ func TestACopyIsFollowedThroughTheRowsOfTriggers(t *testing.T) {
 		play(t, found(t, tables), "INSERT INTO users VALUES ('ann')\nBEGIN\n"+script)
 	}
 }
+
+// The new view may fail, but must not give one column's values under the other's name.
+func TestANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
+	a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+	play(t, a, `INSERT INTO t VALUES (1, 'aa', 'bb')
+		CREATE VIEW named (a, b) AS SELECT * FROM base`)
+	play(t, b, `DROP VIEW base
+		CREATE VIEW base AS SELECT b, a FROM t`)
+	exchange(t, a, b)
+	if _, err := a.Exec(t.Context(), `SELECT a, b FROM named`); err == nil {
+		play(t, a, `SELECT a, b FROM named => [["aa" "bb"]]`)
+	}
+}
+
+func TestANewViewFailsOnlyIfItTakesReorderedColumnsByPosition(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE VIEW base AS SELECT a, b FROM t; CREATE VIEW whole AS SELECT * FROM base; CREATE VIEW wide AS SELECT id FROM t`
+		edit   = "DROP VIEW base\nCREATE VIEW base AS SELECT b, a FROM t\nDROP VIEW wide\nCREATE VIEW wide AS SELECT 1 AS more, id FROM t"
+		fails  = `!could not be respelt`
+		works  = `[["aa" "bb"]]`
+	)
+	views, checks := "INSERT INTO t VALUES (1, 'aa', 'bb')", "ALTER TABLE log ADD later TEXT"
+	for i, c := range []struct{ text, answer string }{
+		{`(a, b) AS SELECT * FROM whole`, fails},
+		{`AS SELECT a, b FROM t UNION SELECT * FROM base`, fails},
+		{`AS WITH named (a, b) AS (SELECT * FROM base) SELECT * FROM named`, fails},
+		{`AS SELECT a, b FROM t WHERE (a, b) IN (SELECT * FROM base)`, fails},
+		{`AS SELECT * FROM base ORDER BY 1 LIMIT 1`, fails},
+		{`(a, b) AS SELECT a, b FROM whole`, works},
+		{`AS SELECT * FROM whole`, works},
+		{`AS SELECT * FROM base WHERE a > '' ORDER BY b LIMIT 1`, works},
+		{`AS SELECT * FROM wide, base`, works},
+		{`AS SELECT * FROM base, base AS twin`, works},
+		{`AS SELECT base.* FROM t LEFT JOIN base USING (a)`, works},
+		{`AS SELECT a, max(b) AS b FROM whole GROUP BY a`, works},
+		{`AS SELECT a, max(b) OVER (ORDER BY a) AS b FROM whole`, works},
+		{`AS SELECT DISTINCT a, b FROM base UNION SELECT a, b FROM whole`, works},
+	} {
+		views += fmt.Sprintf("\nCREATE VIEW v%d %s", i, c.text)
+		checks += fmt.Sprintf("\nSELECT a, b FROM v%d => %s", i, c.answer)
+	}
+	inEitherOrder(t, tables, views, edit, checks)
+}

@@ -40,7 +40,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
-- [reordered-view-swaps-new-view](reordered-view-swaps-new-view.md): a new view gives values under the wrong names if the view whose `*` it takes is reordered concurrently
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
@@ -548,6 +547,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [rename-misses-concurrent-text](rename-misses-concurrent-text.md): a trigger that was made during a rename silently stopped firing, and such a view could read another column
 - [rename-to-begin-spoils-trigger](rename-to-begin-spoils-trigger.md): renaming a column to `begin` spoilt a trigger's text
 - [reordered-tree-revives-deleted-rows](reordered-tree-revives-deleted-rows.md): a row under ancestors that had changed places gets its old counts and children back
+- [reordered-view-swaps-new-view](reordered-view-swaps-new-view.md): a new view gives values under the wrong names if the view whose `*` it takes is reordered concurrently †
 - [reordered-view-swaps-values](reordered-view-swaps-values.md): a new trigger wrote values to the wrong columns if a view's columns were reordered concurrently
 - [repair-lets-thief-lure](repair-lets-thief-lure.md): after a repair or a restore, a thief's longer branch took over the owner's next write
 - [repaired-retry-lacks-results](repaired-retry-lacks-results.md): the retry of a write that had come back through a repair had no `results`

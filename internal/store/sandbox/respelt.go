@@ -94,15 +94,19 @@ func passes(trial schema.Trial) (bool, error) {
 // compare reports whether the sides of a trial have the same programs. It fails with errNoProgram if one has none.
 func compare(trial schema.Trial) (isSame bool, err error) {
 	sides := [2]schema.TrialSide{trial.Merged, trial.Original}
+	results := [2]string{"*", "*"}
 	if len(trial.Edited) > 0 {
 		if sides, err = sidesOfEdit(trial); err != nil {
+			return false, err
+		}
+		if results, err = resultsByName(sides); err != nil {
 			return false, err
 		}
 	}
 	standIns := standIns{}
 	var programs [2][]string
 	for i, side := range sides {
-		if programs[i], err = programsOf(side, standIns); err != nil {
+		if programs[i], err = programsOf(side, results[i], standIns); err != nil {
 			return false, err
 		}
 	}
@@ -111,7 +115,7 @@ func compare(trial schema.Trial) (isSame bool, err error) {
 
 // sidesOfEdit gives the original side twice, with a table in the place of each edited view. That has the columns of the old view
 // and of the new. On the first side only those of the new view have their names, and on the second only those of the old.
-// A trigger may take columns by position. So for a trigger, a view that is only reordered selects from that table in each side's order.
+// A text may take columns by position. So a view that is only reordered selects from that table in each side's order.
 func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 	var columns [2]map[string][]string
 	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
@@ -125,7 +129,7 @@ func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 		side.Definitions = slices.DeleteFunc(slices.Clone(side.Definitions), func(d schema.Definition) bool { return isEdited(d.Name) })
 		for n, view := range trial.Edited {
 			now, was := columns[0][view], columns[1][view]
-			if side.Trigger != nil && isReordered(was, now) {
+			if isReordered(was, now) {
 				table := fmt.Sprintf("_tw_edited_%d", n)
 				side.Definitions = append(side.Definitions,
 					schema.Definition{Name: table, SQL: fmt.Sprintf("CREATE TABLE %s (%s)", table, strings.Join(was, ", "))},
@@ -146,6 +150,28 @@ func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 		sides[i] = side
 	}
 	return sides, nil
+}
+
+// resultsByName gives what to select from the subject on each side of an edit, if it is a view.
+// That may pass on a new order of columns, so long as each keeps its name. So the names that both sides have come first, in one order.
+func resultsByName(sides [2]schema.TrialSide) (results [2]string, err error) {
+	if sides[0].Trigger != nil {
+		return results, nil
+	}
+	var columns [2][]string
+	for i, side := range sides {
+		byView, err := columnsIn(side, []string{side.Subject})
+		if err != nil {
+			return results, err
+		}
+		columns[i] = byView[side.Subject]
+	}
+	shared := slices.DeleteFunc(slices.Clone(columns[0]), func(name string) bool { return !hasName(columns[1], name) })
+	for i := range sides {
+		others := slices.DeleteFunc(columns[i], func(name string) bool { return hasName(shared, name) })
+		results[i] = strings.Join(slices.Concat(shared, others), ", ")
+	}
+	return results, nil
 }
 
 // isReordered reports whether two lists have the same names in different orders.
@@ -292,10 +318,10 @@ func withSide(side schema.TrialSide, standIns standIns, use func(*sqlite3.Conn) 
 	return use(db)
 }
 
-// programsOf lists the instructions of the statements that use the subject of one side of a trial.
-func programsOf(side schema.TrialSide, standIns standIns) (instructions []string, err error) {
+// programsOf lists the instructions of the statements that use the subject of one side of a trial. Results is what to select from a view.
+func programsOf(side schema.TrialSide, results string, standIns standIns) (instructions []string, err error) {
 	err = withSide(side, standIns, func(db *sqlite3.Conn) (err error) {
-		statements := []string{"SELECT * FROM " + Quote(side.Subject)}
+		statements := []string{"SELECT " + results + " FROM " + Quote(side.Subject)}
 		if side.Trigger != nil {
 			if statements, err = writesTo(db, side); err != nil {
 				return err
