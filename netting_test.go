@@ -269,6 +269,53 @@ func TestDevicesThatMakeTheSameChangesOfKeyBringTheCountsOnce(t *testing.T) {
 	})
 }
 
+// splitRow has two devices move one row of 40 to x and to y, and add to it there. The founder has heard of both.
+func splitRow(t *testing.T, transcript string) pair {
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER)`, transcript)
+	p.write(p.founder, `UPDATE t SET id = 'x'`, `UPDATE t SET n = n + 1`)
+	p.write(p.member, `UPDATE t SET id = 'y'`, `UPDATE t SET n = n + 100`)
+	carry(t, p.member, p.founder)
+	return p
+}
+
+// moves changes a key to each of some others in turn.
+func moves(keys string) (transactions []string) {
+	for i := 1; i < len(keys); i++ {
+		transactions = append(transactions, fmt.Sprintf(`UPDATE t SET id = '%c' WHERE id = '%c'`, keys[i], keys[i-1]))
+	}
+	return transactions
+}
+
+func TestTwoRowsThatWereOnceOneAreNotTakenForOneMove(t *testing.T) {
+	for _, c := range []struct {
+		founder, member string
+		haveMet         bool
+		want            string
+	}{
+		{"xz", "yz", true, `[[181]]`},
+		{"xvz", "ywz", true, `[[181]]`},
+		{"xz", "yz", false, `[[181]]`},
+		{"xvz", "ywz", false, `[[181]]`},
+		{"yz", "yz", true, `[[140]]`},
+		{"yz", "ywz", true, `[[140]]`},
+		{"yz", "yz", false, `[[140]]`},
+		{"ywz", "ywz", false, `[[140]]`},
+	} {
+		for _, earlier := range []string{"", "\nUPDATE t SET id = 'j'"} {
+			t.Run(fmt.Sprint(c, earlier), func(t *testing.T) {
+				t.Parallel()
+				p := splitRow(t, `INSERT INTO t VALUES ('k', 40)`+earlier)
+				if c.haveMet {
+					p.want(`[[41] [140]]`, `SELECT n FROM t ORDER BY id`)
+				}
+				p.write(p.founder, moves(c.founder)...)
+				p.write(p.member, moves(c.member)...)
+				p.want(c.want, `SELECT n FROM t WHERE id = 'z'`)
+			})
+		}
+	}
+}
+
 // A thief has moved a card, or its list, onto a board. So only its write has the cascade remove that card.
 func TestARowThatIsEnteredAgainWithItsCascadeGetsItsCountsBackFromAThief(t *testing.T) {
 	const (

@@ -166,8 +166,10 @@ func (r *row) apply(s *state, w write) *state {
 	if next.opened && !s.opened && c.Entry != wire.Replace && r.reused && table.Counter != 0 {
 		next.values[1+table.Counter], next.sources = int64(0), nil
 	}
-	isRepeat := slices.Contains(next.sources, c.Source)
-	if c.Source != [8]byte{} && !isEnded && !isRepeat {
+	isRepeat := c.Source != [8]byte{} && slices.ContainsFunc(next.sources, func(s [8]byte) bool {
+		return [4]byte(s[:4]) == [4]byte(c.Source[:4]) && ([2]byte(s[4:]) == [2]byte(c.Source[4:]) || [2]byte(s[6:]) == [2]byte(c.Source[6:]))
+	})
+	if c.Source != [8]byte{} && !isEnded {
 		next.sources = append(slices.Clip(next.sources), c.Source)
 	}
 	for i, fk := range table.Foreign {

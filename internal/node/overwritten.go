@@ -437,7 +437,7 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 // dropsCounts reports whether an earlier insert makes the same change of key as own. The counts of own are then
 // left out, so it takes them from own. Equal counts prove nothing, since each device may have added the same amount.
 func (w *overwriteWatch) dropsCounts(c *rowChange, own *ownChange) bool {
-	isSameMove := c.table == own.table && c.source != 0 && c.source == own.source
+	isSameMove := c.table == own.table && merge.IsSameMove(c.source, own.source)
 	if !isSameMove || c.stamp.After(own.stamp, idsOf{log: w.log}) {
 		return false
 	}

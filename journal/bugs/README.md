@@ -46,7 +46,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
-- [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key
+- [split-row-two-routes-add-up](split-row-two-routes-add-up.md): half of a split row is counted twice if two devices bring it to one key by different routes
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
@@ -636,6 +636,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md): a half-filled disk was completed by its own half, in a group that the founder's folder never had
+- [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key †
 - [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing
 - [sqlite-export-converts-any](sqlite-export-converts-any.md): `export --sqlite` turned text in a STRICT table's ANY column into numbers
 - [sqlite-export-omits-groups](sqlite-export-omits-groups.md): `export --sqlite` left out whole groups, and said nothing

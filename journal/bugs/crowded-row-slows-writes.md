@@ -10,7 +10,18 @@ With 400,000 inserts they took 6 s. Inserts with ends do nearly as well, and did
 **Cause.** Such an insert can change which earlier ones count, so the fold totals each counter again from the row's history. A sponsor's share counted rows, and not that work.
 The fix of [same-move-doubles-counters](same-move-doubles-counters.md) added the way in by sources.
 
-**What was tried.** The repeated inserts are now found once for the row, and no longer once for each counter. That was built, and lowers only the constant. An index of each source's first insert would close one way in, and leave the others.
+**What was tried.** The repeated inserts are now found once for the row, and no longer once for each counter. That was built, and lowers only the constant.
+
+An index of each row's sources was then built, so that an insert with a new one totals nothing again. It was left out, since a liar has only to choose another write. These are the writes that one change made the fold weigh, in a row of 5,000, as sampled in units of 4,096:
+
+| the liar's change | without the index | with it |
+| --- | --- | --- |
+| an insert with a new source | 4,096 | 0 |
+| a back-dated insert with a source that the row has | 8,192 | 8,192 |
+| a back-dated recount, in a row of plain additions | 4,096 | 4,096 |
+
+The last has no source and no ends, so taking sources out again would not cure the bug either. It needs the sum of the live additions after any point in the order, and so a balanced tree for each counter in place of the row's append-only history.
+Anchors reorder that tree whenever a verdict changes, and ends cut it by author. That was not built.
 
 The share is now charged, which covers every way in. The fold samples the writes that it weighs again, and the sponsor of the change pays a row for every 32 of those that are its own.
 It pays nothing for others' writes, or a thief could crowd a row and use up the share of whoever wrote to it next. The tester's script gave these times for honest writes, once each on a busy machine:

@@ -20,4 +20,14 @@ One more design was reasoned about, and not built. In place of anchors, a change
 A dot for anyone would cover any number of keys, and no change would state a time for another to inherit, so the accomplice would have nothing to claim. It is a new rule for the order of writes, and two things stand in its way.
 That dot also covers shallower writes that the writer has not seen, which it would then beat. And the change stream places a write from the log alone, by reading the operations that its anchors name, whereas a vector needs the row's whole history.
 
+Two more attempts were built. Each passed the test of 129 keys, left the accomplice's as it was, and failed on a history that is right now.
+
+- The writer anchors on the latest 128 writes, and does not take on the time of the rest. An honest device whose clock is ten minutes fast adds 4, 128 thieves write at the greatest time, and the founder, who holds all that, recounts 40.
+  After the revocations the count is 44: the recount has lost to a write that it had seen.
+- The writes that do not fit share one anchor for anyone, which follows every shallower live write from a given time on. That is the dot above, used only on overflow. 128 thieves write five seconds ahead, and one at the greatest time.
+  The founder recounts 40, and revokes them. A volunteer who has been offline then adds 60, and the count stays 40: the recount follows an addition that it never saw. To start that anchor further ahead would only put the loss off until then.
+
+Anchors that name writes cannot be exact with any bound. A change must follow each of n writes for just as long as that one is live, and any one may be the honest one, so it depends on n verdicts.
+To refuse the write would let thieves lock a row until they are revoked, and would stop a device with a slow clock from writing a busy row.
+
 **Test.** `TestBugTheClocksOfManyThievesOutlastThem` and `TestBugAnAccompliceHangsAThiefsClockOnAKeptWrite` in bug_many_keys_clock_lasts_test.go are expected to fail.

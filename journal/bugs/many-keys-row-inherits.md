@@ -18,4 +18,13 @@ The bounds on the writer's work no longer apply to the writes that prevail now: 
 One more kind of term was reasoned about, and not built: that no write which the insert has seen, other than a named one, is live and sets the foreign key. The fold could evaluate that from the row's own history, and it would pass both tests.
 But the same keys could then move the row's parent instead, and a term about another row's history has the costs of [option 3](../stamps-and-theft.md#options).
 
+A further attempt was built. Where an alternative overflows, the writer drops terms about writes that are cancelled now, and its ends leave out every cancelled write, so that a revived delivery is kept.
+It passed both of this bug's tests, and kept a delivery that a thief had cancelled for a while. It was left out because it loses honest work in two histories that are right now. In each, 256 revoked keys have written the row too.
+
+- Vera delivers 500 bottles, and Sam adds 30. A thief revokes Vera, which hides the row, and the founder enters 20. After the thief's revocation there are 520, where 550 is right. Sam's addition was live, so the founder's insert ended it.
+- Carla moves a task out of a shelter that is then deleted. A thief revokes her, and the founder enters the task again. After the thief's revocation its assignment is gone for good.
+
+No choice of terms can do better. With n cancelled moves by n keys, the old row must come back if any one is revived, and the writer cannot tell which was honest. So the right condition depends on n verdicts, and a cause that names fewer is wrong about one of them.
+To refuse the insert would let revoked keys bar that key for ever, since a hidden row can be neither deleted nor recounted.
+
 **Test.** `TestBugManyRevokedKeysMakeARetypedRowInherit` and `TestBugManyRevokedKeysMakeARetypedTaskInherit` in bug_many_keys_row_inherits_test.go, which are expected to fail.

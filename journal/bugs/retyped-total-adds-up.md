@@ -11,6 +11,9 @@ docs/guarantees.md had gained a sentence that excused this, which is taken out a
 operations are the same in both, byte for byte. The first needs 400 and the second 800, since an honest delivery is promised to stay. No replica can tell them apart. Telling a plain `INSERT` from an upsert would not do: an app that sees no row
 records its first delivery with a plain `INSERT` too. At b834b71 the insert was taken for a total, which lost deliveries for good ([retyping-wipes-counters](retyping-wipes-counters.md)).
 
+The one other answer is to refuse both, and that was built: an insert that brings a count was refused if another device's live write had removed its row. It fails `TestCountersComeBackWithARetypedRow`, where a real delivery of 5 is to be recorded,
+and `TestConcurrentInsertsAfterADeleteAddUp`. The writer cannot know that a delete is a thief's before the revocation, so every delivery to a stock that someone else had once deleted would be refused.
+
 Whoever means a total can say so in a second transaction, after the insert: a recount, such as `SET quantity = 400`, replaces the old count too.
 
 **Test.** `TestBugATotalThatIsTypedInAgainIsAddedToTheOldOne` in bug_retyped_total_adds_up_test.go, which is expected to fail.

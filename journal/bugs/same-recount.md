@@ -33,6 +33,9 @@ docs/schema.md has always promised the second that it is saved and shows 44. A r
 - Refuse it. No ORM could then save a row that has a counter, unless it had changed that counter.
 - Leave the counter alone, as now. That loses no write of anyone else's, and counting again mends it.
 
+The refusal was built, with an error that says to leave the counter out or to set it alone. GORM's `Save` of a row whose note had been edited then failed, on one device with no concurrent write at all.
+It sends ``UPDATE `stocks` SET `quantity`=40,`note`="damp" WHERE `id` = 1``, as this bug's test does. Nor can the refusal be kept for the cases in which the two meanings differ: they differ only if there is an addition that the writer has not yet received.
+
 A mark for "this is a count" would help only an app that uses it, and there is one already: a statement that sets the counter alone, which may be in the same transaction. A mark for "this is a saved row", with a refusal otherwise,
 is the second choice for every app that lacks it. To tell a literal from an argument mends neither app above, and makes the first choice for those that spell their values out.
 

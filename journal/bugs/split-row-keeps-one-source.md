@@ -1,6 +1,6 @@
 # split-row-keeps-one-source: two rows that were once one lose the counts of one, if two devices later move them to one key
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester of the fix of [two-same-moves-double-counters](two-same-moves-double-counters.md), which caused it, on real processes.
 
@@ -8,9 +8,15 @@
 
 **Cause.** A row keeps its source through any number of moves, so both rows have one source for good.
 
-**What was tried.** A row was given a new source if it had been written since its last move. That was built, and gave 181. But if one device adds 1 to a moved row of 40, and both then make the same change of key, it gives 81, where 41 is right.
-The mover would have to know that another row has its source, and nothing indexes rows by that.
+**Fix.** A source now has three parts: the row's origin, a branch, and a hash of the key that it leaves. The tables index moves by origin and branch, and a writer that shows another row with both gives the moved one a new branch.
+Two inserts are one move if they have one origin, and one branch or one old key. The old key is there for a device that has not heard of the other row, and makes the same move.
+An earlier attempt gave a row a new source if it had been written since its last move. It doubled the counts of an ordinary equal move after one device's addition.
 
-That fix stays, since the old bug needed only one race and told nobody, and this one needs two on one row.
+**Test.** `TestTwoRowsThatWereOnceOneAreNotTakenForOneMove` in netting_test.go. Its cases that want 181 fail without the fix. The random histories that are compared with the slow model have sources that share only some parts.
 
-**Test.** `TestBugTwoRowsThatWereOnceOneAreTakenForOneMove` in bug_split_row_test.go, which is expected to fail.
+**Cost.** The rules of merging and the tables' format change. Each move of a row with counters takes an entry in an index, and its writer looks at up to 32 other rows.
+The branch and the old key have 16 bits each, so about one such pair of moves in 30,000 is still taken for one.
+If neither mover shows both rows, their moves are one, as any two moves of one row to one key are, and the later writer is told.
+The fix causes [split-row-two-routes-add-up](split-row-two-routes-add-up.md). It stays, since that needs one more coincidence, and loses nothing.
+
+**Attempts to break it.** None yet.

@@ -14,7 +14,7 @@ import (
 //   - An addition or a recount that a later insert has ended does not count. See ending.go.
 //   - Once a row's key has been used again, the counters start from 0 at its first live insert that is
 //     not ended, and at the first after each delete, unless that is a REPLACE. The last of those is its birth.
-//   - From the birth on, of the inserts that have one source and are not ended, only the first adds.
+//   - From the birth on, an insert adds nothing if an earlier one that is not ended has made the same move. See source.go.
 //
 // So cancelling a delete brings back what was counted before it, and concurrent inserts
 // that follow one delete or cascade add up.
@@ -190,26 +190,30 @@ func (r *Row) Repeats(ended op.Seen, a Archive, log Log) (repeats map[Stamp]bool
 	if !r.movedIn {
 		return nil, nil
 	}
-	first, repeats := map[string]Stamp{}, map[Stamp]bool{}
-	err = r.walk(a, log, laneOf(sources, Note), &r.birth, func(write Stamp, it Item) {
-		if !log.Live(write.Pos) || r.birth.After(write, log) || Covers(ended, write, log) {
-			return
-		}
-		switch other, found := first[it.Note]; {
+	repeats = map[Stamp]bool{}
+	compete := func(first map[uint64]Stamp, name uint64, write Stamp) {
+		switch other, found := first[name]; {
 		case !found:
-			first[it.Note] = write
+			first[name] = write
 		case write.After(other, log):
 			repeats[write] = true
 		default:
-			first[it.Note], repeats[other] = write, true
+			first[name], repeats[other] = write, true
+		}
+	}
+	byLineage, byDeparture := map[uint64]Stamp{}, map[uint64]Stamp{}
+	err = r.walk(a, log, laneOf(sources, Note), &r.birth, func(write Stamp, it Item) {
+		if log.Live(write.Pos) && !r.birth.After(write, log) && !Covers(ended, write, log) {
+			compete(byLineage, Lineage(it.source()), write)
+			compete(byDeparture, departure(it.source()), write)
 		}
 	})
 	return repeats, err
 }
 
-// Source names the row that now has this key, for a change of that key. A row that has moved before keeps its
+// Lineage names the row that now has this key, for a change of that key. A row that has moved before has that of its
 // source. Any other is named by the insert that began it. Devices agree if they hold the same live inserts and deletes.
-func (r *Row) Source(a Archive, log Log) (source uint64, err error) {
+func (r *Row) Lineage(a Archive, log Log) (lineage uint64, err error) {
 	ended, err := r.Ended(a, log)
 	if err != nil {
 		return 0, err
@@ -221,13 +225,11 @@ func (r *Row) Source(a Archive, log Log) (source uint64, err error) {
 	var lastMove, first Stamp
 	err = r.walk(a, log, laneOf(sources, Note), &deleted, func(write Stamp, it Item) {
 		if isPresent(write) && write.After(lastMove, log) {
-			var spelt [8]byte
-			copy(spelt[:], it.Note)
-			lastMove, source = write, binary.BigEndian.Uint64(spelt[:])
+			lastMove, lineage = write, Lineage(it.source())
 		}
 	})
-	if err != nil || source != 0 {
-		return source, err
+	if err != nil || lineage != 0 {
+		return lineage, err
 	}
 	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
 		if isPresent(insert.Stamp) && (first.Pos == 0 || first.After(insert.Stamp, log)) {
@@ -238,5 +240,5 @@ func (r *Row) Source(a Archive, log Log) (source uint64, err error) {
 		return 0, err
 	}
 	id := log.ID(first.Pos)
-	return binary.BigEndian.Uint64(id[:]) + uint64(first.Place), nil
+	return uint64(binary.BigEndian.Uint32(id[:])+uint32(first.Place)) << originShift, nil
 }

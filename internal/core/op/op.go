@@ -274,7 +274,7 @@ type Change struct {
 	Ends  Seen
 	Cause Cause
 	// Source, in an Insert, names the row whose counts a change of key has brought here, or is 0.
-	// Inserts with one Source are one move, made by several devices, so only one adds to the counters.
+	// It tells when inserts are one move, made by several devices, so that only one adds to the counters.
 	Source uint64
 	// References has the inserts of the parent row that the writer held, for each foreign key
 	// that the change sets, by the key's number in the table. Missing entries are empty.

@@ -28,6 +28,7 @@ const createInternals = `
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
 	) WITHOUT ROWID;
+	CREATE TABLE _tw_moves (lineage INTEGER, position INTEGER, key BLOB, PRIMARY KEY (lineage, position, key)) WITHOUT ROWID;
 	CREATE TABLE _tw_retyped (number INTEGER PRIMARY KEY, key BLOB UNIQUE, partition TEXT);
 	CREATE TABLE _tw_causes (cause INTEGER, number INTEGER, PRIMARY KEY (cause, number)) WITHOUT ROWID;
 	CREATE TABLE _tw_awaited (id BLOB, number INTEGER, PRIMARY KEY (id, number)) WITHOUT ROWID;`

@@ -315,7 +315,7 @@ func (n naiveTables) write(t *schema.Table, c op.Change, origin op.Origin) {
 			}
 		}
 	}
-	isRepeat := c.Source != 0 && slices.Contains(row.sources, c.Source)
+	isRepeat := c.Source != 0 && slices.ContainsFunc(row.sources, func(s uint64) bool { return merge.IsSameMove(s, c.Source) })
 	if !row.isEnded(origin) {
 		row.sources = append(row.sources, c.Source)
 	}

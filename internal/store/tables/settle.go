@@ -82,6 +82,9 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 			cause = f.watchCause(o, c.Cause, f.buf)
 			f.stepBytes += len(cause) // The history spells an id in each term, and the operation only in the first.
 		}
+		if c.Source != 0 && a&record != 0 {
+			f.noteMove(c.Source, o.pos, f.buf)
+		}
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
 			entry: c.Entry, ends: c.Ends, cause: cause, source: c.Source, references: c.References, anchors: c.Anchors, action: a,

@@ -274,17 +274,6 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	return e.Change
 }
 
-// sourceOf names a row as any other device would that changes its key. It is 0 if no other can have that row yet.
-func (s *stamper) sourceOf(k stampKey) uint64 {
-	if staged := s.tables.stamped[k]; staged.isNew {
-		return staged.source
-	}
-	f := s.tables.fold
-	source, err := s.stored(k).Source(&f.own.archive, f.own)
-	f.db.ok(asDamage(err))
-	return source
-}
-
 // insertsSeen covers the inserts that the tables have of a row. Many children may ask for one parent's.
 func (s *stamper) insertsSeen(k stampKey) op.Seen {
 	seen, found := s.inserts[k]

@@ -33,7 +33,8 @@ func RandomSeen(rng *rand.Rand, most uint32, choose func() op.Origin) op.Seen {
 	return op.MakeSeen(dots...)
 }
 
-// ForgeEntry gives an insert any entry, with what that may end and its cause. Two in three get one of two sources.
+// ForgeEntry gives an insert any entry, with what that may end and its cause. Two in three get a source,
+// of which some have the same origin, branch or old key.
 func ForgeEntry(rng *rand.Rand, c *op.Change, seen func() op.Seen, choose func() op.ID) {
 	if c.Verb != op.Insert {
 		return
@@ -45,5 +46,6 @@ func ForgeEntry(rng *rand.Rand, c *op.Change, seen func() op.Seen, choose func()
 	if c.Entry == op.Again && c.Ends != "" {
 		c.Cause = RandomCause(rng, choose)
 	}
-	c.Source = uint64(crc32.ChecksumIEEE(fmt.Append(nil, c.Sets, c.Entry))) % 3
+	sources := [...]uint64{0, 0, 0, 0x1_0000_0001, 0x1_0000_0001, 0x1_0000_0002, 0x1_0001_0001, 0x1_0001_0002, 0x2_0000_0001}
+	c.Source = sources[crc32.ChecksumIEEE(fmt.Append(nil, c.Sets, c.Entry))%uint32(len(sources))]
 }

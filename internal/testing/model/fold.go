@@ -73,6 +73,12 @@ func (w write) isCoveredBy(seen op.Seen) bool {
 	})
 }
 
+// isSameMove reports whether another source has the origin of the write's, and its branch or its old key.
+func (w write) isSameMove(source uint64) bool {
+	differ := w.Source ^ source
+	return w.Source != 0 && source != 0 && differ>>32 == 0 && (uint16(differ>>16) == 0 || uint16(differ) == 0)
+}
+
 func (w write) usesKeyAgain() bool { return w.Verb == op.Delete || w.Entry == op.Again }
 
 // A database has every row that was ever written, by table and spelt key.
@@ -157,7 +163,7 @@ func (db database) play(w write) {
 	if isBirth {
 		r.sources = nil
 	}
-	isRepeat := w.Source != 0 && slices.Contains(r.sources, w.Source)
+	isRepeat := slices.ContainsFunc(r.sources, w.isSameMove)
 	if isOpening {
 		r.sources = append(r.sources, w.Source)
 	}
