@@ -688,3 +688,39 @@ func TestADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite(t *testing.
 	must(0, phone.Close())
 	wantNoAnswer(t, c.open(restored, tidewatch.Options{Peers: hub}), 3*limit.CatchUpPatience)
 }
+
+// The first download is cut off, and a run that follows only the north imports all that the hub has.
+func TestAWholeFileFinishesANarrowedDownload(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north", "south")
+	c.addNorthernBulk()
+	must(0, c.halfFill(dir).Close())
+	narrowed := tidewatch.Options{Offline: true, Follow: []string{"north"}}
+	phone := c.open(dir, narrowed)
+	must(phone.Import(t.Context(), bytes.NewReader(exportOf(t, c.hub)), 0, nil))
+	brief, cancel := context.WithTimeout(t.Context(), 2*limit.CatchUpPatience)
+	defer cancel()
+	if phone.Ready(brief) != nil {
+		t.Fatalf("it does not answer: %s", must(phone.Status()).Reason)
+	}
+	must(0, phone.Close())
+
+	phone = c.open(dir, narrowed)
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 200]]`, tasksOf(t, phone))
+}
+
+// The folder has half of the north. A run that follows only the south imports a file whose writer had no more of the north.
+func TestAFileThatFinishesANarrowedDownloadCompletesNoOtherGroup(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north", "south")
+	c.addNorthernBulk()
+	must(0, c.halfFill(dir).Close())
+	other := c.open(backUp(t, dir), tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{"south"}})
+	wantAnswer(t, other)
+
+	phone := c.open(dir, tidewatch.Options{Offline: true, Follow: []string{"south"}})
+	must(phone.Import(t.Context(), bytes.NewReader(exportOf(t, other)), 0, nil))
+	must(0, phone.Close())
+	c.wantPartRefused(dir)
+}

@@ -163,8 +163,7 @@ func (n *Node) noteImported(file *importedFile) {
 	next.Provisional = next.Provisional.begun(only(provisionalParts.Groups, file.has))
 
 	isFirst := file.founds && (next.IsImporting || w.wasEmpty && n.config.AcceptOldDisk)
-	// A narrowed run cannot tell whether the groups that it leaves out are filled.
-	isRest := file.covers && w.filling && len(n.replica.Ledger.Narrowed()) == 0
+	isRest := file.covers && w.filling
 	brought := only(following.groups, func(group string) bool {
 		return (file.has(group) || isRest) && n.holds(group) && !finalParts.Has(group) && !provisionalParts.Has(group)
 	})
@@ -175,13 +174,20 @@ func (n *Node) noteImported(file *importedFile) {
 		return
 	}
 	next.Final, next.IsImporting = next.Final.completed(brought), false
-	next.Imported = wire.Scope{Groups: following.groups}
+	next.Imported = next.Imported.Union(wire.Scope{Groups: following.groups})
 	if following.All {
 		next.Imported = wire.Everything
 	}
 	n.setFill(next)
-	if !slices.ContainsFunc(following.groups, n.isPart) {
-		w.filling, w.isFilling = false, false
+	if slices.ContainsFunc(following.groups, n.isPart) {
+		return
+	}
+	w.isFilling = false
+	// A narrowed run cannot tell whether the groups that it leaves out are filled, so it settles only its own.
+	if narrowing := n.replica.Ledger.Narrowed(); isFirst || len(narrowing) == 0 {
+		w.filling = false
+	} else if !w.restored {
+		w.noteVouched(narrowing)
 	}
 }
 

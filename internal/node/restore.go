@@ -25,6 +25,14 @@ func (w *peerWatch) hasVouched(groups []string) bool {
 	return !slices.ContainsFunc(groups, func(group string) bool { return !slices.Contains(w.vouched, group) })
 }
 
+// noteVouched records that a narrowed run has settled its groups.
+func (w *peerWatch) noteVouched(groups []string) {
+	if !w.hasVouched(groups) {
+		w.vouched = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.vouched, groups))))
+		w.unsaid = true
+	}
+}
+
 // recallRestore takes in what the last run knew, and reports whether this one must wait as a copy.
 func (n *Node) recallRestore(saved restoreState) (isCopy bool) {
 	w, only := &n.peers, n.replica.Ledger.Narrowed()
@@ -118,10 +126,7 @@ func (n *Node) reviewRestore(s readyState) {
 		return
 	}
 	if only := n.replica.Ledger.Narrowed(); len(only) > 0 && !n.config.AcceptOldDisk {
-		if !w.hasVouched(only) {
-			w.vouched = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.vouched, only))))
-			w.unsaid = true
-		}
+		w.noteVouched(only)
 		if granted := n.replica.Ledger.Access(n.key); granted.All || !w.hasVouched(granted.Groups) {
 			return
 		}

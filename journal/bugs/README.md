@@ -31,7 +31,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
-- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export does not finish a first download in a run with `--follow`
 - [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that is restored from another device's export answers without its own writes when cut off
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that is restored from an export, and is given no peer, answers at once without its own later writes
@@ -475,6 +474,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
+- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export did not finish a first download in a run with `--follow` †
 - [narrowed-folder-refuses-commands](narrowed-folder-refuses-commands.md): a folder that had settled for one group refused every command without `serve`
 - [narrowed-retry-denies-its-write](narrowed-retry-denies-its-write.md): a restored device that had left a group said that a saved write there had written nothing
 - [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too

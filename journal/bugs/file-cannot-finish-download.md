@@ -12,6 +12,6 @@
 
 **Test.** `TestAWholeFileFinishesAFirstDownload` in filling_test.go fails without the fix with "it does not answer".
 
-**Cost.** None. A run that is narrowed with `--follow` is not filled in this way, and nor is a folder with writes that the exporter lacks. Those still need a peer.
+**Cost.** None. A folder with writes that the exporter lacks is not filled in this way, and still needs a peer.
 
 **Attempts to break it.** A tester cut off first downloads on real processes. A whole file finished them, with or without `serve`, except in a narrowed run: [narrowed-download-ignores-file](narrowed-download-ignores-file.md).

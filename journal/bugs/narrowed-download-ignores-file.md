@@ -1,6 +1,6 @@
-# narrowed-download-ignores-file: a whole export does not finish a first download in a run with `--follow`
+# narrowed-download-ignores-file: a whole export did not finish a first download in a run with `--follow`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [file-cannot-finish-download](file-cannot-finish-download.md), by reasoning. A tester then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
 
@@ -9,6 +9,10 @@ api.md says under "Catching up" that a file ends the wait if it has all that the
 
 **Cause.** `noteImported` in internal/node/fill.go lets no file end a download in a narrowed run, which cannot tell whether the groups that it leaves out are filled.
 
-**What was tried.** Only reasoning. The file would have to complete the followed groups alone, as a peer does in such a run. That was not built.
+**Fix.** Such a file completes the followed groups, and the folder records them as settled, as it does when a peer has filled a narrowed run. The folder still counts as being filled in the other groups.
 
-**Test.** `TestBugAWholeFileDoesNotFinishANarrowedDownload` in bug_narrowed_download_ignores_file_test.go is expected to fail, with "it does not answer".
+**Test.** `TestAWholeFileFinishesANarrowedDownload` in filling_test.go fails without the fix with "it does not answer". `TestAFileThatFinishesANarrowedDownloadCompletesNoOtherGroup` holds the other side.
+
+**Cost.** None. A later run that follows more groups waits for those, until a peer has brought them or the file is imported again.
+
+**Attempts to break it.** None yet.
