@@ -572,3 +572,73 @@ func TestACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember(t *testing.T) {
 	wantAnswer(t, restored)
 	wantRows(t, `[[1]]`, must(restored.Query(t.Context(), `SELECT count(*) FROM notes`)))
 }
+
+// The export has a write of the device's own, so the folder knows that it is restored.
+func TestARestoredFolderThatIsGivenNoPeerWaits(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone, dir := c.enrol("clerk", "*")
+	must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'exported')`))
+	backup := exportOf(t, phone)
+	await(t, c.hub, must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (2, 'later')`)))
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+
+	restored := keyOnly(t, dir)
+	must(0, c.importInto(restored, backup))
+	accepted := backUp(t, restored)
+	phone = c.open(restored, tidewatch.Options{})
+	running := c.open(keyOnly(t, dir), tidewatch.Options{})
+	must(running.Import(t.Context(), bytes.NewReader(backup), 0, nil))
+	wantNoAnswer(t, phone, 2*limit.CatchUpPatience)
+	wantWaiting(t, phone, time.Second, "--peer")
+	wantWaiting(t, running, time.Second, "--peer")
+	must(0, running.Close())
+
+	// The owner has to accept it only once.
+	for _, options := range []tidewatch.Options{{AcceptOldDisk: true}, {}} {
+		db := c.open(accepted, options)
+		wantAnswer(t, db)
+		must(0, db.Close())
+	}
+
+	must(0, errors.Join(c.hub.Resume(), phone.AddPeer(must(c.hub.Status()).Addrs[0])))
+	wantAnswer(t, phone)
+	wantRows(t, `[[2]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
+
+// The device was enrolled with a grant and no ticket. The file is the hub's, and is older than the device's first write.
+func TestADeviceWithNoTicketWaitsAfterAnothersExport(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone, dir := c.enrol("clerk", "*")
+	file := exportOf(t, c.hub)
+	await(t, c.hub, must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'own')`)))
+	hub := must(c.hub.Status()).Addrs
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+
+	// The second folder had made a key of its own, which the old one replaces.
+	restored, reused := keyOnly(t, dir), t.TempDir()
+	must(tidewatch.DeviceKey(reused))
+	must(0, os.WriteFile(filepath.Join(reused, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	must(0, errors.Join(c.importInto(restored, file), c.importInto(reused, file)))
+	phone, peerless := c.open(restored, tidewatch.Options{Peers: hub}), c.open(reused, tidewatch.Options{})
+	wantNoAnswer(t, phone, 6*limit.CatchUpPatience)
+	wantNoAnswer(t, peerless, time.Second)
+}
+
+func TestAFirstJoinByFileNeedsNoPeerUntilTheKeyHasBeenUsed(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	dir := c.newClerk("*")
+	file := exportOf(t, c.hub)
+	must(0, c.importInto(dir, file))
+	phone := c.open(dir, tidewatch.Options{})
+	wantAnswer(t, phone)
+	must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'own')`))
+	must(0, phone.Close())
+
+	for _, pattern := range []string{"ops.*", "tables.db*", "*.json"} {
+		for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {
+			must(0, os.RemoveAll(path))
+		}
+	}
+	must(0, c.importInto(dir, file))
+	wantNoAnswer(t, c.open(dir, tidewatch.Options{}), time.Second)
+}

@@ -107,7 +107,7 @@ func New(c Config) (*Agent, error) {
 	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
 	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index, Groups: c.World.Partitioned})
 	if !a.resume(earlier) {
-		return a, a.ImportFounding()
+		return a, errors.Join(a.Folder.WriteNewKey(a.Key().PrivateKey), a.ImportFounding())
 	}
 	a.inspect(false)
 	return a, nil

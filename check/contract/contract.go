@@ -111,7 +111,7 @@ func (f *fixture) newDeviceWithKey(key wire.Key) (*device, error) {
 	folder := replica.Folder{Binary: f.Binary, Dir: filepath.Join(f.dir, fmt.Sprint(len(f.devices)))}
 	d := &device{fixture: f, key: key, folder: folder}
 	f.devices = append(f.devices, d)
-	return d, d.folder.WriteKey(d.key.PrivateKey)
+	return d, d.folder.WriteNewKey(d.key.PrivateKey)
 }
 
 // found starts the sole founder of a new database.

@@ -49,7 +49,7 @@ func (r *run) moveToKey(folder replica.Folder, a *agent.Agent) error {
 	if err := folder.Run("export", export); err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(folder.Dir), folder.WriteKey(a.Key().PrivateKey)); err != nil {
+	if err := errors.Join(os.RemoveAll(folder.Dir), folder.WriteNewKey(a.Key().PrivateKey)); err != nil {
 		return err
 	}
 	return folder.Run("import", export)

@@ -42,6 +42,14 @@ func (f Folder) WriteKey(key ed25519.PrivateKey) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
+// WriteNewKey is WriteKey for a key that has never been used, which the folder then says.
+func (f Folder) WriteNewKey(key ed25519.PrivateKey) error {
+	if err := f.WriteKey(key); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(f.Dir, "new-key"), fmt.Appendf(nil, "%x\n", key.Public()), 0o600)
+}
+
 // Run runs a command other than serve.
 func (f Folder) Run(args ...string) error {
 	_, err := f.Output(args...)

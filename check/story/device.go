@@ -52,9 +52,9 @@ func (d *device) start(flags ...string) {
 }
 
 // startWith imports a file, and starts the replica.
-func (d *device) startWith(export []byte) {
+func (d *device) startWith(export []byte, flags ...string) {
 	d.run("import", d.file("import.ops", export))
-	d.start()
+	d.start(flags...)
 }
 
 func (d *device) kill() {

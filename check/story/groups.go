@@ -151,7 +151,7 @@ func backupOfTwoGroups(s *stage) {
 	member.write(task("south", "unsent"))
 	backup := member.export()
 	member.wipe()
-	member.startWith(backup)
+	member.startWith(backup, "--accept-old-disk")
 	member.expect(allTasks, "[[north unsent] [south unsent]]")
 	member.verify()
 	founder.take(member)

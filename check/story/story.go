@@ -117,12 +117,12 @@ func (s *stage) file(name string, content []byte) string {
 	return path
 }
 
-// device makes a folder that holds only a key.
+// device makes a folder that holds only a new key.
 func (s *stage) device(name string) *device {
 	key := wire.DeriveKey(s.seed, "story", name)
 	d := &device{stage: s, name: name, key: key.ID().String()}
 	d.folder = replica.Folder{Binary: s.binary, Dir: filepath.Join(s.dir, name)}
-	must(d.folder.WriteKey(key.PrivateKey))
+	must(d.folder.WriteNewKey(key.PrivateKey))
 	s.devices = append(s.devices, d)
 	return d
 }
@@ -157,10 +157,10 @@ func meet(devices ...*device) {
 func (s *stage) agree(devices ...*device) {
 	meet(devices...)
 	fresh := s.device(fmt.Sprint("fresh ", len(s.devices)))
-	// With the first device's key it follows the same groups. It never writes.
+	// With the first device's key it follows the same groups. It never writes, and has no peer to wait for.
 	key, err := os.ReadFile(filepath.Join(devices[0].folder.Dir, "key"))
 	must(errors.Join(err, os.WriteFile(filepath.Join(fresh.folder.Dir, "key"), key, 0o600)))
-	fresh.startWith(devices[0].export())
+	fresh.startWith(devices[0].export(), "--accept-old-disk")
 	defer fresh.kill()
 	want := fresh.contents()
 	compare := func(d *device) {

@@ -125,6 +125,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 			file.covers = report.Refused == 0 && (isRest || isWhole)
 			n.noteImported(file)
 		}
+		n.noteFellows()
 		n.saveIfChanged(before)
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
 		return report, err
@@ -247,15 +248,16 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 }
 
 // noteRestore takes in the device's own operations that a file is about to bring. If the log lacks one, the
-// folder is being restored from a backup, which may be old. So is an empty one of a device that has joined before,
-// whose backup may be older than its first write, and one that is being filled from the device's own backup.
+// folder is being restored from a backup, which may be old. So is an empty one whose key may have been used before,
+// since the file may be older than its first write, and one that is being filled from the device's own backup.
 // A log that was cut has its own account of what it lacks.
 func (n *Node) noteRestore(own []op.ID, isOwnBackup bool) error {
 	n.mu.Lock()
 	w := &n.peers
 	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
 	isEmpty := n.history.Len() == 0
-	hasLostAll := isEmpty && len(n.config.enrolments) > 0 || isOwnBackup && (isEmpty || w.awaitsImport())
+	mayHaveWritten := !w.hasNewKey || len(n.config.enrolments) > 0
+	hasLostAll := isEmpty && mayHaveWritten || isOwnBackup && (isEmpty || w.awaitsImport())
 	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && (hasLostAll || slices.ContainsFunc(own, isLacking))
 	if isNews {
 		w.restored, w.vouched = true, nil

@@ -19,6 +19,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
@@ -64,6 +65,8 @@ type peerWatch struct {
 	saving  chan struct{}    // wakes rememberPeers
 
 	knewPeers bool // when it started
+	// hasNewKey is set while the folder says that its key was made there, and has never been used.
+	hasNewKey bool
 	// hasFellows is set if it started as a restored folder whose log shows other members.
 	hasFellows bool
 	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
@@ -141,6 +144,7 @@ func (n *Node) watchPeers(damaged bool) {
 	}
 	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
 	n.peers.wasEmpty = n.replica.Log.Len() == 0 && !damaged
+	n.peers.hasNewKey = replica.IsNewKey(n.folder, n.key)
 	last, err := readRestoreState(n.folder)
 	if err != nil {
 		n.logger.Warn("cannot read whether the folder is complete; waiting for a peer", "error", err)
@@ -151,8 +155,8 @@ func (n *Node) watchPeers(damaged bool) {
 	// An empty folder has yet to meet whoever has the database.
 	// One whose first download was cut off has nothing to answer from, however it is started.
 	isPart := n.peers.filling && (len(last.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
-	// A copied folder may be older than its first link, so any other member in its log counts as a peer.
-	mayHavePeers := knowsPeers || n.config.Copied && !n.config.Offline && n.hasFellows()
+	// A copy may be older than its first link, and an export names no peers. So any other member in the log counts as one.
+	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && n.hasFellows()
 	alone := !mayHavePeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience
@@ -380,6 +384,8 @@ func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
 	case g.isInDoubt && len(peers) > 0:
 		return fmt.Sprintf("its peers (%s) have yet to catch up with peers of their own, which may have its later writes; "+
 			"a peer that is no copy gives up on those after %s", list(inDoubt(peers)), limit.PeerMemory)
+	case g.isInDoubt && len(peers) == 0 && !g.holdsOnlyPart():
+		return "it knows of no peer; name one with --peer"
 	case g.holdsOnlyPart() && len(g.delivering(now)) == 0:
 		return "it has only a part of the database, and no peer is bringing the rest; to go on with that, start with --accept-old-disk"
 	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
@@ -592,7 +598,7 @@ func (n *Node) savePeers(again bool) error {
 	unsaid, saved := w.unsaid || w.newAcks || synced, w.toSave()
 	w.unsaid, w.newAcks, w.savedAt = false, false, now
 	n.mu.Unlock()
-	if err := n.writeRestoreState(); err != nil {
+	if err := errors.Join(n.writeRestoreState(), n.noteKeyInUse()); err != nil {
 		return err
 	}
 	if !unsaid && !again {

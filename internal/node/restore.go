@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -61,6 +62,32 @@ func (n *Node) noteRegained() {
 	w.restored, w.vouched, w.unsaid = true, nil, true
 	w.doubt.level = wire.MaxDoubt // It may have become sure by the rules for an ordinary replica.
 	n.readiness.update(func(s *readyState) { s.copied = true })
+}
+
+// noteFellows makes a copy of a replica that is still waiting, if a file has restored it and shows other members.
+// That is what its next start would find, even if it knows of no peer. The caller holds the step's lock.
+func (n *Node) noteFellows() {
+	if s := n.readiness.get(); s.wary && !s.waited && n.peers.isWhollyRestored() && n.hasFellows() {
+		n.readiness.update(func(s *readyState) { s.copied = true })
+	}
+}
+
+// noteKeyInUse has the folder stop saying that its key is new, once the log holds something.
+// The caller holds the mutex writing, and not the step's lock.
+func (n *Node) noteKeyInUse() error {
+	n.mu.Lock()
+	isDue := n.peers.hasNewKey && n.history.Logged() > 0
+	n.mu.Unlock()
+	if !isDue {
+		return nil
+	}
+	if err := replica.ForgetNewKey(n.folder); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.peers.hasNewKey = false
+	return nil
 }
 
 // beginFilling comes before each save of what peers or a file have brought. If that will be the first in the log, it
@@ -204,7 +231,7 @@ func (n *Node) writeRestoreState() error {
 
 // NoteFounding forgets what a folder had noted while it was empty, now that a database has been founded in it.
 func NoteFounding(folder disk.FS) error {
-	return errors.Join(folder.Remove(restoreFile), folder.Sync())
+	return errors.Join(folder.Remove(restoreFile), replica.ForgetNewKey(folder))
 }
 
 // NarrowingOfPart is the groups to which a folder was narrowed in its last run, if it holds a part of another.

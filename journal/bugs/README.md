@@ -31,9 +31,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
-- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that is restored from another device's export answers without its own writes when cut off
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
-- [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that is restored from an export, and is given no peer, answers at once without its own later writes
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
@@ -502,6 +500,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
+- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off †
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
@@ -511,6 +510,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back
 - [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md): a copy that was made before its first link answered at once, and forked its key
+- [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that was restored from an export, and was given no peer, answered at once without its own later writes †
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'

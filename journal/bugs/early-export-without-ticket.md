@@ -13,6 +13,6 @@
 **Test.** `TestADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite` in filling_test.go fails without the fix with "it answers with".
 
 **Cost.** Format: one more kind of note. Availability: a device that has never written, and is restored from its own export, waits for a peer or `--accept-old-disk`.
-A device with no ticket that is restored from another device's export, which has none of its writes, still cannot be told from a new one.
+A device with no ticket that is restored from another device's export, which has none of its writes, could not be told from a new one by this fix.
 
 **Attempts to break it.** A tester restored devices on real processes from a key, a copy and their own exports, with and without groups, and all caught up. From its own early export a device waited for its absent peer. The gap under Cost is real: [others-export-restore-answers](others-export-restore-answers.md).

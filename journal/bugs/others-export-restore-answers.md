@@ -1,6 +1,6 @@
-# others-export-restore-answers: a device with no ticket that is restored from another device's export answers without its own writes when cut off
+# others-export-restore-answers: a device with no ticket that was restored from another device's export answered without its own writes when cut off
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [early-export-without-ticket](early-export-without-ticket.md), by reasoning. A tester then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
 
@@ -9,6 +9,12 @@ After 5 s it answered without its own write, with `"synced": false`, which break
 
 **Cause.** `noteRestore` in internal/node/files.go knows a restore by the device's own operations, its `joined.json`, or its key in the file's end mark. Here there is none of them.
 
-**What was tried.** Only reasoning. The key and the file are just what they are at a first join by file, after which a device must work with no peer. To tell them apart, the operator would have to say which it is, or every first join by file would have to wait. Neither was built.
+**Fix.** The key and the file are the same as at a first join by file, but the folder need not be. A folder that makes a key now names it in the file `new-key`, and removes that once it holds a database.
+An import into an empty folder is a restore unless that file names the folder's key. So a first join by file, which begins with `tidewatch id`, is as it was.
 
-**Test.** `TestBugADeviceWithNoTicketAnswersFromAnothersExport` in bug_others_export_restore_test.go is expected to fail, with "it answers with".
+**Test.** `TestADeviceWithNoTicketWaitsAfterAnothersExport` in catchup_test.go fails without the fix with "it answers with". `TestAFirstJoinByFileNeedsNoPeerUntilTheKeyHasBeenUsed` holds the other side.
+
+**Cost.** Folder: one more file. Availability: a key that was made elsewhere and put in the folder counts as used. After a first join by file it waits for a peer or `--accept-old-disk`, unless whoever put it there also writes `new-key`, as the outside check does.
+A copy of the whole folder from before it held a database has that file too, and so still passes for a new device.
+
+**Attempts to break it.** None yet.

@@ -9,7 +9,7 @@
 **Cause.** A replica that remembered no peer counted as alone, and one that is alone waits for nobody.
 
 **Fix.** A copied folder that is on the network is not alone if its log shows another member.
-The fix at first covered a folder that is restored from an export too. The outside check showed that such a folder, given no peer, is relied on to answer, so that was taken back. It is open as [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md).
+The fix at first covered a folder that is restored from an export too. The outside check showed that such a folder, given no peer, is relied on to answer, so that was taken back. It has since been fixed as [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md).
 
 **Test.** `TestACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember` in catchup_test.go fails without the fix with "it answers with".
 

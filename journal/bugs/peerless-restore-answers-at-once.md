@@ -1,6 +1,6 @@
-# peerless-restore-answers-at-once: a folder that is restored from an export, and is given no peer, answers at once without its own later writes
+# peerless-restore-answers-at-once: a folder that was restored from an export, and was given no peer, answered at once without its own later writes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The outside check, which saw that the known issues left it out. It is what remains of [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md).
 
@@ -9,8 +9,12 @@ It answered at once without that write, which breaks P16. A write that it makes 
 
 **Cause.** An export names no peers, so the folder remembers none. A replica that knows of no peer counts as alone, and waits for nobody.
 
-**What was tried.** One fix was built and landed: a restored folder on the network was not alone if its log showed another member, as is still so for a copied folder.
-Many stories of the outside check then failed. They import an export into a fresh folder, start it with no peer, and rely on it to answer. So 4eef18a0 took that back.
-Nothing in the folder tells that use from a restore whose owner forgot `--peer`. To refuse both until `--accept-old-disk` is given would need those stories replaced, which was not done.
+**Fix.** A restored folder on the network is not alone if its log shows another member, as was already so for a copied one. It waits, and the refusal names `--peer` and `--accept-old-disk`. That also holds if the file is imported while `serve` runs.
+The same rule had been landed before, and 4eef18a0 took it back because many stories of the outside check failed. Nearly all failed in one helper, which gives a device's key and export to a second folder in order to compare the two.
+That is a restore with no peer, and to expect an answer from it is to expect this bug. The helper and one story now pass `--accept-old-disk`, and assert what they did before.
 
-**Test.** `TestBugARestoredFolderThatIsGivenNoPeerAnswersAtOnce` in bug_peerless_restore_test.go is expected to fail, with "it answers with".
+**Test.** `TestARestoredFolderThatIsGivenNoPeerWaits` in catchup_test.go fails without the fix with "it answers with".
+
+**Cost.** Availability: a restored device of a database that is synced only by files needs `--accept-old-disk` for its first `serve`. A founder's export from before its first grant shows no other member, and still answers at once.
+
+**Attempts to break it.** None yet.

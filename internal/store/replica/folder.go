@@ -17,6 +17,8 @@ import (
 
 const (
 	keyFile = "key"
+	// newKeyFile has the public half of a key that was made in this folder, until the folder first holds a database.
+	newKeyFile = "new-key"
 	// databaseFile names the database, for when damage leaves the log without its genesis.
 	databaseFile = "database-id"
 	// TokenFile holds the API's bearer token.
@@ -56,10 +58,26 @@ func EnsureKey(folder disk.FS) (*op.Signer, error) {
 		return signer, err
 	}
 	signer = op.GenerateSigner()
-	if err := disk.WriteFile(folder, keyFile, fmt.Appendf(nil, "%x\n", signer.Seed())); err != nil {
+	err = disk.WriteFile(folder, newKeyFile, fmt.Appendln(nil, signer.Key()))
+	if err == nil {
+		err = disk.WriteFile(folder, keyFile, fmt.Appendf(nil, "%x\n", signer.Seed()))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("saving the device's key: %w", err)
 	}
 	return signer, nil
+}
+
+// IsNewKey reports whether the folder says that a key has never been used. One that
+// has been put there may have written elsewhere, so a failure to read counts as no.
+func IsNewKey(folder disk.FS, key op.Key) bool {
+	text, err := disk.ReadFile(folder, newKeyFile)
+	return err == nil && string(bytes.TrimSpace(text)) == key.String()
+}
+
+// ForgetNewKey has the folder stop saying that, and syncs its names.
+func ForgetNewKey(folder disk.FS) error {
+	return errors.Join(folder.Remove(newKeyFile), folder.Sync())
 }
 
 // recallDB returns the database that the folder has held, or zero if that is not known.
