@@ -46,8 +46,8 @@ type Session struct {
 	readOnly bool
 
 	tx *node.Tx // nil outside a transaction
-	// bySavepoint says that SAVEPOINT opened the transaction, so that RELEASE commits it.
-	bySavepoint bool
+	// savepoints names those that are open, if SAVEPOINT opened the transaction. Releasing the first then commits it.
+	savepoints []string
 }
 
 // Session opens a session. The caller must Close it.
@@ -107,14 +107,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	case kind == sandbox.Begin || kind == sandbox.Commit || kind == sandbox.Rollback:
 		return sandbox.Result{}, s.control(ctx, kind, st.SQL)
 	case s.tx != nil:
-		result, _, err := s.tx.Run(ctx, st)
-		s.tally = result.Tally
-		mayCommit := kind == sandbox.Release && s.bySavepoint
-		if err == nil && mayCommit && s.tx.Savepoints() == 0 {
-			defer s.Close()
-			err = s.commit()
-		}
-		return result, err
+		return s.runInside(ctx, kind, st)
 	case kind == sandbox.Savepoint:
 		return s.beginBySavepoint(ctx, st)
 	case kind == sandbox.Pragma: // which may change the tally
@@ -137,6 +130,40 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	s.saved, s.tally = resultOf(saved), saved.Results[0].Tally
 	s.commits++
 	return saved.Results[0], nil
+}
+
+// runInside runs a statement in the open transaction.
+func (s *Session) runInside(ctx context.Context, kind sandbox.Kind, st sandbox.Statement) (sandbox.Result, error) {
+	name, named := "", -1
+	if len(s.savepoints) > 0 && (kind == sandbox.Savepoint || kind == sandbox.Release || kind == sandbox.RollbackTo) {
+		name = sandbox.SavepointName(st.SQL)
+		for i, open := range s.savepoints {
+			if open == name {
+				named = i
+			}
+		}
+	}
+	commits := kind == sandbox.Release && named == 0
+	if commits {
+		// If this fails, the savepoints must still be there to roll back to.
+		if err := s.mendable(); err != nil {
+			return sandbox.Result{}, err
+		}
+	}
+	result, _, err := s.tx.Run(ctx, st)
+	s.tally = result.Tally
+	switch {
+	case err != nil || len(s.savepoints) == 0:
+	case commits:
+		err = s.commit()
+	case kind == sandbox.Savepoint:
+		s.savepoints = append(s.savepoints, name)
+	case kind == sandbox.Release && named > 0:
+		s.savepoints = s.savepoints[:named]
+	case kind == sandbox.RollbackTo && named >= 0:
+		s.savepoints = s.savepoints[:named+1]
+	}
+	return result, err
 }
 
 // control carries out BEGIN, COMMIT or ROLLBACK.
@@ -179,7 +206,7 @@ func (s *Session) begin(ctx context.Context, mode node.TxMode) (err error) {
 		mode = node.ReadOnly
 	}
 	s.tx, err = s.db.node.Load().BeginMode(ctx, context.WithoutCancel(ctx), mode)
-	s.bySavepoint = false
+	s.savepoints = nil
 	return err
 }
 
@@ -187,7 +214,7 @@ func (s *Session) beginBySavepoint(ctx context.Context, st sandbox.Statement) (s
 	if err := s.begin(ctx, node.Deferred); err != nil {
 		return sandbox.Result{}, err
 	}
-	s.bySavepoint = true
+	s.savepoints = []string{sandbox.SavepointName(st.SQL)}
 	result, _, err := s.tx.Run(ctx, st)
 	if err != nil {
 		s.Close()
@@ -195,10 +222,17 @@ func (s *Session) beginBySavepoint(ctx context.Context, st sandbox.Statement) (s
 	return result, err
 }
 
-// commit ends the transaction, unless a deferred foreign key is broken: as in SQLite,
-// the client may then mend it, and commit again.
-func (s *Session) commit() error {
+// mendable is the error of a broken deferred foreign key. As in SQLite, the client may mend that, and commit again.
+func (s *Session) mendable() error {
 	if err := s.tx.CheckDeferred(); errors.Is(err, schema.ErrConstraint) && !errors.Is(err, sandbox.ErrAborted) {
+		return err
+	}
+	return nil
+}
+
+// commit ends the transaction, unless the client can still mend it.
+func (s *Session) commit() error {
+	if err := s.mendable(); err != nil {
 		return err
 	}
 	defer s.Close()

@@ -88,6 +88,80 @@ func TestSavepoints(t *testing.T) {
 		SELECT id, n FROM p => [[1 10] [4 0]]`)
 }
 
+func TestAReleaseThatFailsLeavesItsTransactionOpen(t *testing.T) {
+	play(t, found(t, family), `
+		INSERT INTO p (id) VALUES (1)
+		SAVEPOINT "A"
+		SAVEPOINT b
+		SAVEPOINT a
+		INSERT INTO following VALUES ('x', 7)
+		RELEASE a
+		RELEASE a => !FOREIGN KEY
+		DELETE FROM p
+		ROLLBACK TO b
+		INSERT INTO following VALUES ('y', 8)
+		RELEASE SAVEPOINT a; => !FOREIGN KEY
+		INSERT INTO p (id) VALUES (8)
+		RELEASE a
+		ROLLBACK => !no transaction is active
+		SELECT id, (SELECT count(*) FROM p) FROM following => [["y" 2]]`)
+}
+
+func TestDeferringKeysInOneTransactionSparesNoRestrictInTheNext(t *testing.T) {
+	play(t, found(t, `
+		CREATE TABLE p (id TEXT PRIMARY KEY, v INT);
+		CREATE TABLE c (id TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE RESTRICT);`), `
+		INSERT INTO p VALUES ('p', 0)
+		INSERT INTO c VALUES ('c', 'p')
+		BEGIN
+		PRAGMA defer_foreign_keys = ON
+		REPLACE INTO p VALUES ('p', 1)
+		ROLLBACK
+		BEGIN
+		REPLACE INTO p VALUES ('p', 1) => !FOREIGN KEY`)
+}
+
+func TestNoQuerySetsAPragmaForOthers(t *testing.T) {
+	play(t, found(t, family), `
+		EXPLAIN PRAGMA case_sensitive_like = 1; sqlite_master => !forbidden
+		EXPLAIN QUERY PLAN PRAGMA legacy_alter_table = 1; sqlite_master => !forbidden
+		PRAGMA foreign_keys = ''
+		PRAGMA foreign_keys => [[1]]
+		PRAGMA legacy_alter_table => [[0]]
+		SELECT name FROM sqlite_master WHERE name LIKE 'PLAIN' => [["plain"]]`)
+}
+
+func TestAMissingRowIDDoesNotFallToAnOuterQuery(t *testing.T) {
+	play(t, found(t, `
+		CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+		CREATE TABLE msgs (id TEXT PRIMARY KEY, user INT);
+		CREATE TABLE orders (id TEXT PRIMARY KEY, oid INT);
+		CREATE VIEW latest AS SELECT (SELECT id FROM msgs WHERE user = users.id ORDER BY rowid DESC) AS id FROM users;
+		CREATE TRIGGER tidy AFTER DELETE ON orders BEGIN DELETE FROM users WHERE NOT EXISTS (SELECT 1 FROM msgs WHERE _rowid_ > 1); END;`), `
+		INSERT INTO users VALUES (1, 'ann')
+		INSERT INTO msgs VALUES ('a', 1), ('b', 1)
+		INSERT INTO orders VALUES ('o', 5)
+		SELECT (SELECT count(rowid) FROM msgs WHERE user = users.id) FROM users => !msgs has no rowid
+		DELETE FROM users WHERE NOT EXISTS (SELECT 1 FROM main.msgs m WHERE (SELECT "OID") > 1) => !msgs has no rowid
+		SELECT * FROM latest => !msgs has no rowid
+		DELETE FROM orders => !msgs has no rowid
+		SELECT (SELECT count(*) FROM msgs WHERE user = users.rowid), rowid FROM users => [[2 1]]
+		SELECT (SELECT oid FROM msgs, orders), (SELECT id AS oid FROM msgs ORDER BY oid DESC) FROM users => [[5 "b"]]
+		SELECT count(*) FROM msgs WHERE user IN (SELECT user FROM msgs INTERSECT SELECT rowid FROM users) => [[2]]`)
+}
+
+func TestAnInsertFromSeveralArmsKeepsEachArmsValues(t *testing.T) {
+	play(t, found(t, `
+		CREATE TABLE gauges (level REAL, total INTEGER);
+		CREATE TABLE readings (id INTEGER PRIMARY KEY, label TEXT);`), `
+		INSERT INTO gauges VALUES (1.5, 1799164800000000001)
+		INSERT INTO readings SELECT 1, level FROM gauges UNION ALL SELECT 2, total FROM gauges ORDER BY level
+		INSERT INTO readings WITH g AS (SELECT * FROM gauges) SELECT 3, level FROM g WHERE 0 UNION SELECT 4, 5 LIMIT 2
+		INSERT INTO readings VALUES (5, (SELECT level FROM gauges)), (6, max(6, 1))
+		INSERT INTO readings VALUES (7, (SELECT level FROM gauges)), (8, 8) EXCEPT SELECT 7, 1.5 WHERE 1 ON CONFLICT DO NOTHING
+		SELECT label FROM readings ORDER BY id => [["1.5"] ["1799164800000000001"] ["5"] ["1.5"] ["6"] ["8"]]`)
+}
+
 func TestGeneratedKeysAndConflictClauses(t *testing.T) {
 	play(t, found(t, family), `
 		INSERT OR IGNORE INTO p (size) VALUES (1), (-1) RETURNING size => [[1]]
@@ -559,4 +633,14 @@ func TestForeignKeyCheckDoesNotPassABrokenKey(t *testing.T) {
 	must(tx.Exec(t.Context(), `INSERT INTO t VALUES (3, 1)`))
 	must(tx.Query(t.Context(), `PRAGMA foreign_key_check`))
 	must(tx.Commit())
+}
+
+func TestARecountFromAQueryOfATriggersRowIsNoAddition(t *testing.T) {
+	play(t, found(t, `
+		CREATE TABLE stock (id TEXT PRIMARY KEY, qty COUNTER);
+		CREATE TABLE counts (id TEXT PRIMARY KEY, found INT);
+		CREATE TRIGGER take AFTER INSERT ON counts BEGIN UPDATE stock SET qty = c.total FROM (SELECT new.found AS total) c; END;`), `
+		INSERT INTO stock VALUES ('rice', 100)
+		INSERT INTO counts VALUES ('monday', 40)
+		SELECT qty FROM stock => [[40]]`)
 }

@@ -224,12 +224,6 @@ func (t *Tx) Describe(ctx context.Context, sql string) (sandbox.Description, err
 	})
 }
 
-// Savepoints is how many savepoints are open.
-func (t *Tx) Savepoints() int {
-	n, _ := within(t.ctx, t, func(context.Context) (int, error) { return t.draft.Savepoints(), nil })
-	return n
-}
-
 // CheckDeferred fails if a deferred foreign key is broken, and leaves the transaction open.
 func (t *Tx) CheckDeferred() error {
 	_, err := within(t.ctx, t, func(context.Context) (struct{}, error) { return struct{}{}, t.draft.CheckDeferred() })

@@ -38,6 +38,8 @@ type Shell struct {
 	warned  bool
 	begun   bool
 	writes  []client.Statement // since BEGIN
+	// keysOff is set after PRAGMA foreign_keys = OFF. Each request is a connection of its own, so each must repeat that.
+	keysOff bool
 }
 
 // errQuit is how .quit ends the input.
@@ -113,7 +115,11 @@ func (s *Shell) statement(ctx context.Context, sql string) error {
 	case s.begun:
 		return errors.New("only writes and savepoints may come between BEGIN and COMMIT, as none of them runs before the COMMIT")
 	}
-	return s.query(ctx, sql)
+	err := s.query(ctx, sql)
+	if sets, on := sandbox.SetsForeignKeys(sql); sets && err == nil {
+		s.keysOff = !on
+	}
+	return err
 }
 
 func (s *Shell) transact(ctx context.Context, verb string) error {
@@ -135,11 +141,19 @@ func (s *Shell) execute(ctx context.Context, statements ...client.Statement) err
 	if err := s.attach(ctx); err != nil {
 		return err
 	}
+	if s.keysOff {
+		statements = append([]client.Statement{{SQL: "PRAGMA foreign_keys = OFF"}}, statements...)
+	}
 	result, err := s.replica.Execute(ctx, s.Version.After, statements...)
 	if _, answered := errors.AsType[*tidewatch.Error](err); err != nil && !answered {
 		return fmt.Errorf("%w; the write may have been saved, so look at the log before you repeat it", err)
+	} else if err != nil && s.keysOff {
+		return fmt.Errorf("%w (PRAGMA foreign_keys = OFF counts as the first statement)", err)
 	} else if err != nil {
 		return err
+	}
+	if s.keysOff && len(result.Results) > 0 {
+		result.Results = result.Results[1:]
 	}
 	if !s.warned {
 		s.warned = true

@@ -408,9 +408,6 @@ func (d *Draft) Describe(ctx context.Context, sql string) (sandbox.Description, 
 	return d.scratch.Describe(ctx, sql)
 }
 
-// Savepoints is how many savepoints are open.
-func (d *Draft) Savepoints() int { return d.scratch.Savepoints() }
-
 // CheckDeferred fails if a deferred foreign key is broken.
 func (d *Draft) CheckDeferred() error {
 	if err := d.begin(); err != nil {

@@ -208,19 +208,32 @@ func (u counterUse) reads(e []token) (own, others bool) {
 	for _, name := range t.GeneratedApartFrom(u.column) {
 		rest = append(rest, "NULL AS "+Quote(name))
 	}
-	from := ""
-	if len(w.from) > 0 {
-		from = ", " + w.text(w.from)
-	}
 	// Comparing the expression with itself lets it be a row of several values.
-	probe := fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM (SELECT %s) AS %s%s",
-		w.with, u.spell(e), strings.Join(rest, ", "), Quote(w.alias), from)
+	probe := func(row []string) string {
+		return fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM (SELECT %s) AS %s%s", w.with, u.spell(e), strings.Join(row, ", "), Quote(w.alias), u.joined())
+	}
 	c.onRead = func(table, column string) {
 		others = others || u.isSource(table, column)
 	}
 	defer func() { c.onRead = nil }()
-	own = !c.compiles(probe)
+	own = !c.compiles(probe(rest))
+	c.onRead = nil
+	if own && !c.compiles(probe(append(rest, "NULL AS "+Quote(t.Columns[u.column].Name)))) {
+		return false, true // It fails for some other reason than the lack of the counter, so it may read anything.
+	}
 	return own, others || u.readsTriggersRow(e)
+}
+
+// joined is what follows the target in a probe's FROM clause. As in SQLite, an update's own tables are joined among themselves first.
+func (u counterUse) joined() string {
+	from := u.write.from
+	if len(from) == 0 {
+		return ""
+	}
+	if _, rest := cut(from, from[0].depth, ",", "JOIN"); rest == nil {
+		return ", " + u.spell(from) // A single table would lose its alias in parentheses.
+	}
+	return ", (" + u.spell(from) + ")"
 }
 
 // readsTriggersRow reports whether an expression in a trigger on the counter's table reads it from new or old.
@@ -346,11 +359,7 @@ func (u counterUse) updateReads(view *schema.View, value []token) bool {
 // queryReads is updateReads for a value that may use other tables. It counts if any of those, or the view, reads the counter at all.
 func (u counterUse) queryReads(view *schema.View, value []token) (reads bool) {
 	c, w := u.conn, u.write
-	from := ""
-	if len(w.from) > 0 {
-		from = ", " + u.spell(w.from)
-	}
-	probe := fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM main.%s AS %s%s", w.with, u.spell(value), Quote(view.Name), Quote(w.alias), from)
+	probe := fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM main.%s AS %s%s", w.with, u.spell(value), Quote(view.Name), Quote(w.alias), u.joined())
 	if u.readsTriggersRow(w.from) || u.readsThroughView(w.from) {
 		return true
 	}

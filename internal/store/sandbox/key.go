@@ -79,7 +79,46 @@ func (w *write) wrapColumns(t *schema.Table, wrapped []int, format string) strin
 	}
 	// Without a WHERE, the ON of an upsert would be read as a join's.
 	return fmt.Sprintf("%s (%s) WITH _tw_given(%s) AS (%s) SELECT %s FROM _tw_given WHERE 1 %s",
-		before, strings.Join(targets, ", "), strings.Join(given, ", "), w.text(w.source), strings.Join(values, ", "), after)
+		before, strings.Join(targets, ", "), strings.Join(given, ", "), w.sourceWithoutAffinity(len(given)), strings.Join(values, ", "), after)
+}
+
+// sourceWithoutAffinity is the text of an insert's source, for use as a subquery. SQLite gives the columns of a compound
+// subquery the affinities of its first arm, and converts the other arms' values to those. An insert's own source is spared that.
+func (w *write) sourceWithoutAffinity(columns int) string {
+	depth := w.source[0].depth
+	at := func(words ...string) func(token) bool {
+		return func(t token) bool { return t.depth == depth && t.is(words...) }
+	}
+	first := slices.IndexFunc(w.source, at("SELECT", "VALUES"))
+	if first < 0 {
+		return w.text(w.source)
+	}
+	arm, _ := cut(w.source[first:], depth, "UNION", "EXCEPT", "INTERSECT")
+	var b strings.Builder
+	done := w.source[0].start
+	insert := func(at int, text string) {
+		b.WriteString(w.sql[done:at] + text)
+		done = at
+	}
+	if first+len(arm) < len(w.source) {
+		insert(arm[0].start, " SELECT CAST(NULL AS BLOB)"+strings.Repeat(", CAST(NULL AS BLOB)", columns-1)+" WHERE 0 UNION ALL ")
+	}
+	// The rows of a VALUES are arms too. There a subquery has an affinity, which a unary plus takes away.
+	if arm[0].is("VALUES") && slices.ContainsFunc(arm[1:], func(t token) bool { return t.is("SELECT", "VALUES") }) {
+		for _, t := range arm {
+			switch {
+			case at("(")(t):
+				insert(t.end(), "+(")
+			case at(")")(t):
+				insert(t.start, ")")
+			case t.depth == depth+1 && t.is(","):
+				insert(t.start, ")")
+				insert(t.end(), "+(")
+			}
+		}
+	}
+	insert(w.source[len(w.source)-1].end(), "")
+	return b.String()
 }
 
 // insertedColumns names the columns for which an insert has values.

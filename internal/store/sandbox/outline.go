@@ -199,7 +199,9 @@ func (b *Box) describeSchema(ctx context.Context, v Version, st Statement, resul
 		p := parsePragma(st.SQL)
 		isFixed := slices.Contains(fixedPragmas, p.name)
 		switch {
-		case slices.Contains(describingPragmas, p.name) || isFixed && p.argument == "":
+		case slices.Contains(describingPragmas, p.name):
+		case isFixed && p.argument == "":
+			st.SQL = "PRAGMA " + p.name // An empty string as its value would set it.
 		case slices.Contains(tuningPragmas, p.name):
 			return nil
 		case p.name == "foreign_keys":
@@ -266,4 +268,13 @@ func (o *outline) definitions() (texts map[[2]string]string, err error) {
 		texts[[2]string{row[0].Text(), row[1].Text()}] = row[2].Text()
 	}
 	return texts, err
+}
+
+// SetsForeignKeys reports whether a statement sets that pragma, and whether to on.
+func SetsForeignKeys(sql string) (sets, on bool) {
+	if KindOf(sql) != Pragma {
+		return false, false
+	}
+	p := parsePragma(sql)
+	return p.name == "foreign_keys" && p.argument != "", p.isOn()
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,12 +35,14 @@ type plan struct {
 type planKey struct {
 	sql     string
 	trusted bool
+	// defersKeys is part of the key because SQLite leaves RESTRICT out of what it compiles under that pragma.
+	defersKeys bool
 }
 
 // plan finds or compiles a statement. The caller must run it before it asks for
 // another.
 func (c *conn) plan(sql string) (*plan, error) {
-	key := planKey{sql, c.trusted}
+	key := planKey{sql, c.trusted, c.scratch != nil && c.scratch.defersKeys}
 	p := c.plans[key]
 	if p != nil && p.catalog != nil && p.catalog != c.scratch.catalog {
 		c.evict(key)
@@ -102,7 +105,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 	case firstToken(tail).text != "":
 		err = errManyStatements
 	case !c.isOutline:
-		err = c.checkNames(sql)
+		err = cmp.Or(c.checkRowIDs(sql), c.checkNames(sql))
 	case p.kind == Read:
 		err = c.checkOpensNoTable(sql)
 	}

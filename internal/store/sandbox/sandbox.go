@@ -41,10 +41,23 @@ func (c *conn) screen(sql string, kind Kind) error {
 		if first.text != "" && !first.is("SELECT", "VALUES", "WITH", "EXPLAIN") {
 			return fmt.Errorf("%w: a statement cannot start with %.40q", ErrSyntax, first.text)
 		}
+		// SQLite carries many pragmas out while it compiles them, and so also when it explains them.
+		if first.is("EXPLAIN") && explainsPragma(sql) {
+			return errVerb
+		}
 	default:
 		return errVerb
 	}
 	return nil
+}
+
+func explainsPragma(sql string) bool {
+	for t := range tokens(sql) {
+		if !t.is(";", "EXPLAIN", "QUERY", "PLAN") {
+			return t.is("PRAGMA")
+		}
+	}
+	return false
 }
 
 // authorize is asked about each thing that a statement does, as SQLite compiles it.

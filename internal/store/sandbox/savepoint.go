@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -69,3 +70,18 @@ func (savepointTable) Rollback() error                        { return nil }
 func (savepointTable) BestIndex(*sqlite3.IndexInfo) error     { return nil }
 func (savepointTable) Open() (sqlite3.VTabCursor, error)      { return nil, errors.ErrUnsupported }
 func (savepointTable) Update(...sqlite3.Value) (int64, error) { return 0, errors.ErrUnsupported }
+
+// SavepointName is the name in a SAVEPOINT, a RELEASE or a ROLLBACK TO, in a form in which names compare as in SQLite.
+func SavepointName(sql string) (name string) {
+	for t := range tokens(sql) {
+		if !t.is(";") {
+			name = t.name()
+		}
+	}
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, name)
+}

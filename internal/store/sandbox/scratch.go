@@ -319,9 +319,6 @@ func (s *Scratch) Describe(ctx context.Context, sql string) (Description, error)
 	return d, err
 }
 
-// Savepoints is how many savepoints are open.
-func (s *Scratch) Savepoints() int { return len(s.savepoints) }
-
 // CheckDeferred fails if a deferred foreign key is broken. The transaction stays open.
 func (s *Scratch) CheckDeferred() error {
 	if err := s.usable(); err != nil {

@@ -93,6 +93,7 @@ var captures = [][2]string{
 	{`UPDATE bins SET (n, m) = (1, (m + 1))`, bin + `n=1 m+=1`},
 	{`UPDATE bins SET n = n + (SELECT sum(n) FROM bins), m = (SELECT m FROM (SELECT 1 m))`, bin + `n+=5 m=1`},
 	{`WITH v(n, m) AS (VALUES (1, 2)) UPDATE bins SET n = v.n, m = bins.m + v.m FROM v JOIN notes ON 1`, bin + `n=1 m+=2`},
+	{`UPDATE bins SET n = v.n FROM (SELECT 40 AS n, 1 AS a) v JOIN notes ON a = id`, bin + `n=40`},
 	{upsert + `n = n + excluded.n`, bin + `n+=3`},
 	{upsert + `n = excluded.n, m = x.m + 1 WHERE n > 0`, bin + `n=3 m+=1`},
 	{upsert + `n = "excluded" . n + m`, bin + `n=9`},

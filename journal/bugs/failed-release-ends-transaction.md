@@ -1,0 +1,17 @@
+# failed-release-ends-transaction: a `RELEASE` that failed ended its transaction, and later writes were saved one by one
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** `SAVEPOINT a` opened a transaction, and `RELEASE a` failed for a deferred foreign key. The next `DELETE` was saved at once, and `ROLLBACK` found no transaction.
+
+**Cause.** The session released the savepoint first, and closed the transaction whether or not the commit could be mended.
+
+**Fix.** The session keeps the savepoints' names, and checks deferred keys before it releases the first.
+
+**Test.** `TestAReleaseThatFailsLeavesItsTransactionOpen`.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

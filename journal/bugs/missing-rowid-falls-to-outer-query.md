@@ -1,0 +1,17 @@
+# missing-rowid-falls-to-outer-query: in a subquery, the `rowid` of a table that has none meant the outer query's
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** `(SELECT body FROM msgs WHERE user = users.id ORDER BY rowid DESC LIMIT 1)` gave the first message, and a `DELETE` with such a subquery removed rows that SQLite keeps.
+
+**Cause.** A table whose key is not generated is stored `WITHOUT ROWID`, though it was not declared so. SQLite then looks for the name in the enclosing queries.
+
+**Fix.** A statement is refused if it, or a view or a trigger that it uses, has a bare `rowid`, `oid` or `_rowid_` in a subquery on such a table.
+
+**Test.** `TestAMissingRowIDDoesNotFallToAnOuterQuery`.
+
+**Cost.** The check reads the text, so it also refuses a bare `oid` that is a column of a nested query beside such a table. The error says to qualify the name.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# shell-forgets-foreign-keys-off: the shell accepted `PRAGMA foreign_keys = OFF`, and then let cascades delete rows
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** A script that emptied and refilled a table under that pragma exited with 0, and all the table's children were gone. Through libSQL it was refused, as documented.
+
+**Cause.** The shell sent the pragma as a request of its own, and a request remembers nothing.
+
+**Fix.** The shell repeats it at the start of each later transaction.
+
+**Test.** keys-off.txtar, in internal/cli.
+
+**Cost.** An error's statement number then counts the pragma, and says so.
+
+**Attempts to break it.** None yet.
