@@ -108,17 +108,16 @@ func TestAReleaseThatFailsLeavesItsTransactionOpen(t *testing.T) {
 }
 
 func TestDeferringKeysInOneTransactionSparesNoRestrictInTheNext(t *testing.T) {
-	play(t, found(t, `
-		CREATE TABLE p (id TEXT PRIMARY KEY, v INT);
-		CREATE TABLE c (id TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE RESTRICT);`), `
-		INSERT INTO p VALUES ('p', 0)
-		INSERT INTO c VALUES ('c', 'p')
-		BEGIN
-		PRAGMA defer_foreign_keys = ON
-		REPLACE INTO p VALUES ('p', 1)
-		ROLLBACK
-		BEGIN
-		REPLACE INTO p VALUES ('p', 1) => !FOREIGN KEY`)
+	db := found(t, `
+		CREATE TABLE p (id INTEGER PRIMARY KEY, v INT);
+		CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE RESTRICT);`)
+	play(t, db, `
+		INSERT INTO p VALUES (1, 0)
+		INSERT INTO c VALUES (1, 1)`)
+	const replace = `REPLACE INTO p VALUES (1, ?)`
+	must(db.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: `PRAGMA defer_foreign_keys = ON`}, {SQL: replace, Args: []any{1}}}}))
+	_, err := db.Exec(t.Context(), replace, 2)
+	wantCode(t, tidewatch.ErrConstraint, err)
 }
 
 func TestNoQuerySetsAPragmaForOthers(t *testing.T) {
