@@ -16,6 +16,7 @@ import (
 type apiServer struct {
 	*http.Server
 	listener net.Listener // nil until listen has succeeded
+	logger   *slog.Logger
 	failed   chan error
 	opened   chan struct{} // closed once api is set
 	api      http.Handler
@@ -26,7 +27,7 @@ const openingWait = time.Second
 
 // newAPIServer makes a server whose streams end with ctx.
 func newAPIServer(ctx context.Context, logger *slog.Logger) *apiServer {
-	s := &apiServer{failed: make(chan error, 1), opened: make(chan struct{})}
+	s := &apiServer{logger: logger, failed: make(chan error, 1), opened: make(chan struct{})}
 	s.Server = &http.Server{
 		Handler:           s,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -41,7 +42,7 @@ func (s *apiServer) listen(addr string) (err error) {
 	if s.listener != nil {
 		return nil
 	}
-	s.listener, err = listenAlone(addr)
+	s.listener, err = listenAlone(s.BaseContext(nil), addr, s.logger)
 	if err == nil {
 		go func() { s.failed <- s.Serve(s.listener) }()
 	}

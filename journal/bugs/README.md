@@ -22,7 +22,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
-- [kept-connection-unseen](kept-connection-unseen.md): except on Linux, `serve` does not notice a connection that a squatter has kept on its fixed `--api` port
 - [late-promotion-misses-cut](late-promotion-misses-cut.md): the default cut leaves out a barred write that a promotion on its way would bring back
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
@@ -427,6 +426,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [keep-all-prompt-cancels-work](keep-all-prompt-cancels-work.md): at a terminal, `revoke --keep-all` said that nothing would be cancelled, and then cancelled honest work
 - [keep-through-by-arrival](keep-through-by-arrival.md): in a group with no named operation, `keep_through` went by arrival, which may not be the order of writing
 - [keepers-crowd-out-a-write](keepers-crowd-out-a-write.md): a stolen lead could make an honest write need more parents than it may have
+- [kept-connection-unseen](kept-connection-unseen.md): except on Linux, `serve` did not notice a connection that a squatter had kept on its fixed `--api` port †
 - [kept-notice-outlasts-withdrawal](kept-notice-outlasts-withdrawal.md): a reinstated member was refused as revoked once the superior who had reinstated it was retired
 - [key-only-restore-gives-up](key-only-restore-gives-up.md): a device that was restored from its key gave up on an absent peer after 5 s, and forked its key
 - [large-import-not-handed-over](large-import-not-handed-over.md): a narrowed device did not hand over a write that came early in an import of over 1,024 operations
