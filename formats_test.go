@@ -11,7 +11,7 @@ import (
 
 func TestAFolderOfAnEarlierFormatIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	for _, header := range []string{"tidewatch log 4\n\x5a\x32\x69\x00", "tidewatch log 5\n\x2d\xaa\xcb\x13", "tidewatch log 6\n\xb4\x02\x2c\x27", "tidewatch log 7\n\xc3\x9a\x8e\x34"} {
+	for _, header := range []string{"tidewatch log 4\n\x5a\x32\x69\x00", "tidewatch log 5\n\x2d\xaa\xcb\x13", "tidewatch log 6\n\xb4\x02\x2c\x27", "tidewatch log 7\n\xc3\x9a\x8e\x34", "tidewatch log 8\n\xd4\x01\x1e\xc3"} {
 		checkRefusedUntouched(t, []byte(header+", and then its operations"))
 	}
 }
@@ -38,7 +38,7 @@ func checkRefusedUntouched(t *testing.T, log []byte) {
 
 func TestAnExportOfAnEarlierFormatIsRefusedAsSuch(t *testing.T) {
 	db, _ := foundPantry(t)
-	for _, magic := range []string{"tidewatch ops 2\n", "tidewatch ops 3\n", "tidewatch ops 4\n", "tidewatch ops 5\n"} {
+	for _, magic := range []string{"tidewatch ops 2\n", "tidewatch ops 3\n", "tidewatch ops 4\n", "tidewatch ops 5\n", "tidewatch ops 6\n"} {
 		file := magic + strings.Repeat("x", 64)
 		if _, err := db.Import(t.Context(), strings.NewReader(file), 0, nil); err == nil || !strings.Contains(err.Error(), "older build") {
 			t.Errorf("the import of a %q gave %v", magic, err)

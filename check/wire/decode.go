@@ -203,7 +203,7 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-const exportMagic = "tidewatch ops 6\n"
+const exportMagic = "tidewatch ops 7\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

@@ -237,7 +237,7 @@ func TestInvitingNamingAndReplacing(t *testing.T) {
 	page.Enter("Name", "Vrea")
 	page.Enter("Devices", "2")
 	page.Press("Make a ticket")
-	page.See("tidewatch join tw3")
+	page.See("tidewatch join tw4")
 	page.Look("ticket")
 	ticket := must(tidewatch.ParseTicket(page.Eval(`document.querySelector("dialog code").textContent.split(" ")[2]`)))
 	phone := serve(t, t.TempDir(), tidewatch.Options{DB: ticket.DB})
@@ -260,7 +260,7 @@ func TestInvitingNamingAndReplacing(t *testing.T) {
 	page.Press("Make a ticket for")
 	page.See("would be revoked")
 	page.Press("Revoke")
-	page.See("tidewatch join tw3")
+	page.See("tidewatch join tw4")
 }
 
 func TestADeviceThatRunsLowIsToppedUp(t *testing.T) {

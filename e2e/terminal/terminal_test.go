@@ -191,7 +191,7 @@ func TestACopiedFolderAsksBeforeItWrites(t *testing.T) {
 }
 
 func TestInviteShowsACode(t *testing.T) {
-	onScreen(t, founded(t), "invite", "volunteer", "north").see(`(?s)█▀▀▀▀▀█.*tw3\w+`)
+	onScreen(t, founded(t), "invite", "volunteer", "north").see(`(?s)█▀▀▀▀▀█.*tw4\w+`)
 }
 
 func TestDemoEndsWithItsParent(t *testing.T) {

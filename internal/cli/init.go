@@ -50,6 +50,7 @@ threshold, it takes that many of them to act: see propose.`,
 			if err != nil {
 				return err
 			}
+			client.PrepareToServe(g.dir)
 			client.MarkOrigin(g.dir)
 			return g.showf(map[string]any{"db": db, "key": key}, "database %s\nfounder  %s\n", db, key)
 		},

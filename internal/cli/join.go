@@ -26,7 +26,7 @@ func joinCommand(g *globals) *cobra.Command {
 		Long: `Have the device that made a ticket grant this one its role, and fetch the database from
 it. This device's private key never leaves it. Afterwards, serve needs no flags.
 If it is cut off, run the same command again. '-' reads the ticket from standard input.`,
-		Example: "  tidewatch join tw3...\n  tidewatch serve",
+		Example: "  tidewatch join tw4...\n  tidewatch serve",
 		Args:    takes(1, math.MaxInt), // a ticket may have been copied in pieces
 		RunE: func(cmd *cobra.Command, args []string) error {
 			t, err := readTicket(args)

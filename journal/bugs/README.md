@@ -387,7 +387,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [file-export-feeds-cancelled-key](file-export-feeds-cancelled-key.md): `export --except` still gave the root to keys that a link refuses
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
-- [first-serve-on-full-disk-fails](first-serve-on-full-disk-fails.md): `serve` did not start on a full disk if it had never run there †
+- [first-serve-on-full-disk-fails](first-serve-on-full-disk-fails.md): `serve` did not start on a full disk if it had never run there
 - [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes †
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
 - [foreign-key-check-sees-nothing](foreign-key-check-sees-nothing.md): `PRAGMA foreign_key_check` passed a transaction with a broken deferred key
@@ -418,6 +418,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
 - [imported-folder-vouches-for-part](imported-folder-vouches-for-part.md): an import made a folder count as whole in groups that it had not brought, and even if it failed
 - [imported-group-lets-liar-in](imported-group-lets-liar-in.md): a device that had imported one operation of another group took that whole group from a liar
+- [init-then-full-disk-fails](init-then-full-disk-fails.md): `serve` did not start if the disk had filled straight after `init` †
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [interrupted-csv-hides-saved-rows](interrupted-csv-hides-saved-rows.md): an interrupted CSV import did not say that it had saved rows
 - [invalid-date-keeps-thiefs-work](invalid-date-keeps-thiefs-work.md): an invalid `Date` was sent as null
@@ -495,7 +496,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [offline-command-forgets-drop](offline-command-forgets-drop.md): after a drop, a command without serve took the group for followed and empty, and hid or cancelled its rows everywhere
 - [old-cut-evicts-request-ids](old-cut-evicts-request-ids.md): damage in an old part of the log made a replica forget thousands of its latest request ids
 - [old-disk-flag-cancels-marked-work](old-disk-flag-cancels-marked-work.md): a founder who ran with --accept-old-disk cancelled work that a policy change had kept
-- [old-inviter-seems-away](old-inviter-seems-away.md): a join through an inviter of an older build said that no peer had answered †
+- [old-inviter-seems-away](old-inviter-seems-away.md): a join through an inviter of an older build said that no peer had answered
 - [old-lifting-unheard](old-lifting-unheard.md): after 256 later withdrawals, a device does not hear that its revocation is in force again
 - [old-loss-hides-revocation](old-loss-hides-revocation.md): a device that had once been revoked in a group could miss its next revocation
 - [old-revocation-taken-for-damage](old-revocation-taken-for-damage.md): a folder of a build in between was cut at its first revocation, where it should have been refused
@@ -503,6 +504,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
+- [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket †
 - [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off †
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
@@ -703,6 +705,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export
+- [upgrade-changes-rowids-and-literals](upgrade-changes-rowids-and-literals.md): the documented way to carry rows to a new version changed rowids and literals †
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails

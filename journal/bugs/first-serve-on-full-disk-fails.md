@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found that `init` had been left out: [init-then-full-disk-fails](init-then-full-disk-fails.md).

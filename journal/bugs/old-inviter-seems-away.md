@@ -14,4 +14,4 @@
 
 **Cost.** Protocol: a field in the reply.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester joined in both directions, and found [other-build-spends-ticket](other-build-spends-ticket.md).

@@ -391,7 +391,7 @@ test("the schema, the log, invites and peers", async (t) => {
   assert.match((await failureOf(a.db.topUp(b.key))).message, /no allowance/);
   await a.db.voidTicket((await a.db.invite({ role: "member", scope: "north", uses: 3 })).id);
   assert.equal((await a.db.tickets())[0]?.status, "void");
-  assert.match((await a.db.invite({ role: "member", scope: "north" })).ticket, /^tw3/);
+  assert.match((await a.db.invite({ role: "member", scope: "north" })).ticket, /^tw4/);
 
   assert.equal((await failureOf(b.db.dropGroup("north"))).code, "not_found");
   await b.db.dropPeer(a.key);

@@ -26,11 +26,7 @@ func Attach(ctx context.Context, dir string, o tidewatch.Options, patience time.
 		if err == nil {
 			var db *tidewatch.DB
 			if db, err = tidewatch.Open(dir, o); err == nil {
-				if folder, err := disk.Dir(dir); err == nil {
-					// A later serve needs both, and the disk may be full by then. It reports any failure itself.
-					keepSpare(folder)
-					_, _ = replica.EnsureToken(folder)
-				}
+				PrepareToServe(dir)
 				return local(db), nil
 			}
 		} else if c := served(ctx, dir); c != nil {
@@ -121,3 +117,11 @@ func (l *pipeListener) Close() error {
 }
 
 func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{Net: "pipe"} }
+
+// PrepareToServe writes the files that a later serve needs, since the disk may be full by then. That reports any failure itself.
+func PrepareToServe(dir string) {
+	if folder, err := disk.Dir(dir); err == nil {
+		keepSpare(folder)
+		_, _ = replica.EnsureToken(folder)
+	}
+}

@@ -259,7 +259,7 @@ func TestVoidTicketLetsNobodyElseIn(t *testing.T) {
 }
 
 func TestTicketOfAnOlderBuildIsRefusedAsSuch(t *testing.T) {
-	for _, old := range []string{"tw1", "tw2"} {
+	for _, old := range []string{"tw1", "tw2", "tw3"} {
 		_, err := Parse(old + sample.String()[len(prefix):])
 		if !errors.Is(err, ErrWrong) || !strings.Contains(err.Error(), "older build") {
 			t.Errorf("parsing a ticket that begins with %s gave %v", old, err)

@@ -42,7 +42,7 @@ type Ticket struct {
 }
 
 const (
-	prefix   = "TW3"
+	prefix   = "TW4"
 	sumBytes = 4
 	lastTime = 1 << 40 // in Unix seconds; far off, and within what time.Time can spell
 )
@@ -64,8 +64,8 @@ func checksum(b []byte) []byte {
 	return sum[:sumBytes]
 }
 
-// oldPrefixes began the tickets of builds whose operations had an earlier format.
-var oldPrefixes = []string{"TW1", "TW2"}
+// oldPrefixes began the tickets of builds with an earlier format or protocol. The prefix changes with either, so that no such build spends a ticket.
+var oldPrefixes = []string{"TW1", "TW2", "TW3"}
 
 // Parse reads what String wrote, in either case, and with any white space that
 // copying put into it. Its errors wrap ErrWrong.

@@ -19,10 +19,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-const magic = "tidewatch ops 6\n"
+const magic = "tidewatch ops 7\n"
 
 // oldMagics began the files of earlier format versions.
-var oldMagics = []string{"tidewatch ops 1\n", "tidewatch ops 2\n", "tidewatch ops 3\n", "tidewatch ops 4\n", "tidewatch ops 5\n"}
+var oldMagics = []string{"tidewatch ops 1\n", "tidewatch ops 2\n", "tidewatch ops 3\n", "tidewatch ops 4\n", "tidewatch ops 5\n", "tidewatch ops 6\n"}
 
 var (
 	// ErrMalformed marks a file that is not an export, or is damaged.

@@ -330,7 +330,7 @@ func TestOpensOnADiskThatRefusesEveryChange(t *testing.T) {
 
 func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 	t.Parallel()
-	folder, future := disktest.New(), append(appendChecksum([]byte("tidewatch log 9\n"), 0, 0), "more"...)
+	folder, future := disktest.New(), append(appendChecksum([]byte("tidewatch log A\n"), 0, 0), "more"...)
 	check(t, disk.WriteFile(folder, logFile, future))
 	if _, err := Open(folder, tiny); err == nil || !strings.Contains(err.Error(), "newer") {
 		t.Fatalf("Open returned %v", err)

@@ -11,7 +11,7 @@ import (
 
 // earlierMagics began the logs of the versions whose frames read as ours do, but whose
 // operations mean something else.
-var earlierMagics = []string{"tidewatch log 4\n", "tidewatch log 5\n", "tidewatch log 6\n", "tidewatch log 7\n"}
+var earlierMagics = []string{"tidewatch log 4\n", "tidewatch log 5\n", "tidewatch log 6\n", "tidewatch log 7\n", "tidewatch log 8\n"}
 
 func header() []byte { return headerOf(logMagic) }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the wire version that this package speaks.
-const Version = 6
+const Version = 7
 
 // These bounds are part of the protocol. A peer that exceeds one is at fault.
 const (

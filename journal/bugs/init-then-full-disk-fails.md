@@ -1,0 +1,17 @@
+# init-then-full-disk-fails: `serve` did not start if the disk had filled straight after `init`
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** `serve` ended with "saving the API's token: no space left on device".
+
+**Cause.** [The earlier fix](first-serve-on-full-disk-fails.md) wrote the token when a command opened the folder, which `init` does in another way.
+
+**Fix.** `init` writes it too.
+
+**Test.** output.txtar, in internal/cli, sees that the files are there. The tester's script, which needs root, fills a real disk.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

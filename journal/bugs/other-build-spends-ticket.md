@@ -1,0 +1,17 @@
+# other-build-spends-ticket: a build that could never link spent a ticket
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A join between 7a117e8 and a later build used the ticket up and left a live grant, and then failed. The next try was told that the ticket was used, as if by a thief.
+
+**Cause.** The peer protocol's version had been raised, and the ticket's prefix had not.
+
+**Fix.** Tickets begin with `tw4`, so each build refuses the other's before it dials.
+
+**Test.** `TestTicketOfAnOlderBuildIsRefusedAsSuch`, in internal/node/invite.
+
+**Cost.** Tickets that were issued before an upgrade are refused.
+
+**Attempts to break it.** None yet.
