@@ -11,7 +11,7 @@ import (
 
 func TestAFolderOfAnEarlierFormatIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	for _, header := range []string{"tidewatch log 4\n\x5a\x32\x69\x00", "tidewatch log 5\n\x2d\xaa\xcb\x13", "tidewatch log 6\n\xb4\x02\x2c\x27", "tidewatch log 7\n\xc3\x9a\x8e\x34", "tidewatch log 8\n\xd4\x01\x1e\xc3"} {
+	for _, header := range []string{"tidewatch log 4\n\x5a\x32\x69\x00", "tidewatch log 5\n\x2d\xaa\xcb\x13", "tidewatch log 6\n\xb4\x02\x2c\x27", "tidewatch log 7\n\xc3\x9a\x8e\x34", "tidewatch log 8\n\x3e\x90\xf7\xd3"} {
 		checkRefusedUntouched(t, []byte(header+", and then its operations"))
 	}
 }
