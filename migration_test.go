@@ -1428,3 +1428,30 @@ func TestANewViewFailsOnlyIfItTakesReorderedColumnsByPosition(t *testing.T) {
 	}
 	inEitherOrder(t, tables, views, edit, checks)
 }
+
+// One of the two new things keeps the name, and the older texts go on using that name.
+func TestAnOlderTextOutlivesWhatBothFoundersMakeAnew(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE VIEW base AS SELECT a FROM t; CREATE VIEW whole AS SELECT * FROM base;
+			CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT a || new.b FROM whole; END`
+		check = `INSERT INTO t VALUES (1, 'aa', 'bb')
+			ALTER TABLE t ADD later TEXT
+			SELECT m, a FROM log, whole => [["aabb" "aa"]]`
+	)
+	for _, anew := range []string{"DROP TABLE log\nCREATE TABLE log (m TEXT)", "DROP VIEW base\nCREATE VIEW base AS SELECT id, a FROM t"} {
+		inEitherOrder(t, tables, anew, anew, check)
+		inEitherOrder(t, tables, anew, anew+"\nALTER TABLE t RENAME b TO y", check)
+	}
+}
+
+// The second founder does not know of the trigger, so its view cannot vouch for it.
+func TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew(t *testing.T) {
+	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	play(t, a, `INSERT INTO users VALUES ('ann')
+		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END
+		DROP VIEW base
+		CREATE VIEW base AS SELECT id, email FROM banned`)
+	play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT id FROM banned")
+	exchange(t, a, b)
+	play(t, a, `INSERT INTO banned VALUES (1, 'bob') => !could not be respelt`)
+}

@@ -689,6 +689,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [trials-slow-past-reads](trials-slow-past-reads.md): respelt views made reads of the past slow, and long migrations time out
 - [trigger-changes-after-view](trigger-changes-after-view.md): in a trigger, `changes()` was wrong after a write to a view that matched nothing
 - [trigger-changes-is-outer-count](trigger-changes-is-outer-count.md): in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
+- [twice-remade-fails-text](twice-remade-fails-text.md): an older trigger or view failed if two founders each dropped and made again a table or a view that it uses †
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double

@@ -130,15 +130,30 @@ func (c *compiler) keepOriginals() {
 			}
 			c.relist(d)
 			p := d.provenanceOf()
+			isRepeated := slices.ContainsFunc(dropped, p.hasReleased) // An earlier author has dropped it too, and may have made it anew.
 			p.released = append(p.released, dropped...)
 			undoRenames(d, dropped, seen.texts)
 			isUndone := slices.ContainsFunc(renamed, p.hasReleased)
-			if !isMissed && !isUndone {
+			isSecond := isRepeated || c.prefers(p.original, seen)
+			if !isMissed && !isUndone && !isSecond {
 				p.original = seen
 			}
 		})
 	}
 }
+
+// prefers reports whether two originals of a text give one name to different objects, of which the first's has kept it.
+// Both authors knew of the text, so the first meaning holds: see lateReferents.add.
+func (c *Catalog) prefers(first, second original) bool {
+	return slices.ContainsFunc(second.reached(), func(lost referent) bool {
+		hasName := func(r referent) bool {
+			return r.column == (ColumnID{}) && r.name == lost.name && sameName(c.nameOf(r), r.name)
+		}
+		return lost.column == (ColumnID{}) && c.hasRenamed(lost) && slices.ContainsFunc(first.reached(), hasName)
+	})
+}
+
+func (o original) reached() []referent { return slices.Concat(o.referents, o.under) }
 
 func (p *provenance) hasReleased(r referent) bool {
 	return slices.ContainsFunc(p.released, r.isSameThing)
