@@ -1455,3 +1455,35 @@ func TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew(t *testing.T) {
 	exchange(t, a, b)
 	play(t, a, `INSERT INTO banned VALUES (1, 'bob') => !could not be respelt`)
 }
+
+func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE TABLE pairs (a TEXT, b TEXT, ab TEXT AS (b || b)) STRICT; CREATE TABLE twins (a TEXT, b TEXT); CREATE TABLE spares (a TEXT, b TEXT);
+			CREATE VIEW whole AS SELECT * FROM twins; CREATE VIEW named (x, y) AS SELECT * FROM twins`
+		inPairs  = "ALTER TABLE pairs ADD c TEXT\nALTER TABLE pairs DROP a"
+		inTwins  = "DROP VIEW named\nALTER TABLE twins ADD c TEXT\nALTER TABLE twins DROP a\nCREATE VIEW named (x, y) AS SELECT c, b FROM twins"
+		inSpares = "ALTER TABLE spares ADD c TEXT\nALTER TABLE spares DROP a"
+		works    = `INSERT INTO t VALUES (1, 'aa', 'bb')`
+		fails    = works + " => !could not be respelt"
+	)
+	trigger := func(statement string) string {
+		return `CREATE TRIGGER g AFTER INSERT ON t BEGIN ` + statement + `; END`
+	}
+	for _, c := range []struct{ text, change, check string }{
+		{trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), inPairs, fails + "\nDROP TRIGGER g\n" + trigger(`INSERT INTO pairs VALUES (new.b, new.a)`) + "\n" + works},
+		{trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), "ALTER TABLE pairs DROP a", "ALTER TABLE pairs ADD c TEXT\n" + fails},
+		{trigger(`INSERT INTO spares (a, b) SELECT * FROM whole`), inTwins, fails},
+		{`CREATE VIEW v (x, y) AS SELECT * FROM twins`, inTwins, `SELECT * FROM v => !could not be respelt`},
+		{`CREATE VIEW v AS SELECT * FROM twins`, inTwins, `SELECT b, c FROM v => []`},
+		{trigger(`INSERT INTO pairs (b) VALUES (new.b)`), inPairs, works},
+		{trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), "ALTER TABLE pairs DROP ab", works},
+		{trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), "ALTER TABLE pairs ADD c TEXT\nALTER TABLE pairs DROP c", works},
+		{trigger(`INSERT INTO log (m) SELECT y FROM named`), inTwins, works},
+		{trigger(`INSERT INTO spares SELECT * FROM twins`), inTwins + "\n" + inSpares, works},
+	} {
+		t.Run(c.text, func(t *testing.T) { inEitherOrder(t, tables, c.text, c.change, c.check) })
+	}
+
+	// The founder who drops the column knows of the trigger.
+	inEitherOrder(t, tables+";"+trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), `ALTER TABLE t RENAME a TO x`, inPairs, works)
+}

@@ -34,6 +34,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
+- [position-escapes-check](position-escapes-check.md): a new text can take another column by position after a concurrent change, if it does not depend on the count of columns
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
@@ -343,6 +344,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before
 - [drop-lets-thief-lure](drop-lets-thief-lure.md): after a group was dropped and fetched again, a thief's longer branch took over the owner's next write
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
+- [dropped-column-shifts-values](dropped-column-shifts-values.md): a new trigger wrote values to the wrong columns if a column of its table was replaced concurrently †
 - [dropped-group-back-before-saved](dropped-group-back-before-saved.md): a policy change went ahead before a dropped group's work was saved again †
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
 - [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md): dropping a foreign key changes the count of a row that shows

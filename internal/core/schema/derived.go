@@ -108,8 +108,9 @@ func (p *parser) view(name token) viewDecl {
 
 func (c *compiler) view(d viewDecl) {
 	id := c.declareObject(d.name, "view", len(c.catalog.Views), limit.SchemaTables)
+	author := c.version
 	c.edit(func(c *Catalog) {
-		c.Views = append(c.Views, &View{ID: id, Name: c.takeName(d.name.text, id), Rest: d.rest})
+		c.Views = append(c.Views, &View{ID: id, Name: c.takeName(d.name.text, id), Rest: d.rest, provenance: provenance{author: author}})
 	})
 }
 
@@ -142,6 +143,7 @@ func (p *parser) trigger(name token) triggerDecl {
 
 func (c *compiler) trigger(d triggerDecl) {
 	trigger := d.Trigger
+	trigger.author = c.version
 	if view := c.catalog.View(d.table.text); view != nil {
 		trigger.target = view.ID
 	} else {

@@ -25,6 +25,8 @@ type Version struct {
 	wordings   map[policyID]*wording // of each policy that it makes, replaces or drops
 	allowances map[RoleID]allowance  // of each role that it alters
 	joined     joinCache
+	// droppedColumns are those that it drops. They have no names.
+	droppedColumns []referent
 	// pastTrials gives the trials that were open in the catalog of past. It is nil if there were none.
 	pastTrials func() []Trial
 }

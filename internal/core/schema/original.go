@@ -25,6 +25,8 @@ type original struct {
 
 // A provenance is what a view or a trigger keeps of what its authors saw.
 type provenance struct {
+	// author is the version that created the text.
+	author *Version
 	// original is from the last version whose author saw the text or its referents change.
 	original original
 	late     lateReferents
@@ -211,6 +213,8 @@ type Trial struct {
 	// Edited names the views that were dropped and created again by someone who did not know of the subject.
 	// If there are any, the trial asks only whether the original's names find the same columns in the new views as in the old.
 	Edited []string
+	// IsWidened says that Merged is Original with more columns. The trial then asks only whether the subject still compiles.
+	IsWidened bool
 }
 
 // A TrialSide is the catalog under one set of names.
@@ -243,7 +247,7 @@ func (s TrialSide) InFullText(name string) bool {
 
 // Trials yields those that the catalog's views and triggers must pass. There are none unless other versions may have changed one's text or its meaning.
 func (c *Catalog) Trials(yield func(Trial) bool) {
-	trials := c.openTrials()
+	trials := append(c.openTrials(), c.positionTrials()...)
 	for _, v := range c.versions {
 		if v.pastTrials != nil {
 			trials = append(trials, v.pastTrials()...)
@@ -278,7 +282,8 @@ func (c *Catalog) openTrials() (trials []Trial) {
 			}
 			if len(edited) > 0 {
 				id := d.id()
-				trials = append(trials, Trial{id, c.trialSide(id, c.usedBy(id), known), known.trialSide(id, known.usedBy(id), known), edited})
+				merged, original := c.trialSide(id, c.usedBy(id), known), known.trialSide(id, known.usedBy(id), known)
+				trials = append(trials, Trial{ID: id, Merged: merged, Original: original, Edited: edited})
 			}
 		}
 	}

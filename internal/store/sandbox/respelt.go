@@ -59,7 +59,7 @@ type verdictCache struct {
 var verdicts = verdictCache{passed: map[[sha256.Size]byte]bool{}}
 
 func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
-	sides, err := json.Marshal([]any{trial.Merged, trial.Original, trial.Edited})
+	sides, err := json.Marshal([]any{trial.Merged, trial.Original, trial.Edited, trial.IsWidened})
 	if err != nil {
 		return false, err
 	}
@@ -84,11 +84,30 @@ func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
 
 // passes runs a trial.
 func passes(trial schema.Trial) (bool, error) {
+	if trial.IsWidened {
+		return stillCompiles(trial)
+	}
 	isSame, err := compare(trial)
 	if errors.Is(err, errNoProgram) {
 		return false, nil
 	}
 	return isSame, err
+}
+
+// stillCompiles reports whether the merged side of a trial has a program. It needs none if the original has none.
+func stillCompiles(trial schema.Trial) (bool, error) {
+	standIns := standIns{}
+	_, err := programsOf(trial.Original, "*", standIns)
+	if errors.Is(err, errNoProgram) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	_, err = programsOf(trial.Merged, "*", standIns)
+	if errors.Is(err, errNoProgram) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // compare reports whether the sides of a trial have the same programs. It fails with errNoProgram if one has none.
@@ -202,7 +221,7 @@ func columnsIn(side schema.TrialSide, views []string) (map[string][]string, erro
 // The subject depends on such a view only by the names of its columns. Those may differ between the sides, if it selects *.
 type standIns map[int][]string
 
-// replace is for the merged side first. A view that does not compile on the author's side has the merged side's columns there.
+// replace is for each side in turn. A view that does not compile on the second side has the first side's columns there.
 func (s standIns) replace(db *sqlite3.Conn, views []string) error {
 	for i, view := range views {
 		columns, err := quotedColumnsOf(db, view)
