@@ -1487,3 +1487,24 @@ func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T
 	// The founder who drops the column knows of the trigger.
 	inEitherOrder(t, tables+";"+trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), `ALTER TABLE t RENAME a TO x`, inPairs, works)
 }
+
+// Each founder leaves the trigger sound, but the merge can put the first's star over the second's view, which has no email.
+func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
+	for padding := range 6 {
+		for _, afterwards := range []string{"", "\nALTER TABLE sweeps ADD email TEXT"} {
+			a, b := twoFounders(t, usersAndBans+`; CREATE TABLE sweeps (n INT);
+				CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base;
+				CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
+			play(t, a, "DROP VIEW whole\nCREATE VIEW whole AS SELECT * FROM base WHERE TRUE\nINSERT INTO users VALUES ('ann')\nINSERT INTO banned VALUES (1, 'bob')"+afterwards)
+			for i := range padding {
+				play(t, b, fmt.Sprintf("INSERT INTO banned VALUES (%d, 'eve')", 2+i))
+			}
+			must(b.Do(t.Context(), tidewatch.Action{Schema: `DROP VIEW whole; DROP VIEW base;
+				CREATE VIEW base AS SELECT email AS address FROM banned; CREATE VIEW whole AS SELECT address AS email FROM base`}))
+			exchange(t, a, b)
+			if _, err := a.Exec(t.Context(), `INSERT INTO sweeps (n) VALUES (1)`); err == nil {
+				play(t, a, `SELECT email FROM users => [["ann"]]`)
+			}
+		}
+	}
+}

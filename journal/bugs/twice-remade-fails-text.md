@@ -8,9 +8,9 @@
 
 **Cause.** The first new table keeps the name, and the text stays as it is. But the text was compared with what the second founder had seen, whose table now has a suffix.
 
-**Fix.** A version leaves the original alone if it repeats a drop, or if its table or view has lost the name to one that the original has (`prefers` in internal/core/schema/original.go). The author of that one knew of the text too.
+**Fix.** A version leaves the original alone if it repeats a drop, or if its table or view has lost the name to one that the original has (`prefers` in internal/core/schema/original.go). The author of that one knew of the text too. All that the original uses must still exist: a first attempt without that condition let one founder's `*` read the other's view, and a name fall to an outer query.
 
-**Test.** `TestAnOlderTextOutlivesWhatBothFoundersMakeAnew` in migration_test.go. `TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew` guards against allowing too much.
+**Test.** `TestAnOlderTextOutlivesWhatBothFoundersMakeAnew` in migration_test.go. `TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew` and `TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits` guard against allowing too much.
 
 **Cost.** None known. A text still fails if both founders drop and add again a column that it names.
 

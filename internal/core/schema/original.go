@@ -136,7 +136,7 @@ func (c *compiler) keepOriginals() {
 			p.released = append(p.released, dropped...)
 			undoRenames(d, dropped, seen.texts)
 			isUndone := slices.ContainsFunc(renamed, p.hasReleased)
-			isSecond := isRepeated || c.prefers(p.original, seen)
+			isSecond := (isRepeated || c.prefers(p.original, seen)) && c.hasAll(p.original.reached())
 			if !isMissed && !isUndone && !isSecond {
 				p.original = seen
 			}
@@ -183,6 +183,10 @@ func undoRenames(d dependent, dropped []referent, seen []string) {
 }
 
 func (c *Catalog) has(r referent) bool { return c.nameOf(r) != "" }
+
+func (c *Catalog) hasAll(referents []referent) bool {
+	return !slices.ContainsFunc(referents, func(r referent) bool { return !c.has(r) })
+}
 
 // hasRenamed reports whether a referent still exists, and has another name by now.
 func (c *Catalog) hasRenamed(r referent) bool { return c.has(r) && !sameName(c.nameOf(r), r.name) }
@@ -318,9 +322,12 @@ func (c *Catalog) droppedUnder(d dependent, known *Catalog, stars starGraph) (dr
 	p := d.provenanceOf()
 	for _, r := range slices.Concat(p.original.referents, stars.under(p.original.referents)) {
 		isObject := r.column == (ColumnID{})
+		isEdited := isObject && known.View(r.name) != nil && c.View(r.name) != nil
+		// An editor who knew of the text may have mended the view above, and lost that name to another author.
+		isEditedBelow := isEdited && !slices.Contains(p.original.referents, r)
 		switch {
-		case c.has(r) || p.hasReleased(r):
-		case isObject && known.View(r.name) != nil && c.View(r.name) != nil:
+		case c.has(r) || p.hasReleased(r) && !isEditedBelow:
+		case isEdited:
 			editedViews = append(editedViews, r.name)
 		case isObject && indexAlike(known.FullText(r.name), c.FullText(r.name), p.original.referents):
 		default:
