@@ -366,6 +366,22 @@ func TestFullTextIndexesKeepThemselves(t *testing.T) {
 		SELECT id, highlight(search, 0, '[', ']') FROM search JOIN memos ON memos.rowid = search.rowid WHERE search MATCH 'river' => [["b" "[river] water"]]`)
 }
 
+func TestNoClientIsGivenARowIDThatChangesWhenItIsSaved(t *testing.T) {
+	play(t, found(t, `CREATE TABLE posts (slug TEXT PRIMARY KEY, body TEXT);
+		CREATE VIRTUAL TABLE search USING fts5(body, content = 'posts');`), `
+		INSERT INTO posts VALUES ('zebra', 'z') RETURNING rowid => !name rows by their key
+		INSERT INTO posts (oid, slug) VALUES (7, 'zebra') => !name rows by their key
+		BEGIN
+		SELECT rowid FROM posts => []
+		INSERT INTO posts VALUES ('zebra', 'z'), ('apple', 'a') RETURNING slug AS oid
+		SELECT _rowid_ FROM posts WHERE slug = 'zebra' => !name rows by their key
+		SELECT rowid FROM search('z') => !name rows by their key
+		SELECT slug FROM search('z') JOIN posts ON posts.rowid = search.rowid => [["zebra"]]
+		COMMIT
+		UPDATE posts SET rowid = 88 WHERE slug = 'apple' => !name rows by their key
+		DELETE FROM posts WHERE rowid IN (SELECT rowid FROM search('z')) RETURNING slug => [["zebra"]]`)
+}
+
 func TestSQLKnowsWhoWrites(t *testing.T) {
 	db := found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE t (id TEXT PRIMARY KEY, who TEXT DEFAULT (author()), n COUNTER)`)
 	play(t, db, `

@@ -177,6 +177,11 @@ func (t *Table) hasRowID() bool {
 	return t.GeneratesKey || slices.ContainsFunc(t.catalog.FullTexts, func(f *FullText) bool { return f.Table == t.ID })
 }
 
+// IsLocalRowID reports whether a name means such a rowid of this device's own.
+func (t *Table) IsLocalRowID(name string) bool {
+	return !t.GeneratesKey && t.hasRowID() && !t.HasColumn(name) && slices.Contains(RowIDNames, fold(name))
+}
+
 func (s speller) records() Records {
 	t := s.table
 	trees := fmt.Sprint(t.ID, t.ids(t.Key), t.hasRowID())

@@ -30,6 +30,9 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 	if t == nil {
 		return update{}, nil
 	}
+	if err := w.checkLocalRowID(t); err != nil {
+		return update{}, err
+	}
 	u := update{table: t, deletes: !w.inserts && len(w.clauses) == 0}
 	for n, column := range t.Columns {
 		if column.Counter && newCounterUse(c, w, t, n).feedsBack() {

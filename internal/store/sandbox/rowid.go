@@ -91,3 +91,50 @@ func bareRowIDs(sql string) (uses []rowIDUse) {
 	}
 	return slices.DeleteFunc(uses, func(u rowIDUse) bool { return slices.Contains(aliases, u.name) })
 }
+
+// A table with a full-text index has a rowid even if its key is not generated. That is in no operation:
+// each device numbers the rows as it applies them, and so not as the transaction that wrote them did.
+
+func errLocalRowID(t *schema.Table) error {
+	return fmt.Errorf("%w: the rowid of %s only joins it to its full-text index, and is given when a row is saved; name rows by their key", ErrSyntax, t.Name)
+}
+
+// checkLocalRowID refuses a write that sets or returns such a rowid.
+func (w *write) checkLocalRowID(t *schema.Table) error {
+	names := slices.Clone(w.columns)
+	for _, a := range w.assignments {
+		names = append(names, a.column)
+	}
+	if containsFold(w.sql, "returning") {
+		_, returning := cut(slices.Collect(tokens(w.sql)), 0, "RETURNING")
+		for i, word := range returning {
+			if word.isName() && (i == 0 || !returning[i-1].is("AS")) {
+				names = append(names, word.name())
+			}
+		}
+	}
+	if slices.ContainsFunc(names, t.IsLocalRowID) {
+		return errLocalRowID(t)
+	}
+	return nil
+}
+
+// checkGivesNoUnsavedRowID refuses a query whose result has such a rowid, once the transaction has written that table.
+func (s *Scratch) checkGivesNoUnsavedRowID(p *plan) error {
+	if p.kind != Read || len(s.catalog.FullTexts) == 0 {
+		return nil
+	}
+	for i := range p.stmt.ColumnCount() {
+		t := s.catalog.Table(p.stmt.ColumnTableName(i))
+		if f := s.catalog.FullText(p.stmt.ColumnTableName(i)); f != nil {
+			t = s.catalog.TableByID(f.Table)
+		}
+		if t == nil || !t.IsLocalRowID(p.stmt.ColumnOriginName(i)) {
+			continue
+		}
+		if len(s.done) > 0 || slices.ContainsFunc(s.changes.history, func(r *row) bool { return r.table.ID == t.ID }) {
+			return errLocalRowID(t)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+# returned-rowid-names-other-row: the rowid that an insert returned named another row
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients, on real processes.
+
+**How it showed.** In a table with a text key and a full-text index, one transaction inserted three rows with `RETURNING rowid`. A `DELETE` by the first of those removed another row. `SET rowid = 88` was answered as done, and dropped.
+
+**Cause.** That rowid is in no operation. The transaction numbered the rows in the order of its statements, and the fold numbered them afresh in the order of their keys.
+
+**Fix.** A write that sets or returns it is refused, and so is a query that selects it once its transaction has written the table. It still joins the table to its index. A rebuild of the tables still renumbers the rows, as SQLite's `VACUUM` may, and schema.md says so.
+
+**Test.** `TestNoClientIsGivenARowIDThatChangesWhenItIsSaved`.
+
+**Cost.** Those statements are refused.
+
+**Attempts to break it.** None yet.
