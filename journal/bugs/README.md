@@ -593,6 +593,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
 - [retry-says-nothing-saved](retry-says-nothing-saved.md): the repeat of a saved write failed with `maybeSaved` false
+- [returned-rowid-names-other-row](returned-rowid-names-other-row.md): the rowid that an insert returned named another row †
 - [returning-rows-unseen](returning-rows-unseen.md): a transaction that loosened a CHECK wrote without seeing the rows that this brought back
 - [retype-recounts-unheard](retype-recounts-unheard.md): a writer was no longer told when a retyped row left its addition out
 - [retyped-row-inherits](retyped-row-inherits.md): thieves can make a row that is entered again after an honest cascade inherit its old counts or children
