@@ -321,7 +321,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
 - [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
-- [damaged-log-panics-at-start](damaged-log-panics-at-start.md): `serve` panicked at its first start after damage to an old part of its log †
+- [damaged-log-panics-at-start](damaged-log-panics-at-start.md): `serve` panicked at its first start after damage to an old part of its log
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
 - [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md): after damage to the file of request ids, the retry of an action, or of a write that changed nothing, acts again
@@ -352,7 +352,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that had been dropped had no `results`
 - [dropped-table-false-overwrite](dropped-table-false-overwrite.md): after a table was dropped, a replay named a delete that had overwritten nothing
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
-- [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off †
+- [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
 - [early-kill-forgets-filling](early-kill-forgets-filling.md): a folder that was killed just after its first save answered from that part
 - [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently
@@ -474,7 +474,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
 - [missing-rowid-falls-to-outer-query](missing-rowid-falls-to-outer-query.md): in a subquery, the `rowid` of a table that has none meant the outer query's †
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
-- [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked †
+- [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
@@ -538,7 +538,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [recall-flag-spoils-old-logs](recall-flag-spoils-old-logs.md): the log of a build in between was taken for damaged, where it should have been refused
-- [receipt-splits-same-version](receipt-splits-same-version.md): two builds of one version linked, and parted at the first write with a request id †
+- [receipt-splits-same-version](receipt-splits-same-version.md): two builds of one version linked, and parted at the first write with a request id
 - [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row
 - [recount-from-join-taken-for-addition](recount-from-join-taken-for-addition.md): a recount from a join was saved as an addition †
 - [recreated-policy-cancels-offline-work](recreated-policy-cancels-offline-work.md): a transaction that dropped a policy and created it again cancelled writes that both allowed
@@ -583,11 +583,11 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md): an inviter that knew itself for a copy let a second device in by a used ticket
 - [restored-key-waits-for-ever](restored-key-waits-for-ever.md): a device that was restored from its key, or whose log was cut, never answered though its only peer was up
 - [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md): a restored device is not told of an overwrite whose winner it fetched first
-- [restored-retry-precedes-its-write](restored-retry-precedes-its-write.md): a restored device answered a retry before the write showed †
+- [restored-retry-precedes-its-write](restored-retry-precedes-its-write.md): a restored device answered a retry before the write showed
 - [restored-together-answer-unsynced](restored-together-answer-unsynced.md): after a joint start, a replica stopped waiting a moment before its group was synced †
 - [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md): a replay that was broken off and resumed never told of an overwrite by a revived write
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
-- [resumed-stream-forgets-revived-winner](resumed-stream-forgets-revived-winner.md): a stream that was resumed after a revival named a second winner †
+- [resumed-stream-forgets-revived-winner](resumed-stream-forgets-revived-winner.md): a stream that was resumed after a revival named a second winner
 - [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing
 - [resumed-stream-skips-fetched-group](resumed-stream-skips-fetched-group.md): after a restore, a resumed stream lost one group's overwrites †
 - [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left
@@ -636,14 +636,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [shell-forgets-foreign-keys-off](shell-forgets-foreign-keys-off.md): the shell accepted `PRAGMA foreign_keys = OFF`, and then let cascades delete rows †
 - [short-runs-never-raise-quota](short-runs-never-raise-quota.md): a replica that never ran for two minutes could refuse a valid operation for good
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
-- [since-before-the-folder](since-before-the-folder.md): a cut by a time from before the folder was filled cancelled all of a key's work, and did not say why †
+- [since-before-the-folder](since-before-the-folder.md): a cut by a time from before the folder was filled cancelled all of a key's work, and did not say why
 - [skipping-restore-unnoticed](skipping-restore-unnoticed.md): a restore that skips unchanged files got round the warning of a copied folder
 - [slow-export-replaces-newer-backup](slow-export-replaces-newer-backup.md): a slow export replaced a later one, and kept no copy
 - [slow-link-starves-repair](slow-link-starves-repair.md): a repair never got two lost parents over a slow link
 - [slow-link-taken-for-silent](slow-link-taken-for-silent.md): a link of about 20 kbit/s was closed as silent, so a write of over 64 KB never crossed it
 - [slow-live-queries-spin](slow-live-queries-spin.md): of many live queries that were too slow, some ran again without end
 - [slow-reader-breaks-link](slow-reader-breaks-link.md): a link to a peer that read slowly broke every 15 s, so that a large write never crossed
-- [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write †
+- [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md): a half-filled disk was completed by its own half, in a group that the founder's folder never had

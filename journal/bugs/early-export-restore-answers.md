@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a device whose join was cut before anything had come, and that then imports the database, waits as a copy does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored from such a backup in eight ways: by command, through `serve`, and after a try that was cut off. It held.

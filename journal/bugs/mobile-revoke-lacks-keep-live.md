@@ -14,4 +14,4 @@
 
 **Cost.** There is a new method. Like `Revoke`, it returns no warning.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked a live key, a revoked one, and one in part. It held. Cancelled work was not tried.

@@ -14,4 +14,4 @@
 
 **Cost.** An earlier folder is refused, and its rows must be [carried over](../../docs/operating.md#upgrades).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried folders, exports and live peers of b834b71 and 7a117e8, in both directions. Each was refused, and nothing was lost.

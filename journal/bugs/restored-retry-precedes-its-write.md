@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 14,000 retries, each with a stale read, during eight restores from a peer or a file. It held.

@@ -14,4 +14,4 @@
 
 **Cost.** Each such reading works out the verdicts at the turning points that follow the device's writes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester resumed at every bookmark of 78 random histories with revocations and withdrawals. It held, though those had only about 170 overwrites.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried restores from an export and from a peer, and a deleted log. It warned, or kept the old times. In a group that was first fetched after the time, the cut cancels honest work with no such warning, though the dry run lists it.

@@ -14,4 +14,4 @@
 
 **Cost.** Each stream for which that holds works out the verdicts at those points.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** It held through a tester's replays and reconnections. A stalled reader was not tried.
