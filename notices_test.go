@@ -108,3 +108,27 @@ func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.
 		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return strings.Contains(p.Refusal, "revoked") })
 	})
 }
+
+// A volunteer holds grants in the south and then in the east, and loses the first while it is off. It comes back
+// with the address of a device of the north, which has word of the revocation, and holds neither grant.
+func TestAMemberWhoHasLostItsFirstGroupIsLetInByAnotherGrant(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("volunteer", "north")
+	coordinator, _ := c.enrol("coordinator", "south")
+	moved, dir := c.enrol("volunteer", "south")
+	key := moved.Key()
+	c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "east") // A group's first grant is in the root.
+	c.grant(key, "volunteer", "east")
+	await(t, moved, must(addTask(t, c.hub, "east", "first")))
+	must(0, moved.DropPeer(c.hub.Key()))
+	must(0, moved.Close())
+	await(t, coordinator, must(addTask(t, c.hub, "south", "second")))
+	await(t, c.hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key})))
+	later := must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
+	await(t, north, later)
+	must(0, coordinator.Close())
+	must(0, c.hub.Close())
+
+	moved = c.open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	awaitOpWithin(t, 45*time.Second, moved, *later.Op)
+}

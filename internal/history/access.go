@@ -151,6 +151,14 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 // Credentials is the full forms of the operations that show this device to be a member, in causal order.
 func (h *History) Credentials() [][]byte { return h.encode(h.ledger.Credentials(h.own)) }
 
+// SpareCredentials is Credentials for each of a few other grants of this device's.
+func (h *History) SpareCredentials() (spares [][][]byte) {
+	for _, chain := range h.ledger.SpareCredentials(h.own) {
+		spares = append(spares, h.encode(chain))
+	}
+	return spares
+}
+
 // Granted is Credentials for a peer's grant in a group. It is nil if the grant comes before from.
 func (h *History) Granted(peer op.Key, group string, from Index) [][]byte {
 	chain := h.ledger.CredentialsIn(peer, group)

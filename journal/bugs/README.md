@@ -476,6 +476,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
 - [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
+- [moved-member-shows-dead-grant](moved-member-shows-dead-grant.md): a volunteer who was moved to another group while offline was refused by every third group's device †
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
 - [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export did not finish a first download in a run with `--follow` †

@@ -278,6 +278,25 @@ func (l *Ledger) Credentials(k op.Key) []Pos {
 	return l.withLifters(g.ID)
 }
 
+// mostSpares leaves a link room for later credentials, since few may be shown before a list starts.
+const mostSpares = 8
+
+// SpareCredentials is Credentials for some of k's other live grants. The first may have been revoked where k cannot read of that.
+// It takes one for each scope before any further one, and the latest first.
+func (l *Ledger) SpareCredentials(k op.Key) (spares [][]Pos) {
+	first, _ := l.someGrant(k)
+	taken := map[authority.GrantID]bool{first.ID: true}
+	for _, grants := range []iter.Seq[authority.GrantID]{l.authority.LiveScopes(k), l.authority.LiveGrants(k)} {
+		for _, id := range slices.Backward(slices.Sorted(grants)) {
+			if len(spares) < mostSpares && !taken[id] {
+				taken[id] = true
+				spares = append(spares, l.withLifters(id))
+			}
+		}
+	}
+	return spares
+}
+
 // CredentialsIn is the operations that made a live grant of k's whose scope is that group.
 func (l *Ledger) CredentialsIn(k op.Key, group string) []Pos {
 	id := l.authority.LiveGrantIn(k, group)

@@ -61,7 +61,7 @@ func (e *Engine) reviewAccess() {
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
 	// A device that knew of no grant has been taking every group.
 	gained := before.allowed() && !covers(before.scope, e.own.scope)
-	e.credentials = map[string]credential{}
+	e.credentials, e.spares = map[string]credential{}, nil
 	for _, l := range e.links {
 		l.credentialsDue = true
 		if gained {
@@ -181,12 +181,22 @@ var (
 	// this device's groups. It has space for one whole message at least, so every link gets further.
 	// It takes a grant in each of 600 groups at once, since to link again costs a phone many seconds.
 	sharedRoom = room{16 * wire.MaxCredentials, 2 * limit.OpBytes}
+	// challengeRoom is how far spare credentials may fill the answer to a challenge, which has at most 48 KiB.
+	challengeRoom = room{wire.MaxCredentials, 32 << 10}
 )
 
 func (r room) holds(credentials []op.Verified) bool {
 	size := 0
 	for _, v := range credentials {
 		size += v.Op().Size()
+	}
+	return len(credentials) <= r.ops && size <= r.bytes
+}
+
+func (r room) holdsEncoded(credentials [][]byte) bool {
+	size := 0
+	for _, encoded := range credentials {
+		size += len(encoded)
 	}
 	return len(credentials) <= r.ops && size <= r.bytes
 }
@@ -253,7 +263,13 @@ func (e *Engine) EncodeCredentials(peer op.Key) []byte {
 	if c.ops == nil || !mayShowInsider(e.permitFor(e.history.Access(peer, limit.Rules, nil))) {
 		return nil
 	}
-	return wire.Frame(&wire.Credentials{Ops: c.ops})
+	ops := c.ops
+	for _, spare := range e.spareCredentials() {
+		if more := joinCredentials(ops, spare.ops); challengeRoom.holdsEncoded(more) {
+			ops = more
+		}
+	}
+	return wire.Frame(&wire.Credentials{Ops: ops})
 }
 
 // DecodeCredentials checks the signatures of what EncodeCredentials returned. It is safe on any goroutine.
@@ -275,14 +291,10 @@ func mayShowInsider(p permit) bool { return p.member || !p.allowed() }
 
 // canShow reports whether there are credentials, and they fit in one message.
 func canShow(credentials [][]byte) bool {
-	size := 0
-	for _, encoded := range credentials {
-		size += len(encoded)
-	}
-	return len(credentials) > 0 && len(credentials) <= wire.MaxCredentials && size <= limit.OpBytes
+	return len(credentials) > 0 && commonRoom.holdsEncoded(credentials)
 }
 
-// A credential is the operations that made one of this device's grants, and the hash of the last.
+// A credential is the operations that made one of this device's grants, and a hash that tells it from others.
 type credential struct {
 	ops    [][]byte
 	digest [32]byte
@@ -315,6 +327,20 @@ func (e *Engine) credentialFor(partition string) credential {
 	return c
 }
 
+// spareCredentials is for a few of this device's grants besides the earliest.
+func (e *Engine) spareCredentials() []credential {
+	if e.spares != nil {
+		return e.spares
+	}
+	e.spares = []credential{}
+	for _, ops := range e.history.SpareCredentials() {
+		if canShow(ops) {
+			e.spares = append(e.spares, credential{ops, sha256.Sum256(slices.Concat(ops...))})
+		}
+	}
+	return e.spares
+}
+
 // showCredentials shows this device's grants to a peer that lets it read less than they allow.
 // The peer may not have heard of them, or may know that they have ended, and will then say how.
 // They are part of the database, so a peer must first show that it has been let in.
@@ -334,6 +360,7 @@ func (l *link) showCredentials(now time.Time, queued int) {
 	}
 	view := l.list.View()
 	if view == nil {
+		l.showSpares(now)
 		return
 	}
 	var batch [][]byte
@@ -350,6 +377,30 @@ func (l *link) showCredentials(now time.Time, queued int) {
 		batch = l.gather(batch, e.credentialFor(group))
 	}
 	l.sendCredentials(batch)
+}
+
+// sparesPatience is how long a peer has to accept this device's earliest grant before it is shown others.
+const sparesPatience = 2 * time.Second
+
+// showSpares shows other grants to a peer that holds the database, and goes on refusing. It may have a notice
+// against the earliest, and then has no operation to send from which this device would learn of that.
+func (l *link) showSpares(now time.Time) {
+	e := l.engine
+	if l.refusal == "" || !l.provedInsider || len(e.spareCredentials()) == 0 {
+		return
+	}
+	if l.sparesAt.IsZero() {
+		l.sparesAt = now.Add(sparesPatience)
+	}
+	if l.sparesAt.After(now) {
+		l.credentialsDue = true
+		e.wakeBy(l.sparesAt)
+		return
+	}
+	// Each has a message of its own, since the peer keeps all of one or none.
+	for _, spare := range e.spareCredentials() {
+		l.sendCredentials(l.gather(nil, spare))
+	}
 }
 
 // credentialsWindow is how many bytes may wait to be sent on a link before further credentials are put off.
@@ -369,17 +420,22 @@ func (l *link) gather(batch [][]byte, c credential) [][]byte {
 		l.shown = map[[32]byte]bool{}
 	}
 	l.shown[c.digest] = true
-	both := slices.Clone(batch)
-	for _, encoded := range c.ops {
-		if !slices.ContainsFunc(batch, func(other []byte) bool { return bytes.Equal(other, encoded) }) {
-			both = append(both, encoded)
-		}
-	}
-	if canShow(both) {
+	if both := joinCredentials(batch, c.ops); canShow(both) {
 		return both
 	}
 	l.sendCredentials(batch)
 	return c.ops
+}
+
+// joinCredentials is some operations, and then those of others that are not among them.
+func joinCredentials(ops, others [][]byte) [][]byte {
+	both := slices.Clone(ops)
+	for _, encoded := range others {
+		if !slices.ContainsFunc(ops, func(other []byte) bool { return bytes.Equal(other, encoded) }) {
+			both = append(both, encoded)
+		}
+	}
+	return both
 }
 
 func (l *link) sendCredentials(ops [][]byte) {

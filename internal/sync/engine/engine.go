@@ -50,6 +50,8 @@ type History interface {
 	Access(peer op.Key, rules uint64, credentials []op.Verified) history.Access
 	// Credentials is the full forms of the operations that made this device's grants.
 	Credentials() [][]byte
+	// SpareCredentials is Credentials for each of a few other grants of this device's.
+	SpareCredentials() [][][]byte
 	// Granted is Credentials for a peer's grant in a group, or nil if the grant comes before from.
 	Granted(peer op.Key, group string, from dag.Index) [][]byte
 	// Expect makes a group wanted, if these operations made a grant in it for this device.
@@ -128,6 +130,8 @@ type Engine struct {
 	own                  permit     // what this device may read, as far as it knows
 	// credentials has what credentialFor has given in this generation.
 	credentials map[string]credential
+	// spares is what spareCredentials has given in this generation, or nil.
+	spares []credential
 
 	outputs   []Output
 	refusals  []Output // for links that there was no room for

@@ -34,9 +34,10 @@ type reading struct {
 	caughtUp bool        // and all that the peer had then has been held
 	ours     []wire.Name // operations of this device's key that the peer had, and that may not be held here
 
-	refusal       string // why the peer will not let us read, or only so far
-	provedInsider bool   // it has shown that it has read the genesis
-	showedOurs    bool   // we have answered a refusal with our credentials
+	refusal       string    // why the peer will not let us read, or only so far
+	provedInsider bool      // it has shown that it has read the genesis
+	showedOurs    bool      // we have answered a refusal with our credentials
+	sparesAt      time.Time // when our other grants are shown, if it is still refusing; zero while a list is open
 
 	credentialsDue bool              // its list or our grants have changed since we last looked for any to show
 	shown          map[[32]byte]bool // the digests of those that it has been shown
@@ -177,7 +178,7 @@ func (l *link) onStart(m *wire.Start) error {
 		l.judgedIn-- // Some of its entries may be passed over on an earlier generation's verdict.
 	}
 	l.started, l.refusal, l.ours = true, m.Notice, m.Yours
-	l.credentialsDue = true
+	l.credentialsDue, l.sparesAt = true, time.Time{}
 	l.source.WrongStart, l.source.Unjudged = false, op.ID{}
 	l.reopenLag = time.Duration(l.engine.random.Int64N(int64(limit.PassedPatience)))
 	return nil

@@ -215,6 +215,7 @@ func (h *History) Revivals() uint64               { return h.revivals }
 func (h *History) Accepting() bool                { return true }
 func (h *History) Follows() ([]string, bool)      { return h.follows, h.follows == nil }
 func (h *History) Credentials() [][]byte          { return h.Shown }
+func (h *History) SpareCredentials() [][][]byte   { return nil }
 func (h *History) Nonce() [16]byte                { return h.op(1).Body.(op.Genesis).Nonce }
 
 // This history knows of no marks, and of no roles.
