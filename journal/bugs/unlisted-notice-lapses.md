@@ -9,8 +9,8 @@ It likewise refuses those whom the coordinator had enrolled. An honest revoker s
 
 **Cause.** Nobody has vouched for the notice, and the outsider holds nothing of the group.
 
-**What was tried.** Only reasoned. To believe a notice whose revocation is marked would pass the test. But a thief can name any operation that the cut will keep as its "revocation", and would so lock out its juniors for good:
-`TestARevocationKeepsNoFalseNotice` has that story, and the outsider holds the same in both. To refuse a revocation that cannot pay for its list would let a thief put that off with notices.
+**What was tried.** It was built that a notice is believed if its revocation is marked, and the test then passes. But a thief can name any operation that the cut will keep as its "revocation", and would so lock out its juniors for good:
+`TestARevocationKeepsNoFalseNotice` has that story and fails, as do two more tests, so it was not kept. The outsider holds the same in both stories, so no rule of its own can tell them apart. To refuse a revocation that cannot pay for its list would let a thief put that off with notices.
 
 **Test.** `TestBugARevokedKeyReadsAgainWhenItsRevokerRetires` in internal/core/ledger/bug_unlisted_notice_lapses_test.go is the old reproduction, word for word, and is expected to fail.
 `TestAHubRepeatsANoticeThatARetirementHasNotListed` holds that a follower mends it.
