@@ -30,7 +30,8 @@ type reach struct {
 	tips    [limit.KeyBranches]Pos // and these, with all before them. Zeros fill it up.
 
 	// keptBy is set for a suspended grant whose revocations all wait for marks. Waiting
-	// lifts no suspension, so an operation also needs one of these to keep it.
+	// lifts no suspension, so an operation also needs one of these to keep it. What they keep
+	// changes when a mark comes, and putArrival then replaces the trie, so the reach differs too.
 	keptBy *trie[*ending]
 }
 

@@ -255,3 +255,38 @@ func TestAnExplanationBlamesNoChangeThatAStandbyGrantSatisfies(t *testing.T) {
 		t.Errorf("the explanation is %q", e.Reason)
 	}
 }
+
+// The standby grant is suspended, and two revocations of it wait for marks that never come. So its reach by seq
+// and by tips stays the same when the write's successor fits another mark, which alone makes a revocation keep the write.
+func TestALateMarkLetsASuspendedStandbyGrantExcuseAWrite(t *testing.T) {
+	g := newPartitioned()
+	volunteer := in("north", g.enrol(g.lead, "volunteer", "volunteer", "north"))
+	promoted := in("north", g.enrol(g.lead, "volunteer", "coordinator", "north"))
+	made := g.last()
+	reports := g.replica(t).Catalog().Table("reports")
+	write := g.add(volunteer.Next(op.Rows{{
+		Table: reports.Number, Verb: op.Update, Key: []op.Value{op.Text("north"), op.Text("hall")},
+		Sets: []op.Set{{Column: 2, Add: true, Value: op.Int(1)}},
+	}}))
+	marked := volunteer.Next(op.Merge{})
+
+	text := "CREATE POLICY strict ON reports USING (has_role('coordinator', org));"
+	for _, policy := range reports.Policies {
+		text += "DROP POLICY " + policy.Name + " ON reports;"
+	}
+	g.add(g.founder.Next(op.Schema{Text: text}))
+	var evidence []op.SignedHeader
+	for _, v := range branches(promoted, 5) {
+		evidence = append(evidence, v.Op().SignedHeader())
+	}
+	g.add(must(op.Verify(must(op.NewProof(promoted.Uses[0], made.Op().Header(), evidence)))))
+	absent := func(seq uint32) op.Mark { return op.Mark{Partition: "north", Author: volunteer.Key(), Seq: seq} }
+	g.add(g.lead.Next(op.Revocation{Grants: promoted.Uses, Marks: []op.Mark{marked.Op().Mark(), absent(9)}}))
+	g.add(g.lead.Next(op.Revocation{Grants: promoted.Uses, Marks: []op.Mark{absent(5)}}))
+
+	r := g.replica(t)
+	wantCancelled(t, r, write)
+	r.Add(g.add(marked))
+	wantCancelled(t, r)
+	(&promotion{group: g}).cancels(t)
+}
