@@ -30,6 +30,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
+- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export does not finish a first download in a run with `--follow`
+- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that is restored from another device's export answers without its own writes when cut off
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
@@ -475,6 +477,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [missing-rowid-falls-to-outer-query](missing-rowid-falls-to-outer-query.md): in a subquery, the `rowid` of a table that has none meant the outer query's †
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
 - [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked
+- [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked †
+- [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket †
 - [moved-key-inherits-children](moved-key-inherits-children.md): a key that one transaction vacates and uses again inherits the old row's children
 - [moved-member-shows-dead-grant](moved-member-shows-dead-grant.md): a volunteer who was moved to another group while offline was refused by every third group's device †
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows

@@ -12,6 +12,6 @@
 
 **Test.** `TestARestoredBackupByHardLinksReopensNoUsedTicket` in internal/cli/chmod_linux_test.go fails without the fix with "the used ticket is open again". `TestABackupByHardLinksKeepsNoMarkOfItsOldTickets` in internal/cli/client holds the second half.
 
-**Cost.** None. One restore is still not noticed: the log got a new file after the backup, the run in which the ticket was used was killed, and before any other run the backup's files are moved or linked into the original folder.
+**Cost.** None. One restore was still not noticed: the log got a new file after the backup, the run in which the ticket was used was killed, and before any other run the backup's files are moved or linked into the original folder.
 
 **Attempts to break it.** A tester reran the first case on real processes, and the ticket was void. The restore under Cost does reopen it: [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md).

@@ -1,6 +1,6 @@
 # moved-back-backup-reopens-ticket: a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The author of the fix of [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md), by reasoning. A tester then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
 
@@ -9,6 +9,10 @@ The inviter caught up with two members who lacked the new grant, and let a secon
 
 **Cause.** The mark in internal/cli/client/tickets.go is renewed at a start and at a clean stop, and not when a ticket is used. So after a kill it still fits the old file of the tickets, which the backup has kept, and the folder is the same one. The drop gave the log a new file, so the backup's log lacks the grant.
 
-**What was tried.** Only reasoning. The mark would have to be spoilt in place before each use of a ticket is saved. That was not built. Delete `invites.json` after such a restore.
+**Fix.** The book of tickets empties the mark in place, durably, before each save (`emptyMark` in internal/node/invite/book.go). A backup that shares the mark loses it too, and so voids its tickets when it is put back.
 
-**Test.** `TestBugABackupThatIsMovedIntoTheFolderReopensAUsedTicket` in internal/cli/bug_moved_back_backup_linux_test.go is expected to fail, with "the used ticket is open again".
+**Test.** `TestABackupThatIsMovedIntoTheFolderReopensNoUsedTicket` in internal/cli/chmod_linux_test.go fails without the fix with "the used ticket is open again".
+
+**Cost.** One more fsync for each ticket that is issued, used or voided.
+
+**Attempts to break it.** None yet.

@@ -9,9 +9,8 @@ import (
 	"tidewatch.example/tidewatch/internal/node/invite"
 )
 
-// ticketsMarkFile says which file had the tickets when the folder was last marked. That file is replaced
-// by a new one before each use of a ticket, and no restore can give a file an earlier time of birth.
-const ticketsMarkFile = "origin-tickets"
+// The mark in invite.MarkFile says which file had the tickets when the folder was last marked. That file is
+// replaced by a new one before each use of a ticket, and no restore can give a file an earlier time of birth.
 
 // ticketsOrigin sums up this machine, the birth of the folder, and the birth and contents of the tickets' file.
 // It is empty if any is unknown. A backup by hard links shares the file, but not the folder.
@@ -29,14 +28,14 @@ func ticketsOrigin(dir string) string {
 // markTickets writes the mark in place, so that a backup by hard links does not keep one that fits its old tickets.
 func markTickets(dir string) {
 	if present := ticketsOrigin(dir); present != "" && !HasLatestTickets(dir) {
-		_ = os.WriteFile(filepath.Join(dir, ticketsMarkFile), []byte(present), 0o600) // With no mark that fits, a copy voids its tickets.
+		_ = os.WriteFile(filepath.Join(dir, invite.MarkFile), []byte(present), 0o600) // With no mark that fits, a copy voids its tickets.
 	}
 }
 
 // HasLatestTickets reports whether no use of a ticket can have been taken back in a folder. That
 // holds of one that passes for a copy only because the owner or the mode of its files was set.
 func HasLatestTickets(dir string) bool {
-	marked, err := os.ReadFile(filepath.Join(dir, ticketsMarkFile))
+	marked, err := os.ReadFile(filepath.Join(dir, invite.MarkFile))
 	present := ticketsOrigin(dir)
 	return err == nil && present != "" && string(marked) == present
 }

@@ -22,6 +22,10 @@ import (
 // BookFile has the tickets. It is replaced, and never written in place.
 const BookFile = "invites.json"
 
+// MarkFile is where the folder's owner may note which BookFile is the latest. The book empties it
+// in place before each save, so that a backup by hard links keeps no mark that fits its old tickets.
+const MarkFile = "origin-tickets"
+
 // ErrTooMany means that the book is full of tickets that are still good.
 var ErrTooMany = errors.New("too many unused tickets")
 
@@ -453,7 +457,21 @@ func (b *Book) save() error {
 	if err != nil {
 		return err
 	}
+	if err := b.emptyMark(); err != nil {
+		return fmt.Errorf("emptying %s, which can be deleted: %w", MarkFile, err)
+	}
 	err = disk.WriteFile(b.folder, BookFile, text)
 	b.filed = b.filed || err == nil
 	return err
+}
+
+func (b *Book) emptyMark() error {
+	if found, err := disk.Exists(b.folder, MarkFile); !found {
+		return err
+	}
+	mark, err := b.folder.Open(MarkFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(mark.Truncate(0), mark.Sync(), mark.Close())
 }
