@@ -194,7 +194,7 @@ func (r *Replica) Grant(key, role, scope string) (string, error) {
 
 // Revoke ends a device's grants, and returns what it did. It cancels the
 // device's writes that had not reached this one by sinceMillis, a Unix time, or
-// with 0, by now. With 0 it is refused if an earlier revocation has cancelled some of the
+// with 0, by now. With 0 it is refused if an earlier revocation or a policy change has cancelled some of the
 // device's work. Give the present time to keep that work, or call RevokeKeepingLive.
 func (r *Replica) Revoke(key string, sinceMillis int64) (*Result, error) {
 	k, err := tidewatch.ParseKey(key)

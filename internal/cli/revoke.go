@@ -66,7 +66,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// leaving. The gain was not measured. See journal/authority.md.
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
-	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what an earlier revocation has cancelled")
+	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what is cancelled already")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
 	flags.BoolVar(&f.partial, "partial", false, "go ahead although this device has left out groups in which the key may keep a grant")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")

@@ -23,6 +23,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [late-promotion-misses-cut](late-promotion-misses-cut.md): the default cut leaves out a barred write that a promotion on its way would bring back
+- [kept-connection-unseen](kept-connection-unseen.md): except on Linux, `serve` does not notice a connection that a squatter has kept on its fixed `--api` port
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
@@ -439,6 +440,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [late-fetcher-vouches](late-fetcher-vouches.md): a replica that had given up on its peers vouched while it was fetching their backlog
 - [late-mark-stalls](late-mark-stalls.md): writes wait for a policy change that comes into force with a late mark
 - [late-marks](late-marks.md): hundreds of branches that only cancelled revocations mark took minutes to cross a lone link
+- [late-promotion-misses-cut](late-promotion-misses-cut.md): the default cut leaves out a barred write that a promotion on its way would bring back †
 - [late-write-fails-check](late-write-fails-check.md): a row that passed an older wording of a CHECK showed, though it failed the present one
 - [later-delete-outlasts-thief](later-delete-outlasts-thief.md): a delete later in the transaction keeps a row that was entered again from getting its counts back
 - [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md): a change of one table's policy cancelled work in a group that an earlier change of another's had kept

@@ -9,9 +9,10 @@
 **Cause.** The fix of promoted-writer-barred caused it. A barred write of a key with several roles or scopes counted as a leftover that a withdrawal may bring back.
 
 **Fix.** It counts so only if the key's standby grants would permit it, were none of them revoked.
+That lost a write whose promotion was still on its way. So since [late-promotion-misses-cut](late-promotion-misses-cut.md) the revoker is asked to choose again, and is told of the policy change, and not of a revocation.
 
-**Test.** `TestTheDefaultCutIsRefusedForABarredWriteOnlyIfAWithdrawalCouldBringItBack` in internal/core/ledger/excuses_test.go fails without the fix.
+**Test.** `TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows` in internal/core/ledger/excuses_test.go now holds the reason that is given.
 
-**Cost.** To plan a default cut reads the key's barred leftovers, if it has several roles or scopes.
+**Cost.** None now.
 
 **Attempts to break it.** A tester reran the reproduction, and made default cuts for keys with several roles, scopes and barred writes in random stories on real processes. Each that was accepted did what its dry run had said.

@@ -8,7 +8,7 @@
 
 **Cause.** The fix of [default-cut-drops-held-work](default-cut-drops-held-work.md) had the default cut name leftovers. A cut keeps only what it names, so no cut can both keep that work, as P86 and P87 ask, and leave it where it is.
 
-**Fix.** The default cut names no leftover. If it would so leave out work that may come back, it is refused, saves nothing, and gives both ways on: `keep_live` leaves the work out, with a warning, and `since` keeps it. A write that a policy bars, or that only a suspended grant made, needs no choice. The console and the volunteers' app offer both ways.
+**Fix.** The default cut names no leftover. If it would so leave out work that may come back, it is refused, saves nothing, and gives both ways on: `keep_live` leaves the work out, with a warning, and `since` keeps it. A write that only a suspended grant made needs no choice. One that a policy bars has needed one since [late-promotion-misses-cut](late-promotion-misses-cut.md). The console and the volunteers' app offer both ways.
 
 **Test.** `TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelled` in internal/core/ledger/revoke_test.go fails without the fix, since nothing is refused. It takes each way, and then undoes the first revocation. internal/cli/testdata/again.txtar does as the refusal says.
 

@@ -1,6 +1,6 @@
 # late-promotion-misses-cut: the default cut leaves out a barred write that a promotion on its way would bring back
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to revocations, on real processes.
 
@@ -8,7 +8,11 @@
 
 **Cause.** The default cut names no leftover, and asks for a choice only if a withdrawal could bring one back. It cannot know of a grant that has not arrived.
 
-**What was tried.** A default cut that keeps barred writes was built, and cured the case. It was taken out, since every replica then stores cancelled work, against P118, as in [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md).
-To refuse for every barred write would hold both promises, but would put a choice before anyone who retires a device that has one: see [barred-write-blocks-leaving](barred-write-blocks-leaving.md). That was not built. The revocation now warns, and `since` keeps the write.
+**Fix.** The default cut treats every leftover alike: if it would leave one out, it is refused, saves nothing, and says what has cancelled the write. `keep_cancelled` or `since` keeps the write, and `keep_live` leaves it out. Neither is refused for this, so a thief cannot put off its revocation.
+No default is right. One that keeps barred writes was built and taken out, since every replica then stores cancelled work, against P118, as in [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md).
 
-**Test.** `TestBugSomeoneWhoLeavesKeepsABarredWriteForAPromotionThatHasYetToArrive` in internal/core/ledger/bug_late_promotion_misses_cut_test.go.
+**Test.** `TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows` in internal/core/ledger/excuses_test.go fails without the fix, since nothing is refused. It takes each way on.
+
+**Cost.** Whoever retires a device whose last write is barred must choose a cut, even if no role could allow that write. That is the refusal which [barred-write-blocks-leaving](barred-write-blocks-leaving.md) had taken away, now with its true reason.
+
+**Attempts to break it.** None yet.

@@ -5,7 +5,7 @@
 **Found by.** A tester who attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
 
 **How it showed.** A lead ended a standby grant with the default cut, while the founder's revocation had cancelled the write that needed it. The founder withdrew, and the write stayed cancelled.
-The tester's second case is open, as [late-promotion-misses-cut](late-promotion-misses-cut.md).
+The tester's second case is [late-promotion-misses-cut](late-promotion-misses-cut.md).
 
 **Cause.** Leftovers were checked only for the grant that they had used.
 

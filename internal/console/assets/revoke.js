@@ -116,7 +116,7 @@ export function revoke(key) {
     h("fieldset", h("legend", "What happened?"),
       h("label", stolen, "It was stolen or lost"),
       h("label", leaving, "It is leaving, and all its work so far stays"),
-      h("label", again, "It was revoked before, and only what that left live stays")),
+      h("label", again, "It was revoked before or has cancelled work, and only what is live stays")),
     cuts,
     partly,
     h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),

@@ -166,19 +166,25 @@ func (p *planner) checkUnfollowed() {
 
 // checkLeftovers refuses a default cut that leaves out work under a grant. Cuts intersect, so this one would
 // go on cancelling that work when what cancels it now is undone. To name the work would carry it to every
-// replica, and only a person can tell whether it is a thief's.
+// replica, and only a person can tell whether it is a thief's. That goes for a write that a policy change has
+// barred too, since a standby grant that excuses it may be on its way.
 func (p *planner) checkLeftovers(g authority.Grant, partition string) {
 	last := p.leftOut[grantUse{g.ID, partition}]
 	if last == 0 {
 		return
 	}
 	reason := fmt.Sprintf("key %s has work here that is cancelled already, such as %s", p.target.Short(), p.l.log.ID(last).Short())
+	revival := "the earlier revocation is withdrawn"
+	if !p.l.now.verdicts.Cancelled.Has(last) {
+		revival = "a promotion that allows it arrives or is restored"
+		reason += ", which a policy change has barred"
+	}
 	if p.keep.Live {
-		p.warn("%s, and this keeps it cancelled even if the earlier revocation is withdrawn", reason)
+		p.warn("%s, and this keeps it cancelled even if %s", reason, revival)
 	} else if p.refusal == nil {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To leave that out, as for a thief, give keep_live (--keep-live). "+
-			"To keep it, so that it comes back if the earlier revocation is withdrawn, give the present time as since (--since 0s); every replica then stores it",
-			schema.ErrConstraint, reason)
+			"To keep it, so that it comes back if %s, give the present time as since (--since 0s); every replica then stores it",
+			schema.ErrConstraint, reason, revival)
 	}
 }
 
@@ -191,19 +197,9 @@ type grantUse struct {
 // inHistory is the last operation on each of a chain's branches that is no leftover, or zero. It adds to leftOut.
 func (p *planner) inHistory(chain oplog.Author) []Pos {
 	l, partition := p.l, p.l.log.PartitionOf(chain)
-	neverReturns := l.now.barredForGood()
-	anyReach := func(authority.Reach, authority.Op) bool { return true }
 	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
 		if !l.now.Leftover.Has(at) {
 			return false
-		}
-		if neverReturns.Has(at) || l.now.barred.Has(at) && len(l.objectorsTo(at, anyReach)) > 0 {
-			// No withdrawal brings it back. But a standby grant may be on its way.
-			if !l.now.verdicts.Cancelled.Has(at) {
-				p.warn("key %s has work here that a policy change has cancelled, and this keeps it cancelled even if a promotion "+
-					"that has yet to arrive allows it; to keep it, give the present time as since (--since 0s)", p.target.Short())
-			}
-			return true
 		}
 		for _, g := range l.source.Op(at).Uses {
 			use := grantUse{g, partition}

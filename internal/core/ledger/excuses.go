@@ -195,12 +195,12 @@ func (j *policyJudge) withStandbys(barred []Pos, chain oplog.Author, state *auth
 type reachTest func(authority.Reach, authority.Op) bool
 
 // objectorsTo is objectors, for a write that is barred now. It changes nothing.
-func (l *Ledger) objectorsTo(p Pos, reaches reachTest) []*schemaOp {
+func (l *Ledger) objectorsTo(p Pos) []*schemaOp {
 	j := policyJudge{source: &l.source, bars: l.now.bars}
 	chain := l.now.excuses.chains[l.log.Entry(p).Author]
 	chain.grounds = grounds{}.clone()
 	for w := range j.writes(slices.Values([]Pos{p})) {
-		return j.objectors(w, chain, reaches)
+		return j.objectors(w, chain, l.authority.Reaches)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -208,19 +209,34 @@ func TestAWriteIsJudgedAgainForEachStandbyThatItNeeds(t *testing.T) {
 	wantCancelled(t, r)
 }
 
-func TestTheDefaultCutIsRefusedForABarredWriteOnlyIfAWithdrawalCouldBringItBack(t *testing.T) {
+// No cut can both keep the write and leave it where it is, so the revoker chooses. Each way is taken, and then the promotion comes.
+func TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows(t *testing.T) {
 	g := newGroup()
-	g.enrol(g.founder, "volunteer", "volunteer", "b")
-	g.add(g.volunteer.Next(report("a", "1", 1)))
+	promotion := g.enrol(g.founder, "promoter", "lead", "a").Next(grant("volunteer", "coordinator", "a"))
+	write := g.add(g.volunteer.Next(report("a", "1", 1)))
 	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
-	plan, err := g.replica(t).PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
-	if err != nil || plan.Warning == "" {
-		t.Errorf("with two scopes, the plan gives %v, and warns %q", err, plan.Warning)
+	r := g.replica(t)
+	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	wantErr(t, err, schema.ErrConstraint)
+	if text := err.Error(); !strings.Contains(text, "policy change") || strings.Contains(text, "earlier revocation") {
+		t.Errorf("the refusal gives the wrong reason: %v", err)
 	}
 
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{SinceMs: new(int64(math.MaxInt64))})
+	r.Add(promotion)
+	wantCancelled(t, r)
+
+	r = g.replica(t)
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{Live: true})
+	if r.Access(g.volunteer.Key()).Member || !r.View().Leftover.Has(r.Pos(write)) {
+		t.Error("keep_live leaves the key a member, or builds on the barred write")
+	}
+}
+
+func TestTheDefaultCutIsRefusedForABarredWriteThatAWithdrawalCouldBringBack(t *testing.T) {
 	p := newPromotion()
 	p.demote()
-	_, err = p.replica(t).PlanRevocation(p.founder.Key(), p.volunteer.Key(), ledger.Keep{})
+	_, err := p.replica(t).PlanRevocation(p.founder.Key(), p.volunteer.Key(), ledger.Keep{})
 	wantErr(t, err, schema.ErrConstraint)
 }
 

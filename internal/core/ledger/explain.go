@@ -73,7 +73,7 @@ func (l *Ledger) withdrawalOf(p Pos) *act {
 }
 
 func (l *Ledger) describeBar(p Pos) (by op.ID, reason string) {
-	objectors := l.objectorsTo(p, l.authority.Reaches)
+	objectors := l.objectorsTo(p)
 	var ids []string
 	for _, change := range objectors {
 		by = change.version.Op

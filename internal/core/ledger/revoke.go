@@ -79,7 +79,7 @@ type planner struct {
 	usedOn    map[oplog.Author][]authority.Grant // the grants that each of the key's chains has used; nil until it is needed
 	standbyOn map[authority.Terms][]oplog.Author // what standbyChains has answered
 
-	leftOut map[grantUse]Pos // the last leftover that the default cut leaves out, of those that may come back
+	leftOut map[grantUse]Pos // the last leftover that the default cut leaves out
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 

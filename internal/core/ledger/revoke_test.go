@@ -514,14 +514,16 @@ func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelle
 	}
 }
 
-// No withdrawal can bring back a write that a policy bars, so there is nothing to choose.
-func TestTheDefaultCutLeavesOutABarredWrite(t *testing.T) {
+// The default is refused, since a promotion could bring the write back.
+func TestKeepingLiveWorkLeavesOutABarredWrite(t *testing.T) {
 	g := newGroup()
 	r := g.replica(t)
 	r.Do(g.founder.Signer, op.Schema{Text: tighten(5)})
 	barred := g.volunteer.Next(report("a", "1", 9))
 	r.Add(barred)
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{})
+	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	wantErr(t, err, schema.ErrConstraint)
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{Live: true})
 	wantCancelled(t, r, barred)
 	if !r.IsLeftover(r.Pos(barred)) {
 		t.Error("the barred write is offered to peers")

@@ -216,7 +216,7 @@ function ChooseUnordered({ person, lastHonest, onChoose }: { person: Person; las
   );
 }
 
-/** Asks about work that an earlier revocation has undone. */
+/** Asks about work that an earlier revocation or a change of policy has undone. */
 function ChooseCancelled({ onChoose }: { onChoose(cut: Cut): void }) {
   const choice = (label: string, note: string, cut: Cut) => (
     <li>
@@ -228,10 +228,10 @@ function ChooseCancelled({ onChoose }: { onChoose(cut: Cut): void }) {
   );
   return (
     <>
-      <h3>An earlier revocation has undone some of their work</h3>
+      <h3>An earlier revocation or a change of rules has undone some of their work</h3>
       <ul className="list">
         {choice("Leave it undone", "It may be a thief's", { keep_live: true })}
-        {choice("Keep it", "It counts again if that revocation is taken back", { keep_cancelled: true })}
+        {choice("Keep it", "It counts again if that revocation is taken back, or a promotion allows it", { keep_cancelled: true })}
       </ul>
     </>
   );
