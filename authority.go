@@ -49,7 +49,7 @@ type Revocation struct {
 	// a dry run has shown what goes. The gain was not measured. See journal/bugs/keep-through-by-arrival.md.
 	CancelUnordered bool
 	// Partial lets a device revoke although it has left out a group that it manages, and so cannot end
-	// a grant that the key may have there. Without it, that is refused.
+	// a grant that the key may have there, or cannot pay to name all the key's cancelled grants. Without it, that is refused.
 	//
 	// It shuts a thief out of the other groups at once. It is off because the thief may keep a grant. Set it if no device
 	// that follows them all is at hand. The gain was not measured. See journal/bugs/revoke-misses-dropped-group.md.

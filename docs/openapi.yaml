@@ -747,7 +747,7 @@ components:
         key: {$ref: "#/components/schemas/Prefix"}
         keep_through: {$ref: "#/components/schemas/Prefixes"}
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
-        partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant. Without it, that is refused."}
+        partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused."}
         keep_none: {type: boolean}
         keep_live: {type: boolean, description: "Keep all that is here now, but for work that is cancelled already. If there is such work, a revocation with no cut is refused."}
         keep_cancelled: {type: boolean, description: "Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn."}

@@ -68,7 +68,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
 	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what is cancelled already")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
-	flags.BoolVar(&f.partial, "partial", false, "go ahead although this device has left out groups in which the key may keep a grant")
+	flags.BoolVar(&f.partial, "partial", false, "go ahead although the key may keep a grant that this device cannot see, or cannot pay to end")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
 }

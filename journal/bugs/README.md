@@ -11,7 +11,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [absent-peer-outweighed](absent-peer-outweighed.md): a copy can answer without a later write of its own that only an absent peer has
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
-- [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
@@ -289,6 +288,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [bounded-not-null](bounded-not-null.md): a generated NOT NULL column read NULL where the fold bounds what it computes
 - [broken-trace-cancels-work](broken-trace-cancels-work.md): `keep_through` cancelled earlier work in a partition where the trace that leads to it was broken
 - [browser-tests-skipped](browser-tests-skipped.md): CI never ran the browser's tests on a new machine †
+- [buried-beyond-allowance](buried-beyond-allowance.md): a revocation cannot end more cancelled grants than its author's allowance pays for †
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there

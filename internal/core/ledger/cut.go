@@ -30,7 +30,7 @@ type Keep struct {
 	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work that may have
 	// been written before those that are named: in a partition with none of them, or on a branch that a guess passed over.
 	CancelUnordered bool
-	// Partial accepts a plan that cannot know of the key's grants in some of the revoker's groups.
+	// Partial accepts a plan that cannot know of the key's grants in some of the revoker's groups, or cannot pay to name its dead ones.
 	Partial bool
 }
 

@@ -164,15 +164,23 @@ func (p *planner) checkUnseenGrants(unwritable []string) {
 
 // endOnlyLive makes the plan one that ends the live ones among some grants. A thief who has
 // been revoked long since may have made the rest, and they must not shield those.
+// Such a plan does less than was asked, so it is refused unless the revoker has accepted that.
 func (p *planner) endOnlyLive(theirs []authority.Grant) {
 	l := p.l
 	live := slices.DeleteFunc(slices.Clone(theirs), func(g authority.Grant) bool {
 		return l.now.Cancelled.Has(g.ID.Pos()) || l.now.verdicts.IsRevoked(g.ID)
 	})
-	if len(live) > 0 && len(live) < len(theirs) {
-		p.end(live)
-		p.warn("key %s has %d revoked or cancelled grants, which this device's allowance is too small to name, so only its live ones are ended; "+
-			"have someone of higher rank revoke it too, or it may become a member again", p.target.Short(), len(theirs)-len(live))
+	if len(live) == 0 || len(live) == len(theirs) {
+		return
+	}
+	p.end(live)
+	reason := fmt.Sprintf("key %s has %d revoked or cancelled grants, which this device's allowance is too small to name, "+
+		"and by which a withdrawal could make it a member again", p.target.Short(), len(theirs)-len(live))
+	if p.keep.Partial {
+		p.warn("%s; only its live ones are ended, so have someone of higher rank revoke it too", reason)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Have someone of higher rank revoke it. To end its live grants here and now, add partial (--partial)",
+			schema.ErrForbidden, reason)
 	}
 }
 

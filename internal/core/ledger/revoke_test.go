@@ -380,10 +380,25 @@ func newBuried() (g *group, thiefsRevocation op.Verified) {
 func TestCancelledGrantsDoNotKeepASuperiorFromEndingTheLiveOnes(t *testing.T) {
 	g, _ := newBuried()
 	r := g.replica(t)
-	warning := must(r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), ledger.Keep{})).Warning
-	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), ledger.Keep{})
+	warning := must(r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), ledger.Keep{Partial: true})).Warning
+	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), ledger.Keep{Partial: true})
 	if r.Access(g.volunteer.Key()).Member || !strings.Contains(warning, "cancelled grants") {
 		t.Errorf("the plan, which warns %q, leaves %+v", warning, r.Access(g.volunteer.Key()))
+	}
+}
+
+// The coordinator is refused, whatever the cut. The lead, to whom it is sent, ends the key for good.
+func TestARevocationThatCannotPayForEveryCancelledGrantIsRefused(t *testing.T) {
+	g, thiefsRevocation := newBuried()
+	r := g.replica(t)
+	for _, keep := range []ledger.Keep{{}, {None: true}} {
+		_, err := r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), keep)
+		wantErr(t, err, schema.ErrForbidden)
+	}
+	revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{})
+	r.Do(g.founder.Signer, withdraw(thiefsRevocation))
+	if r.Access(g.volunteer.Key()).Member {
+		t.Error("the revoked key is a member again")
 	}
 }
 
