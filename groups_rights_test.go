@@ -3,10 +3,13 @@ package tidewatch_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -356,4 +359,63 @@ func tradeManyGroups(t *testing.T, groups, unshared int) {
 
 	must(0, phones[0].AddPeer(must(phones[1].Status()).Addrs[0]))
 	within(t, convergence, "two linked members converge", func() bool { return tasks(phones[0]) == 1+2*groups && tasks(phones[1]) == 1+2*groups })
+}
+
+// A lead of every group hears from a northern device that the east has been opened, and cannot fetch it.
+func TestARevokerIsToldOfANewGroupThatItHasNeverFetched(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	volunteer := must(tidewatch.DeviceKey(t.TempDir()))
+	c.grant(volunteer, "volunteer", "north")
+	lead, dir := c.enrol("lead", "*")
+	must(0, lead.Close())
+
+	c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "east")
+	c.grant(volunteer, "volunteer", "east")
+	must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('east', 'hall', 'Hall', 50, 1, 100, 'open')`))
+	hasHeard := func(db *tidewatch.DB) func() bool {
+		return func() bool {
+			rows, err := db.Query(t.Context(), `SELECT id FROM shelters`)
+			return err == nil && len(rows.Rows) == 2
+		}
+	}
+	eventually(t, "the north has heard", hasHeard(north))
+	must(0, c.hub.Close())
+	lead = c.open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	eventually(t, "the lead has heard", hasHeard(lead))
+
+	revocation := tidewatch.Revocation{Key: volunteer, KeepNone: true}
+	wantRefusal := func(when string) {
+		t.Helper()
+		if _, err := lead.Revoke(t.Context(), revocation); !errors.Is(err, tidewatch.ErrForbidden) {
+			t.Fatalf("%s, the revocation, which leaves the eastern grant live, gives %v", when, err)
+		}
+	}
+	wantRefusal("at first")
+	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: "east"}))
+	must(0, lead.Close())
+	lead = c.open(dir, tidewatch.Options{Offline: true})
+	wantRefusal("after a write there and a restart")
+	revocation.Partial = true
+	if result := must(lead.Revoke(t.Context(), revocation)); !strings.Contains(result.Warning, "east") {
+		t.Errorf("the partial revocation warns %q", result.Warning)
+	}
+}
+
+// The founder has opened the east, and the lead has synced it. It stays empty, so neither log has anything of it.
+func TestAnEmptyGroupThatARevokerHasOpenedOrSyncedRefusesNothing(t *testing.T) {
+	c := newCounty(t)
+	volunteer := must(tidewatch.DeviceKey(t.TempDir()))
+	c.grant(volunteer, "volunteer", "north")
+	lead, dir := c.enrol("lead", "*")
+	c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "east")
+	eventually(t, "the lead has synced the east", func() bool {
+		isEast := func(p tidewatch.Partition) bool { return p.Group != nil && *p.Group == "east" && p.Synced }
+		return slices.ContainsFunc(must(lead.Status()).Partitions, isEast)
+	})
+	must(0, lead.Close())
+	c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "west")
+	revocation := tidewatch.Revocation{Key: volunteer, KeepNone: true}
+	must(c.hub.Revoke(t.Context(), revocation))
+	must(c.open(dir, tidewatch.Options{Offline: true}).Revoke(t.Context(), revocation))
 }

@@ -29,6 +29,9 @@ type fill struct {
 	// Imported is the groups that were followed when an import filled the folder. One of which the file
 	// had nothing may be empty, or may have been left out. So it is not whole, but is not unfetched either.
 	Imported wire.Scope `json:"imported,omitzero"`
+	// Met matters once Final or Imported covers every group, and so also those that are opened later.
+	// It is the groups that existed by then, and the later ones of which the device has since had word: see heedUnmet.
+	Met wire.Scope `json:"met,omitzero"`
 	// Narrowing is the groups to which the last run was narrowed, if the log holds a part of another.
 	Narrowing []string `json:"narrowing,omitempty"`
 }
@@ -105,8 +108,10 @@ func (f fill) hasBegun(group string) bool {
 
 func (f fill) hasBegunAny() bool { return len(f.Final.Begun)+len(f.Provisional.Begun) > 0 }
 
+func (f fill) coversLaterGroups() bool { return f.Final.Whole.All || f.Imported.All }
+
 func (f fill) equal(other fill) bool {
-	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) &&
+	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) && f.Met.Equal(other.Met) &&
 		f.IsImporting == other.IsImporting && f.Imported.Equal(other.Imported) && slices.Equal(f.Narrowing, other.Narrowing)
 }
 
@@ -244,6 +249,9 @@ func (n *Node) setFill(next fill) {
 	next.Provisional = download{wire.Scope{Groups: only(next.Provisional.Whole.Groups, isOpen)}, only(next.Provisional.Begun, isOpen)}
 	if !next.Final.Whole.Equal(w.Final.Whole) || !next.Provisional.Whole.Equal(w.Provisional.Whole) {
 		w.completedAt = n.history.Len()
+	}
+	if next.coversLaterGroups() && !w.coversLaterGroups() {
+		next.Met = next.Met.Union(wire.Scope{Groups: n.following.Load().groups})
 	}
 	next.Narrowing = nil
 	narrowing := n.replica.Ledger.Narrowed()

@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
@@ -100,8 +101,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	isFed := func(group string) bool {
-		isVoucher := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) }
-		return slices.ContainsFunc(peers, isVoucher) && (!n.isPart(group) || n.awaitsWhole(group))
+		return isVouchedFor(group, peers) && (!n.isPart(group) || n.awaitsWhole(group))
 	}
 	w.graceEnds = time.Time{}
 	if len(w.arriving) == 0 {
@@ -212,6 +212,33 @@ func (n *Node) heedUnfetched() {
 		n.groups.heeded = groups
 		n.replica.SetUnfetched(groups)
 	}
+	n.heedUnmet()
+}
+
+// heedUnmet tells the ledger of the groups that were opened after the replica had had them all, and of which it has
+// had no word: no follower has brought it up to date there, and nothing has come from there before its own first write.
+// Anyone above a group can open one that nobody serves, so these bear only on what partial overcomes.
+func (n *Node) heedUnmet() {
+	next := n.peers.fill.fill
+	unmet := only(n.following.Load().groups, func(group string) bool { return next.coversLaterGroups() && !next.Met.Has(group) })
+	if len(unmet) > 0 {
+		peers := n.linkedPeers()
+		met := only(unmet, func(group string) bool {
+			_, hasWritten := n.history.AuthorIn(n.key, group)
+			return isVouchedFor(group, peers) || n.holds(group) && !hasWritten
+		})
+		if len(met) > 0 {
+			next.Met = next.Met.Union(wire.Scope{Groups: met})
+			n.setFill(next)
+			unmet = slices.DeleteFunc(unmet, next.Met.Has)
+		}
+	}
+	n.replica.Ledger.SetUnmet(unmet)
+}
+
+// isVouchedFor reports whether the replica has caught up in a group with one of some peers.
+func isVouchedFor(group string, peers []engine.PeerStatus) bool {
+	return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) })
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached

@@ -1,6 +1,6 @@
 # revoke-misses-unfetched-new-group: a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fixes to revocations, on real processes.
 
@@ -8,7 +8,11 @@
 
 **Cause.** A device that has once had every group counts each later one as had (`heedUnfetched` in internal/node/groups.go). So it is treated as any revoker that is out of date, though it can tell that it lacks the group.
 
-**What was tried.** It was only reasoned. To count such a group as unfetched would also refuse policy changes and default cuts. A thief who opens a group that nobody serves could then force that on a founder whose peers are all in groups.
-And a group that is empty looks the same after a restart, unless the folder records each later group that it has synced.
+**Fix.** The folder records which of the later groups it has met: those in which it has caught up with a follower, or of which others' work has come (`heedUnmet` in internal/node/groups.go). A revocation is refused, with nothing saved, while the revoker manages any other that it did not open itself.
+`partial` overcomes that at once and offline, so a thief who opens a group that nobody serves cannot put off its revocation. Such a group bears on no policy change, and on no cut.
 
-**Test.** `TestBugARevokerIsToldOfANewGroupThatItHasNeverFetched` in bug_revoke_misses_unfetched_new_group_test.go.
+**Test.** `TestARevokerIsToldOfANewGroupThatItHasNeverFetched` in groups_rights_test.go fails without the fix, since the revocation succeeds. `TestAnEmptyGroupThatARevokerHasOpenedOrSyncedRefusesNothing` holds the other side.
+
+**Cost.** Folder: `met` in `catching-up.json`. A device of every group needs `partial` from when it hears of a new group until it meets a follower of that group, or of all. A thief of every group can bring that about, until its opening is cancelled. So can a file that opens a group which is still empty.
+
+**Attempts to break it.** None yet.

@@ -296,16 +296,19 @@ func (s *State) MadeGrants(k op.Key) (grants []Grant) {
 // HasGroup reports whether a live operation in the root has made a grant with that scope.
 func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }
 
-// Opener is the earliest such operation, or zero. It goes through every grant.
-func (s *State) Opener(name string) (earliest Pos) {
+// Openers has the earliest such operation for each scope. It goes through every grant.
+func (s *State) Openers() map[string]Pos {
+	openers := map[string]Pos{}
 	for id, stored := range s.grants.entries.All() {
 		terms := s.terms.list[stored.terms-1]
-		opens := terms.Scope == name && terms.Partition == schema.Root
-		if opens && (earliest == 0 || id.Pos() < earliest) {
-			earliest = id.Pos()
+		if terms.Partition != schema.Root {
+			continue
+		}
+		if earliest := openers[terms.Scope]; earliest == 0 || id.Pos() < earliest {
+			openers[terms.Scope] = id.Pos()
 		}
 	}
-	return earliest
+	return openers
 }
 
 // Groups yields the scopes for which HasGroup is true.

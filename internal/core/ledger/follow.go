@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -22,6 +23,8 @@ type follower struct {
 	dropped map[string]uint32
 	// unfetched is the groups that it has left out or dropped, and has not caught up with since.
 	unfetched []string
+	// unmet is the groups that were opened after it had had them all, and that it has never fetched.
+	unmet []string
 	// granted is the scopes of the grants to its key, live or not, in the saved operations up to grantedUpTo.
 	granted     map[string]bool
 	grantedUpTo Pos
@@ -133,6 +136,32 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 // SetUnfetched names the groups that the device has left out or dropped, and has not caught up with since.
 // Even if it follows them again, it must not take what it holds of them for their settled work.
 func (l *Ledger) SetUnfetched(groups []string) { l.follower.unfetched = slices.Clone(groups) }
+
+// SetUnmet names the groups that were opened after the device had had them all, and that it has never fetched.
+func (l *Ledger) SetUnmet(groups []string) { l.follower.unmet = groups }
+
+// groupsUnmet is those groups, but for any whose opening the device has signed, and which it so has known from the beginning.
+func (l *Ledger) groupsUnmet() []string {
+	if l.follower == nil || len(l.follower.unmet) == 0 {
+		return nil
+	}
+	openers := l.authority.Openers()
+	isOwn := func(group string) bool { return openers[group] != 0 && l.hasSigned(l.follower.key, openers[group]) }
+	return slices.DeleteFunc(slices.Clone(l.follower.unmet), isOwn)
+}
+
+// hasSigned reports whether a key has written the operation at p, or approved it as a founder.
+func (l *Ledger) hasSigned(k op.Key, p Pos) bool {
+	if l.authorAt(p) == k {
+		return true
+	}
+	if !l.isFounder(k) || !slices.Contains(l.source.Op(p).Uses, authority.Founders) {
+		return false
+	}
+	o, err := l.log.Op(p)
+	l.source.fail(p, err)
+	return err == nil && slices.ContainsFunc(o.Cosigs, func(c op.Cosignature) bool { return c.Key == k })
+}
 
 // groupsLeftOut is the groups that the device is narrowed away from, or has not caught up with since it was, ascending.
 func (l *Ledger) groupsLeftOut() (groups []string) {

@@ -95,7 +95,7 @@ func (l *Ledger) openerFor(d *op.Draft, parents []Pos) Pos {
 	if d.Partition == schema.Root || !usesRoving || l.anyIsWorkIn(d.Partition, parents) {
 		return 0
 	}
-	return l.authority.Opener(d.Partition)
+	return l.authority.Openers()[d.Partition]
 }
 
 // IsStrayProof reports whether an operation is a proof in a group of which nothing else is known

@@ -138,7 +138,7 @@ func (p *planner) plan() error {
 // and so cannot know of, or knows of and cannot end. If the revoker has accepted that, it only warns.
 func (p *planner) checkUnseenGrants(unwritable []string) {
 	c := p.l.catalog()
-	unseen := slices.DeleteFunc(p.l.groupsLeftOut(), func(group string) bool {
+	unseen := slices.DeleteFunc(append(p.l.groupsLeftOut(), p.l.groupsUnmet()...), func(group string) bool {
 		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
 			isBelow := func(r *schema.Role) bool { return c.Outranks(own.Role, r.ID) }
 			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
@@ -152,12 +152,12 @@ func (p *planner) checkUnseenGrants(unwritable []string) {
 	if len(unwritable) > 0 {
 		example = unwritable[0]
 	}
-	reason := fmt.Sprintf("this device has left out %d of the groups that it manages, such as %q, and cannot end a grant that key %s may have there",
+	reason := fmt.Sprintf("this device has left out or never fetched %d of the groups that it manages, such as %q, and cannot end a grant that key %s may have there",
 		len(unseen), example, p.target.Short())
 	if p.keep.Partial {
 		p.warn("%s; revoke it also from a device that follows them", reason)
 	} else if p.refusal == nil {
-		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Sync them, or revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
 			schema.ErrForbidden, reason)
 	}
 }
