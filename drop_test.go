@@ -508,3 +508,26 @@ func TestADropOutlastsTheLossOfTheListOfPeers(t *testing.T) {
 	link(laptop, c.hub)
 	eventually(t, "it can write", func() bool { return second(addTask(t, laptop, "south", "return")) == nil })
 }
+
+// The south's last write is cancelled after the laptop has dropped it, so no peer offers it again.
+func TestADroppedGroupIsFetchedAgainThoughItsOldHeadIsCancelled(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	volunteer, _ := c.enrol("volunteer", "north")
+	thief, _ := c.enrol("coordinator", "south")
+	stolen := must(addTask(t, thief, "south", "stolen"))
+	await(t, c.hub, stolen)
+	await(t, laptop, stolen)
+	thiefKey := thief.Key()
+	must(0, thief.Close())
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, laptop.Close())
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: thiefKey, KeepNone: true}))
+
+	laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	eventually(t, "the laptop may revoke", func() bool {
+		_, err := laptop.Revoke(t.Context(), tidewatch.Revocation{Key: volunteer.Key()})
+		return err == nil
+	})
+}

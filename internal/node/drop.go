@@ -97,9 +97,9 @@ func (n *Node) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error)
 // little time to hear of that, and has the others told when they next link.
 func (n *Node) retract(ctx context.Context, group string) error {
 	const patience = time.Second
-	var heads []op.ID
+	var heads []ledger.DroppedHead
 	last, err := locked(n, func() (*ledger.LastWrite, error) {
-		heads = n.replica.Log.AppendIDs(nil, n.replica.Ledger.HeadsIn(group))
+		heads = n.replica.Ledger.HeadsToDrop(group)
 		return n.replica.Ledger.LastWriteOf(n.key), nil
 	})
 	if err != nil {
@@ -111,7 +111,7 @@ func (n *Node) retract(ctx context.Context, group string) error {
 		n.peers.dropped = append(n.peers.dropped, group)
 	}
 	// The heads of an earlier drop that are back are now ancestors of these, or leftovers. The others are still owed.
-	owed := slices.DeleteFunc(slices.Clone(n.peers.droppedAt[group]), func(id op.ID) bool { return n.history.Find(id) != 0 })
+	owed := slices.DeleteFunc(slices.Clone(n.peers.droppedAt[group]), func(h ledger.DroppedHead) bool { return n.history.Find(h.ID) != 0 })
 	n.peers.droppedAt[group] = append(owed, heads...)
 	if chain, found := n.history.AuthorIn(n.key, group); found {
 		n.peers.ownDropped[group] = max(n.peers.ownDropped[group], n.history.Top(chain))

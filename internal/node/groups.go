@@ -170,19 +170,29 @@ func (n *Node) reviewUnfetched() {
 	if w.restored {
 		n.noteUnheld()
 	}
-	// One that is only admitted is not back yet, since a change that is drafted now would not have seen it.
-	isMissing := func(id op.ID) bool { return n.history.PosOf(n.history.Find(id)) == 0 }
 	isDone := func(group string) bool {
 		// The peer may itself be new to the group, so its word is not enough for one that was dropped.
-		isBack := f.isSynced(group) && !slices.ContainsFunc(w.droppedAt[group], isMissing)
+		isOwed := func(head ledger.DroppedHead) bool { return n.isOwed(group, head) }
+		isBack := f.isSynced(group) && !slices.ContainsFunc(w.droppedAt[group], isOwed)
 		return isBack || f.All && !f.has(group)
 	}
 	if slices.ContainsFunc(w.unfetched, isDone) {
 		n.setUnfetched(slices.DeleteFunc(slices.Clone(w.unfetched), isDone))
-		maps.DeleteFunc(w.droppedAt, func(group string, _ []op.ID) bool { return !slices.Contains(w.unfetched, group) })
+		maps.DeleteFunc(w.droppedAt, func(group string, _ []ledger.DroppedHead) bool { return !slices.Contains(w.unfetched, group) })
 		w.unsaid = true
 	}
 	n.heedUnfetched()
+}
+
+// isOwed reports whether a dropped group must still wait for one of its old heads. No peer offers one that has been
+// cancelled since, so the word of a final source takes its place. So does the word of the device's owner.
+func (n *Node) isOwed(group string, head ledger.DroppedHead) bool {
+	// One that is only admitted is not back yet, since a change that is drafted now would not have seen it.
+	if i := n.history.Find(head.ID); i != 0 {
+		return n.history.PosOf(i) == 0
+	}
+	isWhole := n.peers.fill.saved.Final.Whole.Has(group)
+	return !n.config.AcceptOldDisk && !(isWhole && n.replica.Ledger.MayHaveCancelled(group, head))
 }
 
 // setUnfetched replaces that list, and has the replica heed it.

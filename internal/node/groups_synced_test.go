@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -67,7 +68,7 @@ func TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved(t *testing.T) {
 	}
 	// The lock keeps the node from saving what is admitted.
 	phone.mu.Lock()
-	phone.peers.droppedAt["south"] = []op.ID{id}
+	phone.peers.droppedAt["south"] = []ledger.DroppedHead{{ID: id}}
 	phone.setUnfetched([]string{"south"})
 	// It has caught up with a newcomer, who lacks the old head.
 	isSynced := !isBack() && phone.following.Load().isSynced("south")

@@ -41,12 +41,12 @@ type savedPeers struct {
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 
-	Proofs     map[op.Key]lostWrite `json:"proofs,omitempty"`      // see gate
-	Dropped    []string             `json:"dropped,omitempty"`     // see peerWatch
-	OwnDropped map[string]uint32    `json:"own_dropped,omitempty"` // see peerWatch
-	Unfetched  []string             `json:"unfetched,omitempty"`   // see peerWatch
-	DroppedAt  map[string][]op.ID   `json:"dropped_at,omitempty"`  // see peerWatch
-	LastWrite  *ledger.LastWrite    `json:"last_write,omitempty"`  // see peerWatch
+	Proofs     map[op.Key]lostWrite            `json:"proofs,omitempty"`        // see gate
+	Dropped    []string                        `json:"dropped,omitempty"`       // see peerWatch
+	OwnDropped map[string]uint32               `json:"own_dropped,omitempty"`   // see peerWatch
+	Unfetched  []string                        `json:"unfetched,omitempty"`     // see peerWatch
+	DroppedAt  map[string][]ledger.DroppedHead `json:"dropped_heads,omitempty"` // see peerWatch
+	LastWrite  *ledger.LastWrite               `json:"last_write,omitempty"`    // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
@@ -87,8 +87,8 @@ type peerWatch struct {
 	ownDropped map[string]uint32
 	// unfetched is the groups that it has left out with Config.Follow, or dropped, and has not caught up with since, ascending.
 	unfetched []string
-	// droppedAt has the heads that each of those had when it was dropped. It is not fetched until they are back.
-	droppedAt map[string][]op.ID
+	// droppedAt has the heads that each of those had when it was dropped. It is not fetched while one is owed: see isOwed.
+	droppedAt map[string][]ledger.DroppedHead
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
 	lastWrite *ledger.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.
@@ -183,7 +183,7 @@ func (n *Node) watchPeers(damaged bool) {
 	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
 	n.awaitOwnDropped()
 	n.setUnfetched(append(saved.Unfetched, saved.Dropped...))
-	n.peers.droppedAt = map[string][]op.ID{}
+	n.peers.droppedAt = map[string][]ledger.DroppedHead{}
 	maps.Copy(n.peers.droppedAt, saved.DroppedAt)
 	n.noteLeftOut()
 	if isLost {

@@ -41,8 +41,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
-- [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
-- [row-copy-drop-allowed](row-copy-drop-allowed.md): a table can be dropped by the transaction that has copied it row by row with a trigger
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
@@ -293,6 +291,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [buried-grant](buried-grant.md): a revocation misses a cancelled grant that lies behind thousands of others
 - [calls-pile-up](calls-pile-up.md): while a step was slow, every short call of a stranger's left its frames in memory
 - [cancelled-dial-leaves-relay](cancelled-dial-leaves-relay.md): a cancelled dial through a relay ended the replica's own place there
+- [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md): a device that had dropped a group was refused every revocation for good, once an old head of that group was cancelled †
 - [cancelled-heads-scan-log](cancelled-heads-scan-log.md): revoking a thief who had written in many new groups read the whole log's index once for each
 - [carried-leftovers](carried-leftovers.md): a new policy that forbids over 16,384 cancelled writes builds on them
 - [cascade-misses-stolen-row](cascade-misses-stolen-row.md): a row that a thief deleted inherits, if one transaction deletes its grandparent and enters it again

@@ -12,6 +12,6 @@
 
 **Test.** Two cases of `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` in drop_test.go, which fail without the fix. The damaged file has no test.
 
-**Cost.** If a dropped head has since been cancelled, and so is offered by no peer, such schema changes need `--accept-old-disk`. A restored folder does not know the heads, so there a newcomer can still vouch, as it can for any group that a device meets for the first time.
+**Cost.** If a dropped head has since been cancelled, and so is offered by no peer, such schema changes needed `--accept-old-disk`, until [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md). A restored folder does not know the heads, so there a newcomer can still vouch, as it can for any group that a device meets for the first time.
 
 **Attempts to break it.** A tester found that it holds after a kill, a damaged `peers.json` and a restore with a restart. But a second drop, after a partial fetch, replaces the recorded heads, and a stricter policy then cancels the rows again (second-drop-forgets-heads).

@@ -109,6 +109,37 @@ func (l *Ledger) checkOwnChain(partition string) error {
 	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first", partition, ErrOwnDropped)
 }
 
+// A DroppedHead is what a device remembers of a head of a group that it has dropped.
+type DroppedHead struct {
+	ID      op.ID         `json:"id"`
+	Seq     uint32        `json:"seq"`
+	Uses    []op.GrantRef `json:"uses"`
+	Catalog op.ID         `json:"catalog"` // the hash of the schema at the time of the drop
+}
+
+// HeadsToDrop describes the heads of a group.
+func (l *Ledger) HeadsToDrop(group string) (heads []DroppedHead) {
+	for _, p := range l.HeadsIn(group) {
+		o := l.source.Op(p)
+		head := DroppedHead{ID: l.log.ID(p), Seq: o.Seq, Catalog: l.catalog().Hash()}
+		for _, g := range o.Uses {
+			head.Uses = append(head.Uses, l.ref(g))
+		}
+		heads = append(heads, head)
+	}
+	return heads
+}
+
+// MayHaveCancelled reports whether a head that is not in the log may have been cancelled since it was dropped:
+// the schema has changed, or a grant that it uses would not leave it live, or has not come back.
+func (l *Ledger) MayHaveCancelled(group string, head DroppedHead) bool {
+	fails := func(ref op.GrantRef) bool {
+		g, isKnown := l.grantByRef(ref)
+		return !isKnown || !l.authority.WouldAllow(g.ID, group, head.Seq)
+	}
+	return head.Catalog != l.catalog().Hash() || slices.ContainsFunc(head.Uses, fails)
+}
+
 // Lingering is what Linger was given last.
 func (l *Ledger) Lingering() []string {
 	if l.follower == nil {

@@ -1,0 +1,17 @@
+# cancelled-head-blocks-revocation: a device that had dropped a group was refused every revocation for good, once an old head of that group was cancelled
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A founder dropped the south, whose last write was a thief's. A hub revoked the thief and kept nothing. The founder followed the south again and synced, yet needed `partial` for every revocation, and could tighten no policy.
+
+**Cause.** The fix of [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md) waited for each old head, and no peer offers one that is cancelled.
+
+**Fix.** A drop also records each head's seq and grants, and the schema. A head is not waited for if those show that it may have been cancelled since, and a final source has completed the group (`isOwed` in internal/node/groups.go). A newcomer's word is still not enough. A run with `--accept-old-disk` that syncs the group ends the wait too, for good.
+
+**Test.** `TestADroppedGroupIsFetchedAgainThoughItsOldHeadIsCancelled` in drop_test.go fails without the fix, since the revocation is always refused.
+
+**Cost.** Folder: `dropped_heads` takes the place of `dropped_at` in `peers.json`. After a change of schema or such a revocation, a final source that is out of date can vouch for the group, as it can for one that was only left out.
+
+**Attempts to break it.** None yet.
