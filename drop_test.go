@@ -531,3 +531,69 @@ func TestADroppedGroupIsFetchedAgainThoughItsOldHeadIsCancelled(t *testing.T) {
 		return err == nil
 	})
 }
+
+// The founder holds the south's first task, and runs narrowed while a second settles. It then loses what it remembers of its peers.
+func TestAGroupThatWasLeftOutStaysSoWithoutTheListOfPeers(t *testing.T) {
+	for _, how := range []string{"removed", "restored"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			c := &county{t: t, id: must(tidewatch.Init(dir, examples.FloodGroups))}
+			c.hub = c.open(dir, tidewatch.Options{})
+			lead, _ := c.enrol("lead", "*")
+			c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "south")
+			must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'gym', 'Gym', 50, 1, 100, 'open')`))
+			carry(t, c.hub, lead)
+			await(t, c.hub, must(addTask(t, lead, "south", "first")))
+			founder := c.onlyNorth(c.hub, dir, lead)
+			must(addTask(t, lead, "south", "second"))
+			var backup bytes.Buffer
+			must(0, founder.Export(t.Context(), &backup, tidewatch.Holdings{}))
+			must(0, founder.Close())
+
+			must(0, os.Remove(filepath.Join(dir, "peers.json")))
+			if how == "restored" {
+				key := must(os.ReadFile(filepath.Join(dir, "key")))
+				dir = t.TempDir()
+				must(0, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
+			}
+			founder = c.open(dir, tidewatch.Options{Offline: true})
+			must(founder.Import(t.Context(), &backup, 0, nil))
+			revocation := tidewatch.Revocation{Key: lead.Key()}
+			_, err := founder.Revoke(t.Context(), revocation)
+			wantCode(t, tidewatch.ErrForbidden, err)
+
+			link(founder, lead)
+			eventually(t, "the lead is revoked", func() bool {
+				_, err := founder.Revoke(t.Context(), revocation)
+				return err == nil
+			})
+			if rows := must(founder.Query(t.Context(), `SELECT 1 FROM tasks`)).Rows; len(rows) != 2 {
+				t.Errorf("%d tasks are left", len(rows))
+			}
+		})
+	}
+}
+
+// A lead of every group gets its first copy in a file from the north, and then one from the south.
+func TestAFirstFileDoesNotFetchAGroupThatItsWriterLacked(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	south, _ := c.enrol("coordinator", "south")
+	await(t, c.hub, must(addTask(t, south, "south", "settled")))
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
+	await(t, north, must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+
+	lead := c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, north, lead)
+	revocation := tidewatch.Revocation{Key: south.Key()}
+	_, err := lead.Revoke(t.Context(), revocation)
+	wantCode(t, tidewatch.ErrForbidden, err)
+
+	carry(t, south, lead)
+	must(lead.Revoke(t.Context(), revocation))
+	if rows := must(lead.Query(t.Context(), `SELECT 1 FROM tasks WHERE id = 'settled'`)).Rows; len(rows) != 1 {
+		t.Error("the settled task is gone")
+	}
+}

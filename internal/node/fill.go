@@ -26,8 +26,8 @@ type fill struct {
 
 	// IsImporting is set from when an import begins to fill an empty folder, until that or a peer has filled it.
 	IsImporting bool `json:"importing,omitempty"`
-	// Imported is the groups that were followed when an import filled the folder. One of which the file
-	// had nothing may be empty, or may have been left out. So it is not whole, but is not unfetched either.
+	// Imported is the groups that were followed when an import filled the folder, but for those that its writer lacked. One of which
+	// the file had nothing may be empty, or may have been left out by holdings. So it is not whole, but is not unfetched either.
 	Imported wire.Scope `json:"imported,omitzero"`
 	// Met matters once Final or Imported covers every group, and so also those that are opened later.
 	// It is the groups that existed by then, and the later ones of which the device has since had word: see heedUnmet.
@@ -156,6 +156,30 @@ func (n *Node) noteParts(e *replica.Export, isHalfFilled bool) {
 	if isHalfFilled {
 		e.Notes.FinalParts = slices.Insert(e.Notes.FinalParts, 0, schema.Root)
 	}
+	if n.following.Load().Partitioned {
+		e.Notes.Lacked = n.lackedBy(e)
+	}
+}
+
+// mostLackedNotes keeps an end mark within its frame, however many groups a thief opens.
+const mostLackedNotes = 2048
+
+// lackedBy is the groups of which an export cannot have all the settled work.
+func (n *Node) lackedBy(e *replica.Export) []string {
+	l := n.replica.Ledger
+	withheld := only(l.Groups(), func(group string) bool { return !e.MayRead(group) })
+	lacked := wire.Scope{Groups: l.GroupsLacked()}.Union(wire.Scope{Groups: withheld}).Groups
+	if len(lacked) > mostLackedNotes {
+		return []string{schema.EveryScope}
+	}
+	return lacked
+}
+
+// lackedIn is the followed groups that a file's writer says it lacked.
+func (n *Node) lackedIn(file *importedFile) wire.Scope {
+	named := wire.Scope{Groups: slices.Sorted(slices.Values(file.notes.Lacked))}
+	named.All = slices.Contains(named.Groups, schema.EveryScope)
+	return wire.Scope{Groups: only(n.following.Load().groups, named.Has)}
 }
 
 // noteImported takes in a file that has been imported to its end. It begins the groups that it has brought and calls parts.
@@ -166,6 +190,15 @@ func (n *Node) noteImported(file *importedFile) {
 	finalParts, provisionalParts := n.heldOf(file.notes.FinalParts), n.heldOf(file.notes.ProvisionalParts)
 	next.Final = next.Final.begun(only(finalParts.Groups, file.has))
 	next.Provisional = next.Provisional.begun(only(provisionalParts.Groups, file.has))
+
+	// What a writer has kept of a group that it has left out is old. To hold that is not to have fetched the group.
+	lacked := n.lackedIn(file)
+	old := only(lacked.Groups, func(group string) bool {
+		hadBefore := next.Final.Whole.Has(group) || next.Provisional.Whole.Has(group) || n.groups.everSynced[group]
+		isPart := finalParts.Has(group) || provisionalParts.Has(group)
+		return (file.has(group) || file.covers) && n.holds(group) && !hadBefore && !isPart
+	})
+	w.unsaid = n.setUnfetched(append(old, w.unfetched...)) || w.unsaid
 
 	isFirst := file.founds && (next.IsImporting || w.wasEmpty && n.config.AcceptOldDisk)
 	isRest := file.covers && w.filling
@@ -179,8 +212,8 @@ func (n *Node) noteImported(file *importedFile) {
 		return
 	}
 	next.Final, next.IsImporting = next.Final.completed(brought), false
-	next.Imported = next.Imported.Union(wire.Scope{Groups: following.groups})
-	if following.All {
+	next.Imported = next.Imported.Union(wire.Scope{Groups: slices.DeleteFunc(slices.Clone(following.groups), lacked.Has)})
+	if following.All && len(lacked.Groups) == 0 {
 		next.Imported = wire.Everything
 	}
 	n.setFill(next)

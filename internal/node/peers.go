@@ -182,7 +182,7 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.ownDropped = map[string]uint32{}
 	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
 	n.awaitOwnDropped()
-	n.setUnfetched(append(saved.Unfetched, saved.Dropped...))
+	n.setUnfetched(slices.Concat(saved.Unfetched, last.Unfetched, saved.Dropped))
 	n.peers.droppedAt = map[string][]ledger.DroppedHead{}
 	maps.Copy(n.peers.droppedAt, saved.DroppedAt)
 	n.noteLeftOut()

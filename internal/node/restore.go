@@ -185,14 +185,17 @@ type restoreState struct {
 	Filling  bool     `json:"filling,omitempty"`
 	Vouched  []string `json:"vouched,omitempty"`
 	Fill     fill     `json:"fill"`
+	// Unfetched is in the list of peers too, so that the loss of either file does not lose it.
+	Unfetched []string `json:"unfetched,omitempty"`
 }
 
 func (w *peerWatch) restoreState() restoreState {
-	return restoreState{w.restored, w.filling, w.vouched, w.fill.saved}
+	return restoreState{w.restored, w.filling, w.vouched, w.fill.saved, w.unfetched}
 }
 
 func (s restoreState) equal(other restoreState) bool {
-	return s.Restored == other.Restored && s.Filling == other.Filling && slices.Equal(s.Vouched, other.Vouched) && s.Fill.equal(other.Fill)
+	return s.Restored == other.Restored && s.Filling == other.Filling && slices.Equal(s.Vouched, other.Vouched) &&
+		s.Fill.equal(other.Fill) && slices.Equal(s.Unfetched, other.Unfetched)
 }
 
 // readRestoreState takes a folder with no such file for the founder's, and one that cannot be read for half filled.

@@ -207,6 +207,13 @@ func (l *Ledger) groupsLeftOut() (groups []string) {
 	return slices.Compact(groups)
 }
 
+// GroupsLacked is the groups whose settled work the device cannot take itself to hold, ascending.
+func (l *Ledger) GroupsLacked() []string {
+	groups := slices.Concat(slices.DeleteFunc(l.Groups(), l.following().Has), l.groupsLeftOut(), l.groupsUnmet())
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
 // followsAllOf reports whether the device follows every group that exists and that a scope covers,
 // and has caught up with each since it last left it out.
 func (l *Ledger) followsAllOf(scope string) bool {

@@ -14,6 +14,8 @@ type Notes struct {
 	RestOf string
 	// BackupOf is the writer's key, if the file is its backup.
 	BackupOf string
+	// Lacked is the groups that the writer did not follow, had not fetched, or might not give. A * stands for them all.
+	Lacked []string
 }
 
 // The kinds of note.
@@ -22,6 +24,7 @@ const (
 	noteProvisionalPart
 	noteRestOf
 	noteBackupOf
+	noteLacked
 )
 
 func (n Notes) append(b []byte) []byte {
@@ -38,6 +41,7 @@ func (n Notes) append(b []byte) []byte {
 	if n.BackupOf != "" {
 		add(noteBackupOf, n.BackupOf)
 	}
+	add(noteLacked, n.Lacked...)
 	return b
 }
 
@@ -61,6 +65,8 @@ func parseNotes(b []byte) (n Notes, err error) {
 			n.RestOf = value
 		case noteBackupOf:
 			n.BackupOf = value
+		case noteLacked:
+			n.Lacked = append(n.Lacked, value)
 		default:
 			return Notes{}, errBadNote
 		}
