@@ -102,6 +102,7 @@ var codes = []struct {
 	{invite.ErrOtherBuild, ErrBadRequest},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrRevoked, ErrForbidden},
+	{invite.ErrBareKey, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},

@@ -148,6 +148,9 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 		if refusal != nil && (!errors.Is(refusal, invite.ErrRevoked) || n.wasRevoked(peer, claims)) {
 			return invite.Enrolment{}, refusal
 		}
+		if refusal != nil && isBareKey(request) && n.mayHideRevocation(peer) {
+			return invite.Enrolment{}, invite.ErrBareKey
+		}
 		return n.invites.Redeem(time.Now(), secret, peer, name, n.honour)
 	})
 	switch {
@@ -162,10 +165,13 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 }
 
 // enrolRequest is the secret and the name, and then a zero byte and the claims if this device has any.
+// The zero byte comes alone if the key is bare: it may have had grants, and the log holds none of them.
 func (n *Node) enrolRequest(secret invite.Secret, name string) []byte {
 	request := append(secret[:], name...)
 	claims, _ := locked(n, func() ([]ledger.Claim, error) { return n.replica.Ledger.Claims(n.key), nil })
-	if len(claims) > 0 {
+	holdsGrant, _ := locked(n, func() (bool, error) { return len(claims) > 0 || n.replica.Ledger.HoldsOwnGrant(), nil })
+	isBare := !holdsGrant && !replica.IsNewKey(n.folder, n.key)
+	if len(claims) > 0 || isBare {
 		request = append(request, 0)
 	}
 	for _, c := range claims {
@@ -187,6 +193,17 @@ func readEnrolRequest(request []byte) (secret invite.Secret, name string, claims
 		claims = append(claims, ledger.Claim(c))
 	}
 	return invite.Secret(request), string(text), claims, true
+}
+
+// isBareKey reports whether a well-formed request has the zero byte, and no claim.
+func isBareKey(request []byte) bool {
+	_, claims, hasZero := bytes.Cut(request[len(invite.Secret{}):], []byte{0})
+	return hasZero && len(claims) == 0
+}
+
+func (n *Node) mayHideRevocation(k op.Key) bool {
+	may, _ := locked(n, func() (bool, error) { return n.history.Notices().MayHideRevocation(k), nil })
+	return may
 }
 
 func (n *Node) wasRevoked(k op.Key, claims []ledger.Claim) bool {
@@ -365,7 +382,7 @@ func (n *Node) noteJoin(t invite.Ticket, e invite.Enrolment) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(n.folder, joinedFile, text)
+	return errors.Join(disk.WriteFile(n.folder, joinedFile, text), replica.ForgetNewKey(n.folder))
 }
 
 // HasJoined reports whether a folder belongs to a database that it may not hold yet.

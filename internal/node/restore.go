@@ -72,11 +72,15 @@ func (n *Node) noteFellows() {
 	}
 }
 
-// noteKeyInUse has the folder stop saying that its key is new, once the log holds something.
+// noteKeyInUse has the folder stop saying that its key is new, once the log shows a grant to it.
 // The caller holds the mutex writing, and not the step's lock.
 func (n *Node) noteKeyInUse() error {
 	n.mu.Lock()
 	isDue := n.peers.hasNewKey && n.history.Logged() > 0
+	if isDue {
+		own := n.replica.Ledger.AccessBy(n.key, nil)
+		isDue = own.Member || own.Until != 0
+	}
 	n.mu.Unlock()
 	if !isDue {
 		return nil

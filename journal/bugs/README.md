@@ -29,9 +29,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
-- [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket
-- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export does not finish a first download in a run with `--follow`
-- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that is restored from another device's export answers without its own writes when cut off
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
@@ -51,7 +48,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
-- [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants
+- [ticket-readmits-unused-key](ticket-readmits-unused-key.md): another group's ticket lets a revoked key back in, from a folder that never heard of its grant
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
 
@@ -690,6 +687,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [thiefs-clock-fakes-cause](thiefs-clock-fakes-cause.md): a row that only a thief's clock had removed loses its counts and children when it is typed in again
 - [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md): five stolen keys, or 256 planted children, make two honest inserts end one another
 - [ticket-before-its-group](ticket-before-its-group.md): a restored inviter let a ticket work twice while its group was not synced
+- [ticket-readmits-bare-key](ticket-readmits-bare-key.md): another group's ticket lets a revoked key back in, from a folder that holds none of its grants †
 - [ticket-readmits-key-revoked-elsewhere](ticket-readmits-key-revoked-elsewhere.md): another group's ticket let a revoked key back in, though its device knew of the revocation
 - [ticket-readmits-unaware-key](ticket-readmits-unaware-key.md): another group's ticket lets a revoked key back in, if its device has not heard of the revocation
 - [tickets-list-misses-use](tickets-list-misses-use.md): a restored inviter listed a used ticket as open, with nobody joined

@@ -1,6 +1,6 @@
 # ticket-readmits-bare-key: another group's ticket lets a revoked key back in, from a folder that holds none of its grants
 
-**Status:** open. It is what the fix of [ticket-readmits-unaware-key](ticket-readmits-unaware-key.md) leaves.
+**Status:** fixed. It is what the fix of [ticket-readmits-unaware-key](ticket-readmits-unaware-key.md) leaves.
 
 **Found by.** The author of that fix, with a test.
 
@@ -8,7 +8,12 @@
 
 **Cause.** Notices name grants, and neither the inviter nor this folder knows which grants were the key's.
 
-**What was tried.** The claims of that fix were built, and need the grants. The rest was only reasoned: a notice could name the keys too.
-That would tell every member which keys each group has revoked, and the inviter could not check that the issuer outranked a grant of which it knows nothing.
+**Fix.** A folder notes in `new-key` that it has made its key, until it learns of a grant to it. A key without that note, of whose grants the log holds none, is *bare*, and its request to enrol says so. Like a claim, that needs no proof.
+The inviter refuses a bare key that is no member by its log, if a notice tells of a revocation in a group that it does not follow. The ticket stays good for a new folder, or for this one once it has synced.
+A folder that never heard of its key's grant still takes the key for new: that is [ticket-readmits-unused-key](ticket-readmits-unused-key.md).
 
-**Test.** `TestBugATicketReadmitsARevokedKeyThatHasLostItsLog` in bug_ticket_readmits_bare_key_test.go is expected to fail.
+**Test.** `TestATicketDoesNotReadmitARevokedKeyThatHasLostItsLog` in invite_test.go fails without the fix, since the join succeeds. It also has a new key spend the ticket.
+
+**Cost.** The request to enrol has a new case, and the reply a new refusal. Such an inviter also refuses a bare key that was never revoked: one that was made elsewhere and copied in without `new-key`, or one whose join by another ticket was cut before anything had arrived. An inviter that follows every group refuses none.
+
+**Attempts to break it.** None yet.

@@ -44,6 +44,20 @@ func (ns *Notices) WasRevoked(k op.Key, claims []Claim) bool {
 	return !a.Member
 }
 
+// MayHideRevocation reports whether a key that cannot say what it has held may have been revoked unseen:
+// it is no member by the log, and a notice tells of a revocation in a group that is not followed here.
+func (ns *Notices) MayHideRevocation(k op.Key) bool {
+	if a, _ := ns.AccessBy(k, nil); a.Member {
+		return false
+	}
+	for _, n := range ns.byID {
+		if n.Stands && !ns.view.Following.Has(n.Group) {
+			return true
+		}
+	}
+	return false
+}
+
 // hasEnded reports whether a notice that counts says that a revocation of the claimed grant stands.
 func (ns *Notices) hasEnded(c Claim) bool {
 	alias, tried := op.Alias(c[:len(op.Alias{})]), map[string]bool{}

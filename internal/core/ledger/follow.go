@@ -288,6 +288,18 @@ func (l *Ledger) wasGranted(group string) bool {
 	if _, hasWritten := l.log.AuthorIn(f.key, group); hasWritten {
 		return true
 	}
+	granted := l.grantedScopes()
+	return granted[group] || granted[schema.EveryScope]
+}
+
+// HoldsOwnGrant reports whether the log has any grant to the device, even one that is revoked or cancelled.
+func (l *Ledger) HoldsOwnGrant() bool {
+	return l.log.Len() > 0 && (l.isFounder(l.follower.key) || len(l.grantedScopes()) > 0)
+}
+
+// grantedScopes brings the follower's granted up to date, and returns it.
+func (l *Ledger) grantedScopes() map[string]bool {
+	f := l.follower
 	if f.granted == nil {
 		f.granted = map[string]bool{}
 	}
@@ -304,7 +316,7 @@ func (l *Ledger) wasGranted(group string) bool {
 		}
 	}
 	f.grantedUpTo = l.view.Len
-	return f.granted[group] || f.granted[schema.EveryScope]
+	return f.granted
 }
 
 // checkFollowed refuses a write to a group whose history the device is not keeping up with.

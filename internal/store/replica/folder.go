@@ -17,7 +17,7 @@ import (
 
 const (
 	keyFile = "key"
-	// newKeyFile has the public half of a key that was made in this folder, until the folder first holds a database.
+	// newKeyFile has the public half of a key that was made in this folder, until the device learns of a grant to it.
 	newKeyFile = "new-key"
 	// databaseFile names the database, for when damage leaves the log without its genesis.
 	databaseFile = "database-id"
