@@ -234,7 +234,7 @@ func (n *Node) heedUnmet() {
 	if len(unmet) > 0 {
 		peers := n.linkedPeers()
 		met := only(unmet, func(group string) bool {
-			_, hasWritten := n.history.AuthorIn(n.key, group)
+			_, hasWritten := n.replica.Ledger.Log().AuthorIn(n.key, group) // A staged write is in the log before it is in the history.
 			return isVouchedFor(group, peers) || n.holds(group) && !hasWritten
 		})
 		if len(met) > 0 {
