@@ -836,3 +836,19 @@ A tester who made none of these changes read their diffs.
 | migration_test.go | Four marked tests become ordinary | Only their names and marks differ |
 | bug_handover_drops_edit_test.go | The marked test expects `[["edited"]]`, with quotes | The old test was wrong: no result prints as it expected, so no fix could have made it pass. As strict, and it still fails, with the row unedited |
 | internal/api/import_test.go | The cut file loses 54 bytes, and not 20 | It only follows the longer end mark. The same 11 bytes of the last operation are cut, and the assertion is the same |
+
+## Split rows, crowded witnesses, new keys, and the formats' numbers
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| check/judge/across.go, check/wire/decode.go | The record must show a restore, and an end mark's notes are parsed | Only stricter. The faults' names are those that the check records, and the notes' kinds are the protocol's |
+| internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | The expected failure is now a lead's puppets | The old test was right, and its call now passes unchanged in notice_test.go. The new one fails at its last assertion |
+| internal/testing/ledgertest/cause.go | Forged sources share only some parts | The old two would now always be one move. Stricter: with the comparison of old keys taken out of the fold, three tests of the tables fail |
+| internal/store/tables/random_test.go, internal/testing/model/fold.go, check/model/rows.go | The references follow the new rule for one move | They agree with the protocol, also in that a repeat makes later inserts repeats. The first shares `IsSameMove` with the engine, so only the other two could show a fault in that |
+| internal/core/merge/bug_crowded_row_test.go | Its sources differ in their origins | Needed to keep them distinct moves. The bound is the same, and it still fails |
+| bug_split_row_test.go | It became a case in netting_test.go | The same history and counts. It now reads only the row z, so it would not notice a row left under an old key |
+| check/story | A folder that is restored with no peer starts with `--accept-old-disk` | The old stories were wrong, since they demanded the answer that is now a fixed bug. No assertion changed. No story shows that such a folder waits without the flag; catchup_test.go does |
+| check/agent, check/contract, check/local/keys.go, check/replica, check/story | New devices get `new-key` | As operating.md says for keys that are made elsewhere. Wiped disks do not get it. The two marked tests of restores keep their histories and waits in catchup_test.go |
+| tests that spell a ticket or a format | `tw4`, one more old format, and `log A` as the future one | They only follow the numbers |

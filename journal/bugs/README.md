@@ -332,7 +332,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [default-cut-carries-cancelled-work](default-cut-carries-cancelled-work.md): a second revocation with the default cut had every replica store a thief's cancelled work
 - [default-cut-drops-held-work](default-cut-drops-held-work.md): the default cut silently cancelled held work that another revocation had cancelled for the moment
 - [deferred-parent-locks-commit](deferred-parent-locks-commit.md): a commit blames another device for a parent that never existed
-- [deferred-plan-skips-restrict](deferred-plan-skips-restrict.md): one client's `defer_foreign_keys` let another's statement pass a `RESTRICT` †
+- [deferred-plan-skips-restrict](deferred-plan-skips-restrict.md): one client's `defer_foreign_keys` let another's statement pass a `RESTRICT`
 - [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md): a copy stops waiting for a new peer whose link breaks, though that peer has proved that it holds a write of the copy's
 - [destroyed-record-loses-results](destroyed-record-loses-results.md): the retry of a write whose own record had been destroyed had no `results`
 - [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
@@ -375,7 +375,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-fsync-answered-503](failed-fsync-answered-503.md): when the disk went away, a write was told that nothing was saved, and was there after the restart
 - [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md): a key whose grant was never saved read the database while the failing fsync lasted
 - [failed-output-exits-well](failed-output-exits-well.md): a command whose output could not be written exited with 0
-- [failed-release-ends-transaction](failed-release-ends-transaction.md): a `RELEASE` that failed ended its transaction, and later writes were saved one by one †
+- [failed-release-ends-transaction](failed-release-ends-transaction.md): a `RELEASE` that failed ended its transaction, and later writes were saved one by one
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
 - [failed-void-shows-void](failed-void-shows-void.md): after a void had failed on a full disk, the list said `void`, and the ticket worked again after a restart
 - [fates-deaf-after-drop](fates-deaf-after-drop.md): a resumed stream of changes heard nothing after a drop, a repair or a restore
@@ -419,7 +419,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [imported-folder-vouches-for-part](imported-folder-vouches-for-part.md): an import made a folder count as whole in groups that it had not brought, and even if it failed
 - [imported-group-lets-liar-in](imported-group-lets-liar-in.md): a device that had imported one operation of another group took that whole group from a liar
 - [imported-hub-cancels-unseen-group](imported-hub-cancels-unseen-group.md): a device that got its first copy in a file from one group took every other group for empty †
-- [init-then-full-disk-fails](init-then-full-disk-fails.md): `serve` did not start if the disk had filled straight after `init` †
+- [init-then-full-disk-fails](init-then-full-disk-fails.md): `serve` did not start if the disk had filled straight after `init`
 - [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md): an insert after a schema change in one transaction erased a concurrent insert's count
 - [interrupted-csv-hides-saved-rows](interrupted-csv-hides-saved-rows.md): an interrupted CSV import did not say that it had saved rows
 - [invalid-date-keeps-thiefs-work](invalid-date-keeps-thiefs-work.md): an invalid `Date` was sent as null
@@ -473,7 +473,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [migration-renames-under-own-trigger](migration-renames-under-own-trigger.md): a migration's RENAME silently changes the meaning of a trigger that the same migration has created
 - [migration-swaps-view-columns](migration-swaps-view-columns.md): a migration that swapped two names silently changed what a view reads
 - [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md): after two concurrent CREATE TABLEs, no schema change was ever valid again
-- [missing-rowid-falls-to-outer-query](missing-rowid-falls-to-outer-query.md): in a subquery, the `rowid` of a table that has none meant the outer query's †
+- [missing-rowid-falls-to-outer-query](missing-rowid-falls-to-outer-query.md): in a subquery, the `rowid` of a table that has none meant the outer query's
 - [mobile-export-is-garbled](mobile-export-is-garbled.md): an export through the phones' binding succeeded, and was destroyed
 - [mobile-revoke-lacks-keep-live](mobile-revoke-lacks-keep-live.md): the mobile package's refusal of a revocation asked for an option that its method lacked
 - [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md): a backup by hard links that is moved back into the folder after a kill lets a second device in on a used ticket †
@@ -509,7 +509,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
-- [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket †
+- [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket
 - [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off †
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
@@ -536,14 +536,14 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [purge-takes-too-much](purge-takes-too-much.md): dropping a foreign key deleted a row, or cleared a value, that only another constraint was hiding
 - [quick-liar-starves-repair](quick-liar-starves-repair.md): a peer that answered quickly could keep a repair from ever asking an honest one
 - [raise-misses-revived-grant](raise-misses-revived-grant.md): a raise of an allowance missed the grants that a thief had cancelled for a while
-- [read-token-sets-pragmas](read-token-sets-pragmas.md): a query with the read-only token set pragmas for everyone †
+- [read-token-sets-pragmas](read-token-sets-pragmas.md): a query with the read-only token set pragmas for everyone
 - [reader-takes-writers-room](reader-takes-writers-room.md): the read-only token could still make writes fail, and take memory without a bound
 - [reads-past-standing-revocation](reads-past-standing-revocation.md): a former member could read beyond a revocation that had never been lifted
 - [reads-to-repeated-revocation](reads-to-repeated-revocation.md): a revoked key could read on, up to a later revocation that took over from its first
 - [recall-flag-spoils-old-logs](recall-flag-spoils-old-logs.md): the log of a build in between was taken for damaged, where it should have been refused
 - [receipt-splits-same-version](receipt-splits-same-version.md): two builds of one version linked, and parted at the first write with a request id
 - [recount-after-replace-lost](recount-after-replace-lost.md): a recount in a statement of its own was not saved if its transaction had replaced the row
-- [recount-from-join-taken-for-addition](recount-from-join-taken-for-addition.md): a recount from a join was saved as an addition †
+- [recount-from-join-taken-for-addition](recount-from-join-taken-for-addition.md): a recount from a join was saved as an addition
 - [recreated-policy-cancels-offline-work](recreated-policy-cancels-offline-work.md): a transaction that dropped a policy and created it again cancelled writes that both allowed
 - [refetched-order-keeps-thief](refetched-order-keeps-thief.md): a revocation by time kept a thief's write, once its group had been dropped and fetched again
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
@@ -637,7 +637,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md): two concurrent policy changes together barred a cancelled write that one founder had held
 - [self-vouched-proofs](self-vouched-proofs.md): a live key for every group could fill a hub with proofs in invented groups
 - [shared-save-ends-row-for-good](shared-save-ends-row-for-good.md): a row that was entered again in the same save as a cascade lost its counts and children, even if the delete was cancelled
-- [shell-forgets-foreign-keys-off](shell-forgets-foreign-keys-off.md): the shell accepted `PRAGMA foreign_keys = OFF`, and then let cascades delete rows †
+- [shell-forgets-foreign-keys-off](shell-forgets-foreign-keys-off.md): the shell accepted `PRAGMA foreign_keys = OFF`, and then let cascades delete rows
 - [short-runs-never-raise-quota](short-runs-never-raise-quota.md): a replica that never ran for two minutes could refuse a valid operation for good
 - [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md): a key that was still revoked was let read, by showing its revoker's revocation
 - [since-before-the-folder](since-before-the-folder.md): a cut by a time from before the folder was filled cancelled all of a key's work, and did not say why
@@ -651,7 +651,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
 - [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md): a half-filled disk was completed by its own half, in a group that the founder's folder never had
-- [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key †
+- [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key
 - [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing
 - [sqlite-export-converts-any](sqlite-export-converts-any.md): `export --sqlite` turned text in a STRICT table's ANY column into numbers
 - [sqlite-export-omits-groups](sqlite-export-omits-groups.md): `export --sqlite` left out whole groups, and said nothing
@@ -705,7 +705,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
-- [union-insert-changes-integers](union-insert-changes-integers.md): an insert from a `UNION` saved other values than it was given †
+- [union-insert-changes-integers](union-insert-changes-integers.md): an insert from a `UNION` saved other values than it was given
 - [unknown-grants-in-turn](unknown-grants-in-turn.md): writes under grants that a list left out still took a round trip each
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
@@ -714,7 +714,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export
-- [upgrade-changes-rowids-and-literals](upgrade-changes-rowids-and-literals.md): the documented way to carry rows to a new version changed rowids and literals †
+- [upgrade-changes-rowids-and-literals](upgrade-changes-rowids-and-literals.md): the documented way to carry rows to a new version changed rowids and literals
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails

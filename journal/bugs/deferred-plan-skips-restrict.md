@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester turned the pragma on and off inside a transaction, under savepoints and around a trigger's `REPLACE`. Each statement did what it does in SQLite.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried quoted, repeated, empty and non-ASCII names, a rollback to a savepoint after a failed `RELEASE`, and a migration under one. Each did what it does in SQLite.

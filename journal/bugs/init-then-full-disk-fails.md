@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester filled the disk straight after `init`, `join` and `import`. Each folder served, and did again after a kill. The two that held grants took a write once there was room.

@@ -14,4 +14,5 @@
 
 **Cost.** The check reads the text, so it also refuses a bare `oid` that is a column of a nested query beside such a table. The error says to qualify the name.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester found three texts that still take the outer `rowid`: one with `AS rowid` anywhere in it, one in which the inner and the outer table have one alias, and one that names the table by a string. Views and full-text searches held.
+The check also refuses sound queries: an outer table's real `oid` beside a table that was declared `WITHOUT ROWID`, and an alias `oid` with no `AS`.

@@ -14,4 +14,4 @@
 
 **Cost.** Tickets that were issued before an upgrade are refused.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried joins both ways with 5121491. Each was refused, the old inviter made no grant, and the new one's ticket still worked afterwards. That build's folder and export were refused too.

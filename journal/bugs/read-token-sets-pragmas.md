@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester sent 702 requests that hid a pragma behind comments, odd spaces, byte order marks, other statements or a table function, as queries and through libSQL. None set one.

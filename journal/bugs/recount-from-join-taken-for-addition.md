@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran about 30 additions with joins, table functions, upserts and triggers, beside SQLite and the build before. None was newly refused, and none that was saved gave another count.

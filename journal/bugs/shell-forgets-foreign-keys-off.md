@@ -14,4 +14,4 @@
 
 **Cost.** An error's statement number then counts the pragma, and says so.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester spelt the pragma in other ways, turned it on again, and ran migrations and `RETURNING` under it. No cascade ran while it was off, and a rebuild of a parent table was refused.

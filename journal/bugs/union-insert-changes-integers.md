@@ -14,4 +14,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester compared about 35 inserts with SQLite, and the fix broke none. Two differ as they did before. A `CAST` to `REAL` in a later row of a `VALUES` still converts the integers after it,
+and a `UNION` on a `NOCASE` column that is ordered by `COLLATE BINARY` keeps rows that differ only in case.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester followed the instructions from b834b71, with control characters in a default and in rows, 500 random reals, blobs, an `ANY` column and a table of 12,000 rows. Every rowid and value was kept.
