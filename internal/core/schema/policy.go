@@ -137,6 +137,7 @@ func (c *compiler) definition(t *Table, d policyDecl) func(*Table) definition {
 	unbound.ofIDs = t.ids(updatableColumns(t, d.of))
 	define := unbound.boundTo
 	refuseTraps(t, define(t), d.name.at)
+	requireExactScopes(t, define(t), d.name.at)
 	return define
 }
 
@@ -203,6 +204,17 @@ func refuseTraps(t *Table, d definition, at int) {
 		if p.key < 0 && d.of != nil && !slices.Contains(d.of, p.column) {
 			refuse(at, "list it after UPDATE OF, or leave it out of the test",
 				"WITH CHECK sees only what is being written, and this policy never writes %s", t.Columns[p.column].Name)
+		}
+	}
+}
+
+// requireExactScopes is requireSoundUnique for the Unique of a collated key. No later version can change a key or a collation.
+func requireExactScopes(t *Table, d definition, at int) {
+	for _, id := range slices.Concat(d.using.scopes(), d.check.scopes()) {
+		if col := t.anyColumnByID(id); col.collation != binaryCollation {
+			refuse(at, "declare "+col.Name+" without COLLATE",
+				"the key of %s compares %s by %s, and that column decides who may write a row: anyone could hide another's row by spelling its key differently",
+				t.Name, col.Name, collationNames[col.collation])
 		}
 	}
 }

@@ -1,0 +1,17 @@
+# nocase-key-crosses-scopes: with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north'
+
+**Status:** fixed.
+
+**Found by.** A tester of the core's rules, on real processes.
+
+**How it showed.** A table had `org TEXT COLLATE NOCASE` in its key, and a policy with `has_role('vol', org)`. A volunteer of 'NORTH', apart, inserted ('NORTH', 1) and deleted it. The row ('north', 1) no longer showed on any replica, against P80 and P82.
+
+**Cause.** Scopes are compared letter for letter, and the key by its collation. `requireSoundUnique` refuses that for a declared `UNIQUE`, but never saw the one that a collated key implies.
+
+**Fix.** A policy is invalid if it reads a collated column of the key in the scope of `has_role`, or compares one with `author()` (`requireExactScopes` in internal/core/schema/policy.go). Keys and collations never change, so concurrent versions cannot get round it.
+
+**Test.** `TestAPolicyCannotDecideWhoWritesByACollatedColumnOfTheKey` in internal/core/schema.
+
+**Cost.** Validity has changed. Such a schema must drop the `COLLATE` from that column, also if it has only `has_role('vol', lower(org))`, which was safe.
+
+**Attempts to break it.** None yet.
