@@ -14,3 +14,12 @@ func TestBugHalfOfASplitRowThatTakesTwoRoutesAddsUp(t *testing.T) {
 	p.write(p.member, moves("ywz")...)
 	p.want(`[[140]]`, `SELECT n FROM t WHERE id = 'z'`)
 }
+
+func TestBugHalvesOfASplitRowThatShareAStopoverLoseOnesCounts(t *testing.T) {
+	knownbug.Expect(t, "split-row-shared-stopover-loses-counts")
+	p := splitRow(t, `INSERT INTO t VALUES ('k', 40)`)
+	p.want(`[[41] [140]]`, `SELECT n FROM t ORDER BY id`)
+	p.write(p.founder, moves("xtz")...)
+	p.write(p.member, moves("ytz")...)
+	p.want(`[[181]]`, `SELECT n FROM t WHERE id = 'z'`)
+}

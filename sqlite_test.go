@@ -144,6 +144,11 @@ func TestAMissingRowIDDoesNotFallToAnOuterQuery(t *testing.T) {
 		DELETE FROM users WHERE NOT EXISTS (SELECT 1 FROM main.msgs m WHERE (SELECT "OID") > 1) => !msgs has no rowid
 		SELECT * FROM latest => !msgs has no rowid
 		DELETE FROM orders => !msgs has no rowid
+		DELETE FROM users WHERE rowid IN (SELECT rowid AS rowid FROM msgs) => !msgs has no rowid
+		SELECT (SELECT count(*) FROM 'msgs' t WHERE t.rowid > 1) FROM users t => !msgs has no rowid
+		SELECT (SELECT count(*) FROM tidewatch_grants), (SELECT max(rowid) FROM msgs) FROM users => !msgs has no rowid
+		SELECT * FROM (SELECT oid FROM (SELECT * FROM orders), msgs), (SELECT id oid FROM msgs) LIMIT 1 => [[5 "a"]]
+		UPDATE msgs SET user = u.id FROM (SELECT rowid AS id FROM users) u
 		SELECT (SELECT count(*) FROM msgs WHERE user = users.rowid), rowid FROM users => [[2 1]]
 		SELECT (SELECT oid FROM msgs, orders), (SELECT id AS oid FROM msgs ORDER BY oid DESC) FROM users => [[5 "b"]]
 		SELECT count(*) FROM msgs WHERE user IN (SELECT user FROM msgs INTERSECT SELECT rowid FROM users) => [[2]]`)
@@ -152,13 +157,18 @@ func TestAMissingRowIDDoesNotFallToAnOuterQuery(t *testing.T) {
 func TestAnInsertFromSeveralArmsKeepsEachArmsValues(t *testing.T) {
 	play(t, found(t, `
 		CREATE TABLE gauges (level REAL, total INTEGER);
-		CREATE TABLE readings (id INTEGER PRIMARY KEY, label TEXT);`), `
+		CREATE TABLE readings (id INTEGER PRIMARY KEY, label TEXT);
+		CREATE TABLE words (word TEXT COLLATE NOCASE);`), `
+		INSERT INTO words VALUES ('a'), ('A')
 		INSERT INTO gauges VALUES (1.5, 1799164800000000001)
 		INSERT INTO readings SELECT 1, level FROM gauges UNION ALL SELECT 2, total FROM gauges ORDER BY level
 		INSERT INTO readings WITH g AS (SELECT * FROM gauges) SELECT 3, level FROM g WHERE 0 UNION SELECT 4, 5 LIMIT 2
 		INSERT INTO readings VALUES (5, (SELECT level FROM gauges)), (6, max(6, 1))
 		INSERT INTO readings VALUES (7, (SELECT level FROM gauges)), (8, 8) EXCEPT SELECT 7, 1.5 WHERE 1 ON CONFLICT DO NOTHING
-		SELECT label FROM readings ORDER BY id => [["1.5"] ["1799164800000000001"] ["5"] ["1.5"] ["6"] ["8"]]`)
+		INSERT INTO readings VALUES (9, NULL), (10, CAST(1 AS REAL)), (11, 11)
+		SELECT label FROM readings ORDER BY id => [["1.5"] ["1799164800000000001"] ["5"] ["1.5"] ["6"] ["8"] [NULL] ["1.0"] ["11"]]
+		INSERT INTO readings (label) SELECT word FROM words UNION SELECT 'b' ORDER BY 1 COLLATE BINARY
+		SELECT changes() => [[2]]`)
 }
 
 func TestGeneratedKeysAndConflictClauses(t *testing.T) {

@@ -39,6 +39,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
+- [split-row-shared-stopover-loses-counts](split-row-shared-stopover-loses-counts.md): the halves of a split row are taken for one if both pass through the same key
 - [split-row-two-routes-add-up](split-row-two-routes-add-up.md): half of a split row is counted twice if two devices bring it to one key by different routes
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
@@ -269,6 +270,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: found after the review
 
+- [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md): an alias hid a missing `rowid` from its check †
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again
@@ -719,6 +721,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails
+- [values-cast-changes-integers](values-cast-changes-integers.md): a `CAST` in one row of a `VALUES` converted the rows after it †
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other

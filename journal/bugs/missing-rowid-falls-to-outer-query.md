@@ -12,7 +12,7 @@
 
 **Test.** `TestAMissingRowIDDoesNotFallToAnOuterQuery`.
 
-**Cost.** The check reads the text, so it also refuses a bare `oid` that is a column of a nested query beside such a table. The error says to qualify the name.
+**Cost.** See [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md), which replaced the first form of the check.
 
 **Attempts to break it.** A tester found three texts that still take the outer `rowid`: one with `AS rowid` anywhere in it, one in which the inner and the outer table have one alias, and one that names the table by a string. Views and full-text searches held.
 The check also refuses sound queries: an outer table's real `oid` beside a table that was declared `WITHOUT ROWID`, and an alias `oid` with no `AS`.

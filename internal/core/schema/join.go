@@ -120,7 +120,7 @@ func (o *outlinedText) rowIDsOf(t *Table) (columns []string) {
 	for _, name := range []string{"rowid", "oid", "_rowid_"} {
 		isUsed := slices.ContainsFunc(o.tokens, func(each token) bool { return sameName(each.text, name) })
 		isListed := slices.ContainsFunc(t.listed(), func(c *Column) bool { return sameName(c.Name, name) })
-		if isUsed && !isListed && t.hasRowID() {
+		if isUsed && !isListed && t.HasRowID() {
 			columns = append(columns, alias{name, name}.String())
 		}
 	}

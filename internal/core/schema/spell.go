@@ -193,7 +193,7 @@ func (s speller) options() string {
 	if s.isStrict() {
 		options = append(options, " STRICT")
 	}
-	if t.options.withoutRowID || s.isStored() && !t.hasRowID() {
+	if t.options.withoutRowID || s.isStored() && !t.HasRowID() {
 		options = append(options, " WITHOUT ROWID")
 	}
 	if s.isOwn() {

@@ -171,20 +171,20 @@ func (ix *Index) shape(t *Table) string {
 	return shape
 }
 
-// hasRowID reports whether the stored table has rowids. Unless they are the key, they
+// HasRowID reports whether the stored table has rowids. Unless they are the key, they
 // are this device's own, and serve only a full-text index.
-func (t *Table) hasRowID() bool {
+func (t *Table) HasRowID() bool {
 	return t.GeneratesKey || slices.ContainsFunc(t.catalog.FullTexts, func(f *FullText) bool { return f.Table == t.ID })
 }
 
 // IsLocalRowID reports whether a name means such a rowid of this device's own.
 func (t *Table) IsLocalRowID(name string) bool {
-	return !t.GeneratesKey && t.hasRowID() && !t.HasColumn(name) && slices.Contains(RowIDNames, fold(name))
+	return !t.GeneratesKey && t.HasRowID() && !t.HasColumn(name) && slices.Contains(RowIDNames, fold(name))
 }
 
 func (s speller) records() Records {
 	t := s.table
-	trees := fmt.Sprint(t.ID, t.ids(t.Key), t.hasRowID())
+	trees := fmt.Sprint(t.ID, t.ids(t.Key), t.HasRowID())
 	for _, ix := range s.tableIndexes() {
 		if ix.constraint {
 			trees += " " + ix.ID.String()

@@ -110,12 +110,10 @@ type Box struct {
 
 // New makes a Box. It opens connections as they are needed.
 func New(store *pages.Store) *Box {
-	return &Box{
-		outline:   make(chan *outline, 1),
-		queries:   pool{store: store},
-		turns:     make(chan struct{}, limit.Queries),
-		scratches: pool{store: store, writes: true},
-	}
+	b := &Box{outline: make(chan *outline, 1), turns: make(chan struct{}, limit.Queries)}
+	b.queries = pool{box: b, store: store}
+	b.scratches = pool{box: b, store: store, writes: true}
+	return b
 }
 
 // Close closes the idle connections, and the others once they become so.
@@ -174,6 +172,7 @@ func (b *Box) QueryInTurn(ctx context.Context, v Version, st Statement) (Result,
 
 // A pool reuses connections.
 type pool struct {
+	box *Box
 	store  *pages.Store
 	writes bool
 
@@ -197,7 +196,7 @@ func (p *pool) get(v Version) (c *conn, err error) {
 			return nil, err
 		}
 	}
-	c.catalog, c.device = v.Catalog, v.Device
+	c.box, c.catalog, c.device = p.box, v.Catalog, v.Device
 	err = c.db.Attach(v.Pages)
 	if err == nil {
 		err = c.feed()

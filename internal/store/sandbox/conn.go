@@ -23,6 +23,7 @@ const swellTime = 20 * time.Millisecond
 // A conn is a sandboxed connection, for one goroutine at a time.
 type conn struct {
 	db        *pages.Conn
+	box       *Box // nil in an outline
 	writes    bool // it is one of those that serve scratches
 	isOutline bool
 	feeds     *schema.Catalog // whose full-text indexes it has triggers for, if any

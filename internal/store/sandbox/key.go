@@ -57,7 +57,7 @@ func (w *write) wrapColumns(t *schema.Table, wrapped []int, format string) strin
 	var targets, given, values []string
 	columns := w.insertedColumns(t)
 	for i, name := range columns {
-		value := fmt.Sprint("c", i)
+		value := fmt.Sprint("_tw_c", i)
 		targets, given = append(targets, Quote(name)), append(given, value)
 		if slices.Contains(wrapped, numberOf(name)) {
 			value = fmt.Sprintf(format, value)
@@ -78,20 +78,25 @@ func (w *write) wrapColumns(t *schema.Table, wrapped []int, format string) strin
 		return fmt.Sprintf("%s (%s) VALUES (%s) %s", before, strings.Join(targets, ", "), strings.Join(values, ", "), after)
 	}
 	// Without a WHERE, the ON of an upsert would be read as a join's.
-	return fmt.Sprintf("%s (%s) WITH _tw_given(%s) AS (%s) SELECT %s FROM _tw_given WHERE 1 %s",
-		before, strings.Join(targets, ", "), strings.Join(given, ", "), w.sourceWithoutAffinity(len(given)), strings.Join(values, ", "), after)
+	source, isNamed := w.sourceWithoutAffinity(given)
+	query := fmt.Sprintf("WITH _tw_given(%s) AS (%s) SELECT %s FROM _tw_given", strings.Join(given, ", "), source, strings.Join(values, ", "))
+	if isNamed { // In a WITH, SQLite would also use the collation of an ORDER BY to tell a UNION's duplicates.
+		query = fmt.Sprintf("SELECT %s FROM (%s)", strings.Join(values, ", "), source)
+	}
+	return fmt.Sprintf("%s (%s) %s WHERE 1 %s", before, strings.Join(targets, ", "), query, after)
 }
 
 // sourceWithoutAffinity is the text of an insert's source, for use as a subquery. SQLite gives the columns of a compound
 // subquery the affinities of its first arm, and converts the other arms' values to those. An insert's own source is spared that.
-func (w *write) sourceWithoutAffinity(columns int) string {
+// So a compound gets an empty first arm, which also gives its columns their names.
+func (w *write) sourceWithoutAffinity(names []string) (source string, isNamed bool) {
 	depth := w.source[0].depth
 	at := func(words ...string) func(token) bool {
 		return func(t token) bool { return t.depth == depth && t.is(words...) }
 	}
 	first := slices.IndexFunc(w.source, at("SELECT", "VALUES"))
 	if first < 0 {
-		return w.text(w.source)
+		return w.text(w.source), false
 	}
 	arm, _ := cut(w.source[first:], depth, "UNION", "EXCEPT", "INTERSECT")
 	var b strings.Builder
@@ -100,11 +105,11 @@ func (w *write) sourceWithoutAffinity(columns int) string {
 		b.WriteString(w.sql[done:at] + text)
 		done = at
 	}
-	if first+len(arm) < len(w.source) {
-		insert(arm[0].start, " SELECT CAST(NULL AS BLOB)"+strings.Repeat(", CAST(NULL AS BLOB)", columns-1)+" WHERE 0 UNION ALL ")
+	if isNamed = first+len(arm) < len(w.source); isNamed {
+		insert(arm[0].start, " SELECT CAST(NULL AS BLOB) AS "+strings.Join(names, ", CAST(NULL AS BLOB) AS ")+" WHERE 0 UNION ALL ")
 	}
-	// The rows of a VALUES are arms too. There a subquery has an affinity, which a unary plus takes away.
-	if arm[0].is("VALUES") && slices.ContainsFunc(arm[1:], func(t token) bool { return t.is("SELECT", "VALUES") }) {
+	// The rows of a VALUES are arms too. There a subquery or a CAST has an affinity, which a unary plus takes away.
+	if arm[0].is("VALUES") && slices.ContainsFunc(arm[1:], func(t token) bool { return t.is("SELECT", "VALUES", "CAST") }) {
 		for _, t := range arm {
 			switch {
 			case at("(")(t):
@@ -118,7 +123,7 @@ func (w *write) sourceWithoutAffinity(columns int) string {
 		}
 	}
 	insert(w.source[len(w.source)-1].end(), "")
-	return b.String()
+	return b.String(), isNamed
 }
 
 // insertedColumns names the columns for which an insert has values.

@@ -10,6 +10,7 @@ import (
 
 // checkRowIDs refuses a statement that has just been compiled if it, or a view or a trigger that it uses, has a subquery
 // that names the rowid of a table which has none here. SQLite would take that name for the rowid of an outer query.
+// The outline has the rowids that the app declared, so SQLite is asked what the names mean there.
 func (c *conn) checkRowIDs(sql string) error {
 	texts := []string{sql}
 	for _, name := range c.within {
@@ -20,76 +21,52 @@ func (c *conn) checkRowIDs(sql string) error {
 			texts = append(append(texts, t.When), t.Body...)
 		}
 	}
+	named, isBare := nestedRowIDs(texts)
+	if !named {
+		return nil
+	}
+	var lacking *schema.Table
+	err := c.box.withOutline(c.stop.Context, c.catalog, func(o *outline) error {
+		o.conn.onRead = func(table, column string) {
+			if t := c.catalog.Table(table); column == "ROWID" && t != nil && !t.HasRowID() {
+				lacking = t
+			}
+		}
+		defer func() { o.conn.onRead = nil }()
+		return o.conn.guardedOwn(c.stop.Context, func() error {
+			if o.conn.compiles(sql) || !isBare {
+				return nil
+			}
+			// The outline lacks the system's tables, so any table that is named may be the one.
+			for t := range tokens(strings.Join(texts, "\n")) {
+				if table := c.catalog.Table(t.name()); table != nil && !table.HasRowID() {
+					lacking = table
+				}
+			}
+			return nil
+		})
+	})
+	if err != nil || lacking == nil {
+		return err
+	}
+	return fmt.Errorf("%w: no such column: %s has no rowid, since its key is not generated; if you mean another table's, put that table's name before it", ErrSyntax, lacking.Name)
+}
+
+// nestedRowIDs reports whether one of the rowid's names stands in parentheses, and whether any does so with no table's name before it.
+func nestedRowIDs(texts []string) (named, isBare bool) {
 	for _, text := range texts {
 		if !containsFold(text, "oid") && !containsFold(text, "rowid") {
 			continue
 		}
-		for _, use := range bareRowIDs(text) {
-			if t := c.passedOver(use); t != nil {
-				return fmt.Errorf("%w: no such column: %s; %s has no rowid, since its key is not generated. If you mean another table's, put that table's name before it",
-					ErrSyntax, use.name, t.Name)
+		var last token
+		for t := range tokens(text) {
+			if t.depth > 0 && slices.Contains(schema.RowIDNames, strings.ToLower(t.name())) {
+				named, isBare = true, isBare || t.isName() && !last.is(".")
 			}
+			last = t
 		}
 	}
-	return nil
-}
-
-// passedOver returns a table that lacks the name, and that SQLite meets before any that has it, or nil.
-func (c *conn) passedOver(use rowIDUse) *schema.Table {
-	for _, arm := range slices.Backward(use.arms) {
-		var lacking *schema.Table
-		for _, table := range arm.tables {
-			if c.compiles("SELECT t." + use.name + " FROM " + Quote(table) + " AS t") {
-				return nil
-			}
-			if t := c.catalog.Table(table); t != nil {
-				lacking = t
-			}
-		}
-		if lacking != nil {
-			return lacking
-		}
-	}
-	return nil
-}
-
-// A rowIDUse is one of the rowid's names, with no table's before it.
-type rowIDUse struct {
-	name string
-	arms []*queryArm // the subqueries around it, from the outermost
-}
-
-// A queryArm is one SELECT of a subquery.
-type queryArm struct {
-	depth  int
-	tables []string // what its FROM clause names
-}
-
-// bareRowIDs finds those in a text's subqueries, but for the names that the text itself gives to a column.
-func bareRowIDs(sql string) (uses []rowIDUse) {
-	var places tablePlaces
-	var open []*queryArm
-	var aliases []string
-	ts := slices.Collect(tokens(sql))
-	for i, t := range ts {
-		last := places.last
-		isTable, name := places.next(t), strings.ToLower(t.name())
-		open = slices.DeleteFunc(open, func(a *queryArm) bool { return a.depth > t.depth || a.depth == t.depth && t.is("SELECT") })
-		switch {
-		case t.is("SELECT") && t.depth > 0:
-			open = append(open, &queryArm{depth: t.depth})
-		case !t.isName() || i+1 < len(ts) && ts[i+1].is("."):
-		case last.is("AS"):
-			aliases = append(aliases, name)
-		case len(open) == 0:
-		case isTable && !last.is("IN"):
-			arm := open[len(open)-1]
-			arm.tables = append(arm.tables, t.name())
-		case slices.Contains(schema.RowIDNames, name) && !last.is("."):
-			uses = append(uses, rowIDUse{name, slices.Clone(open)})
-		}
-	}
-	return slices.DeleteFunc(uses, func(u rowIDUse) bool { return slices.Contains(aliases, u.name) })
+	return named, isBare
 }
 
 // A table with a full-text index has a rowid even if its key is not generated. That is in no operation:

@@ -63,6 +63,9 @@ func explainsPragma(sql string) bool {
 // authorize is asked about each thing that a statement does, as SQLite compiles it.
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, within string) sqlite3.AuthorizerReturnCode {
 	if c.trusted {
+		if action == sqlite3.AUTH_READ && c.isOutline && c.onRead != nil {
+			c.onRead(table, column)
+		}
 		return sqlite3.AUTH_OK
 	}
 	if within != "" && !slices.Contains(c.within, within) {

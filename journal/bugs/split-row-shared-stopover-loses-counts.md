@@ -1,0 +1,14 @@
+# split-row-shared-stopover-loses-counts: the halves of a split row are taken for one if both pass through the same key
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [split-row-keeps-one-source](split-row-keeps-one-source.md), on real processes. It is older than that fix.
+
+**How it showed.** A row is split into x and y. Two devices that are apart move x and y, each by way of the key t, to z. That has the counts of only one, 41 and not 181. The other's are in the row's history.
+
+**Cause.** Two inserts count as one move if they have one origin and left the same key, even if their branches differ.
+
+**What was tried.** Comparing only the branches was built. It mends this case, and doubles a commoner one: both devices move y straight to z, and only one has heard of x. A device that has heard of only one half
+sends the same source whichever half that is, so no rule over these sources is right in both. See [split-row-two-routes-add-up](split-row-two-routes-add-up.md) for why a longer source does not end it.
+
+**Test.** `TestBugHalvesOfASplitRowThatShareAStopoverLoseOnesCounts` in bug_split_row_two_routes_test.go, which is expected to fail.
