@@ -852,3 +852,12 @@ A tester who made none of these changes read their diffs.
 | check/story | A folder that is restored with no peer starts with `--accept-old-disk` | The old stories were wrong, since they demanded the answer that is now a fixed bug. No assertion changed. No story shows that such a folder waits without the flag; catchup_test.go does |
 | check/agent, check/contract, check/local/keys.go, check/replica, check/story | New devices get `new-key` | As operating.md says for keys that are made elsewhere. Wiped disks do not get it. The two marked tests of restores keep their histories and waits in catchup_test.go |
 | tests that spell a ticket or a format | `tw4`, one more old format, and `log A` as the future one | They only follow the numbers |
+
+## A crowded witness, and a squatter's connection
+
+A tester who made neither change read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | The marked test has a lead's puppets, in place of 520 revocations | The old test was right, and is kept word for word as the first line of `TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers`, where it must pass. The new marked test asserts the same of a harder case. As strict |
+| internal/cli/apiport_linux_test.go | The marked test becomes ordinary, runs only on Linux, and shortens the wait to 300 ms | The old test was right. The story is the same, and the squatter keeps its connection throughout, so the shorter wait hides nothing. It is stricter about the error, and about taking the port once that is free. It no longer runs on macOS, which takes this path, though nothing in it needs Linux |

@@ -14,4 +14,4 @@
 
 **Cost.** If the schema has a view or a trigger, the founder's device compiles the start of a migration once more for each `RENAME`: 100 of them under 400 views took 12 s on a busy machine. That start no longer has to be valid by itself.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester compared this build with the one before on about 165 random histories by one founder, and on migrations with chains, swaps and reversals of renames. No sound migration was newly refused, and no answer differed.

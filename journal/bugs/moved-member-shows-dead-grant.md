@@ -16,4 +16,4 @@ which refused it for good. So it got nothing of the root and found no hub, again
 **Cost.** Such a device waits 2 seconds on each link, until it has met a hub or a member of the group that it lost. One that has lost all nine of the grants that it shows, and has a tenth, still needs the address of such a peer.
 The further grants go only to peers that could have had them by starting a list. No format has changed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried 14 variants on real processes, among them twenty groups, eight of nine grants lost, a dozen top-ups, two moved devices, a restart and `--follow`. Each live member was let in within 4 seconds, and one that had lost every grant was refused. The busy listener was not tried.

@@ -14,4 +14,4 @@
 
 **Cost.** A new view that takes the reordered `*` where SQLite has to store the rows, as under `DISTINCT`, fails too, though its answer would be right.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried 16 new views, with joins, unions, common table expressions and odd or repeated column names, against concurrent edits of the view below. Those that took reordered columns by position failed, and the replicas agreed. A `*` with `GROUP BY` or a window function fails needlessly, as the cost says.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried up to four renames, in chains and there and back, against a table that was made anew, in both orders. The trigger worked on both replicas each time, also after a kill.
