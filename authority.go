@@ -71,6 +71,10 @@ type Action struct {
 	Withdraw *ID    // a revocation
 	Schema   string // the whole new schema
 
+	// BasedOn, if not empty, is the text from [DB.Schema] that Schema was edited from. The action
+	// is refused if that is no longer the schema, since it would undo what has been changed meanwhile.
+	BasedOn string
+
 	After     []ID   // first wait until these are visible
 	RequestID string // a retry with the same one gets the first answer
 }
@@ -79,7 +83,7 @@ func (a Action) internal() replica.Action {
 	return replica.Action{
 		Grants: mapped(a.Grants, func(g Grant) replica.Grant { return replica.Grant(g) }),
 		TopUp:  a.TopUp, Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
-		After: a.After, RequestID: a.RequestID,
+		BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
 	}
 }
 

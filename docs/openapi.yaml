@@ -760,6 +760,9 @@ components:
       allOf:
         - {$ref: "#/components/schemas/SchemaText"}
         - {$ref: "#/components/schemas/ActionOptions"}
+        - type: object
+          properties:
+            based_on: {type: string, description: "The text that GET gave. The call is refused if the schema has changed since."}
     ProposeRequest:
       description: Exactly one field is given.
       type: object

@@ -227,6 +227,32 @@ func TestEditingRowsAndTheSchema(t *testing.T) {
 	page.See("boats id text key")
 }
 
+func TestASchemaChangeUndoesNoneThatCameAfterItsDialogOpened(t *testing.T) {
+	const schema = `CREATE ROLE member GRANTED BY founder; CREATE TABLE notes (id TEXT PRIMARY KEY);`
+	const index = `CREATE INDEX by_id ON notes (id);`
+	page := browser.New(t)
+	r := found(t, schema)
+	page.Open(r.link()).Press("Schema")
+	page.Press("Change the schema")
+	page.Enter("The new schema", schema+index)
+	page.See("create index by_id")
+	r.exec(`CREATE POLICY members ON notes USING (has_role('member'))`)
+	page.Press("Change it")
+	page.Until("closes the dialog, or says why not", func() bool { return !page.Shows("Change it on every") || page.Shows("has changed since") })
+	present := must(r.Schema(t.Context()))
+	if !strings.Contains(present, "POLICY") {
+		t.Fatal("the policy has been dropped, and the dialog never said that it would be")
+	}
+
+	page.Eval(`document.querySelector("dialog").close()`)
+	page.See("CREATE POLICY members")
+	page.Press("Change the schema")
+	page.Enter("The new schema", present+index)
+	page.See("create index by_id")
+	page.Press("Change it")
+	page.See("CREATE INDEX by_id", "CREATE POLICY members")
+}
+
 func TestInvitingNamingAndReplacing(t *testing.T) {
 	page := browser.New(t)
 	r := found(t, examples.Flood)

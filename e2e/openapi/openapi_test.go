@@ -314,6 +314,8 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)
 	c.call(a, 200, "POST /v1/grants", `{"grants": [{%s}]}`, grant)
 	act("POST /v1/schema", `"schema": %q`, schema)
+	present := c.call(a, 200, "GET /v1/schema", "").At("schema")
+	c.call(a, 200, "POST /v1/schema", `{"schema": %q, "based_on": %q}`, present, present)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_live": true, "dry_run": true}`, key)

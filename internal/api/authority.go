@@ -241,6 +241,7 @@ func (s *server) catalog(r *http.Request) (any, error) { return s.db.Catalog(r.C
 
 type migrateRequest struct {
 	schemaText
+	BasedOn string `json:"based_on"`
 	actionOptions
 }
 
@@ -248,7 +249,7 @@ func (s *server) migrate(r *http.Request, in migrateRequest) (any, error) {
 	if in.Schema == "" {
 		return nil, badRequest(`give the whole new schema as "schema"`)
 	}
-	return s.act(r, tidewatch.Action{Schema: in.Schema}, in.actionOptions)
+	return s.act(r, tidewatch.Action{Schema: in.Schema, BasedOn: in.BasedOn}, in.actionOptions)
 }
 
 type proposeRequest struct {

@@ -406,6 +406,9 @@ func (n *Node) vet(ctx context.Context, a replica.Action) (vetted [32]byte, err 
 	}
 	vetOn := func(s *replica.Snapshot) ([32]byte, error) {
 		defer s.Release()
+		if err := a.CheckBase(s.View().Catalog); err != nil {
+			return [32]byte{}, err
+		}
 		return s.View().Catalog.Hash(), s.VetSchema(ctx, a.Schema)
 	}
 	vetted, err = vetOn(n.shown.current())

@@ -20,7 +20,7 @@ const drawRole = (role) => h("li.entry", h("strong", role.name), role.granted_by
 function migrate(text) {
   const input = h("textarea", { rows: 14, spellcheck: "false", "aria-label": "The new schema" });
   input.value = text;
-  confirm("Change the schema", "Change it on every device", (options) => post("/v1/schema", { schema: input.value, ...options }), [input], {
+  confirm("Change the schema", "Change it on every device", (options) => post("/v1/schema", { schema: input.value, based_on: text, ...options }), [input], {
     draw: (e) => e.steps?.length ? [h("h3", "The schema would change"), h("ul.chain", e.steps.map((step) => h("li", step)))] : h("p.muted", "Nothing differs yet."),
   });
 }

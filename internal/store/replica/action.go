@@ -55,12 +55,24 @@ type Action struct {
 	Withdraw *op.ID // a revocation
 	Schema   string // the whole new schema
 
+	// BasedOn, if not empty, is the text of the schema that Schema was edited from.
+	BasedOn string
+
 	// NamesAsked says that the holders of Grants chose their names themselves.
 	NamesAsked bool
 
 	After     []op.ID // first wait until these are visible
 	RequestID string  // a retry with the same one gets the first answer
 	Warning   string  // what the answer must warn of, besides what the action itself does
+}
+
+// CheckBase refuses a migration that was edited from another schema than the present one.
+func (a *Action) CheckBase(present *schema.Catalog) error {
+	if a.BasedOn == "" || a.BasedOn == present.SQL() {
+		return nil
+	}
+	return fmt.Errorf("%w: the schema has changed since this text was taken from it, so nothing was changed; "+
+		"make the edit again on the present schema", schema.ErrConstraint)
 }
 
 // A plan is how an action is carried out: by no body if it would change nothing, and
@@ -103,6 +115,9 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 			return plan{}, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)
 		}
 		return plan{bodies: []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}}, nil
+	}
+	if err := a.CheckBase(r.Ledger.Catalog()); err != nil {
+		return plan{}, err
 	}
 	if rules, ok := a.Raise(); ok {
 		return r.planRaise(rules), nil
