@@ -298,6 +298,33 @@ func TestATransactionIsRefusedIfAWriteThatItBeatsIsRevived(t *testing.T) {
 	play(t, mine, `UPDATE t SET note = note || ', and mine' RETURNING note => [["theirs, and mine"]]`)
 }
 
+func TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	hub, device := twoFounded(t, `CREATE TABLE t (org TEXT, id TEXT, note TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);`, `SELECT 1`)
+	must(hub.Grant(ctx, tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "member", Scope: "south"}))
+	play(t, hub, `INSERT INTO t VALUES ('south', 'old', 'precious')`)
+	carry(t, hub, device)
+	grant := func(scope string) {
+		must(hub.Grant(ctx, tidewatch.Grant{Key: device.Key(), Role: "member", Scope: scope}))
+		carry(t, hub, device)
+	}
+	insertWhileRegaining := func(id string) error {
+		carry(t, device, hub)
+		must(hub.Revoke(ctx, tidewatch.Revocation{Key: device.Key()}))
+		grant("north")
+		tx := must(device.Begin(ctx))
+		defer tx.Rollback()
+		wantRows(t, `[]`, must(tx.Query(ctx, `SELECT * FROM t`)))
+		grant("south")
+		must(tx.Exec(ctx, `INSERT INTO t VALUES ('south', ?, 'default') ON CONFLICT DO NOTHING`, id))
+		return second(tx.Commit())
+	}
+	wantCode(t, tidewatch.ErrOverloaded, insertWhileRegaining("old"))
+	must(0, insertWhileRegaining("new"))
+	play(t, device, `SELECT id, note FROM t ORDER BY id => [["new" "default"] ["old" "precious"]]`)
+}
+
 func TestASlowWriteRunsAgainOnWhatArrivedMeanwhile(t *testing.T) {
 	t.Parallel()
 	mine, theirs := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT)`, `INSERT INTO t VALUES ('7', '')`)

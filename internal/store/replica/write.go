@@ -451,7 +451,7 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	for _, step := range steps {
 		parts = append(parts, tables.Transaction{Catalog: step.Catalog, Edits: step.Edits, Basis: d.Position()})
 	}
-	if err := r.tables.CheckOvertaken(parts, d.base.view.Cancelled); err != nil {
+	if err := r.tables.CheckOvertaken(parts, d.base.view.Cancelled, d.Following()); err != nil {
 		return Result{}, err
 	}
 	r.tables.Forget()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -16,23 +17,28 @@ import (
 var ErrOvertaken = errors.New("database is locked")
 
 // CheckOvertaken fails if the operations of a transaction's steps would not mean what its SQL did.
-// Those have one Basis, and cancelled is what was cancelled at that.
+// Those have one Basis, and cancelled and following are what was cancelled and what showed at that.
 //
 // The operation descends from all that has arrived since, as if its author had seen that.
 // Mostly it merges with that just as a concurrent write would. It does not if it would
 // replace a value, for then neither writer would be told, or if it would name another
 // row under a parent's key than the one that it read, or rest on a row that no longer shows.
-func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set) error {
-	if len(steps) == 0 || steps[0].Basis == t.Position() {
+// Nor does it if it writes to a row that was held but hidden, in a group that has been regained since.
+func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, following ledger.Following) error {
+	mayHaveRegained := following.Limited && !following.HasSameGroups(t.fold.following)
+	if len(steps) == 0 || steps[0].Basis == t.Position() && !mayHaveRegained {
 		return nil
 	}
 	basis := steps[0].Basis
-	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, from: basis, own: insertedOrDeletedBy(steps)}
+	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, following: following, from: basis, own: insertedOrDeletedBy(steps)}
 	if !bitmap.Same(cancelled, t.fold.cancelled) {
 		added, removed := bitmap.Diff(cancelled, t.fold.cancelled)
 		for _, p := range slices.Concat(added, removed) {
 			m.from = min(m.from, p-1)
 		}
+	}
+	if mayHaveRegained {
+		m.from = 0
 	}
 	var overtaken error
 	for _, tx := range steps {
@@ -62,8 +68,9 @@ func insertedOrDeletedBy(steps []Transaction) map[stampKey]bool {
 type meanwhile struct {
 	fold      *fold
 	basis     Pos
-	cancelled bitmap.Set // as of basis
-	from      Pos        // no operation up to here has another verdict now
+	cancelled bitmap.Set       // as of basis
+	following ledger.Following // as of basis
+	from      Pos              // no operation up to here has another verdict now, or is in a group that has been regained
 
 	own map[stampKey]bool // the rows that the transaction inserts or deletes, and so may not have read
 }
@@ -119,9 +126,17 @@ func (m *meanwhile) touched(key string, matters func(merge.Item) bool) (found bo
 	err := row.Since(&own.archive, m.from, func(write merge.Stamp, it merge.Item) {
 		wasLive := write.Pos <= m.basis && !m.cancelled.Has(write.Pos)
 		found = found || wasLive != own.Live(write.Pos) && matters(it)
+		found = found || wasLive && m.isRegained(write.Pos)
 	})
 	m.fold.db.ok(asDamage(err))
 	return found
+}
+
+// isRegained reports whether an operation is in a group that the transaction could not read, and that shows now.
+// Any such write counts, since Stamp takes all that is before the basis to have been seen.
+func (m *meanwhile) isRegained(p Pos) bool {
+	partition := m.fold.partitionOfOp(p)
+	return !m.following.Has(partition) && m.fold.following.Has(partition)
 }
 
 // clashes reports whether an edit and another write's item to the same row can replace one another.
