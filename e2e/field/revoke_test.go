@@ -173,3 +173,83 @@ func TestTheAppSaysThatARevocationIsPartial(t *testing.T) {
 	phone.Press("Revoke it in my groups only")
 	phone.See("It may still work in the others")
 }
+
+// beginUndoing opens the app of north's coordinator, and chooses to undo all that Vera's stolen phone has done.
+func (w *hamlet) beginUndoing(b *browser.Tab, before func(*mobile.Replica)) (*browser.Tab, *mobile.Replica) {
+	carla, dir := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
+	must(0, carla.Close())
+	phone := b.NewTab().Phone("light")
+	replica := openApp(w.t, phone, dir)
+	before(replica)
+	for _, name := range []string{"People", "Vera Lind", "Stolen, lost or leaving", "It was stolen", "None: undo everything"} {
+		phone.Press(name)
+	}
+	phone.See("will be undone")
+	return phone, replica
+}
+
+// North's coordinator cannot end Vera's grant in the south. With groups, her phone does not even hold it.
+func TestTheAppDoesNotCallAPhoneShutOutThatHasAnotherRole(t *testing.T) {
+	for name, c := range map[string]struct{ schema, warning string }{
+		"without groups": {examples.Flood, "still works as volunteer in south."},
+		"with groups":    {examples.FloodGroups, "the groups that you follow"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := browser.New(t)
+			w := foundHamletWith(t, c.schema)
+			vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+			sid, _ := w.enrol(w.hq, "coordinator", "south", "Sid")
+			must(sid.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south"}))
+			w.carry(sid, w.hq)
+			phone, _ := w.beginUndoing(b, func(*mobile.Replica) {})
+			phone.See(c.warning)
+			phone.Press("Revoke this phone")
+			phone.See("The old phone is", c.warning)
+			phone.Press("Close")
+			phone.Press("Vera Lind")
+			phone.See(c.warning)
+		})
+	}
+}
+
+// A phone that works offline has no address to put in a ticket.
+func TestTheAppRevokesAStolenPhoneThoughNoTicketCanBeMade(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	deliver(t, vera, "north", "Water")
+	w.carry(vera, w.hq)
+	phone, replica := w.beginUndoing(b, func(r *mobile.Replica) { must(r.Call("POST", "/v1/network", `{"paused": true}`)) })
+	phone.Press("Revoke this phone")
+	phone.See("The old phone is shut out, and 1 change undone", "No ticket could be made")
+	if strings.Contains(must(replica.Query(`SELECT item FROM supplies`, "")), "Water") {
+		t.Error("the thief's delivery stands")
+	}
+}
+
+func TestTheAppTellsOfAWriteThatIsCancelledASecondTime(t *testing.T) {
+	phone := browser.New(t).NewTab().Phone("light")
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	deliver(t, vera, "north", "Water")
+	w.carry(vera, w.hq)
+	revocation := tidewatch.Revocation{Key: vera.Key(), KeepNone: true}
+	must(0, vera.Close())
+	replica := openApp(t, phone, dir)
+	phone.See("Riverside Gym")
+	do := func(action tidewatch.Action) *tidewatch.ID {
+		result := must(w.hq.Do(t.Context(), action))
+		var file bytes.Buffer
+		must(0, w.hq.Export(t.Context(), &file, tidewatch.Holdings{}))
+		must(replica.Call("POST", "/v1/import", file.String()))
+		return result.Op
+	}
+	first := do(tidewatch.Action{Revoke: &revocation})
+	phone.See("was cancelled", "Shut out")
+	phone.Press("Got it")
+	phone.SeeNo("was cancelled")
+	do(tidewatch.Action{Withdraw: first})
+	phone.SeeNo("Shut out")
+	do(tidewatch.Action{Revoke: &revocation})
+	phone.See("was cancelled")
+}

@@ -44,6 +44,24 @@ export function useRows<R>(sql: string, params?: Params): R[] {
   return useMemo(() => rows.map(withNumbers), [rows]);
 }
 
+interface Grant {
+  id: string;
+  role: string;
+  scope: string;
+}
+
+/**
+ * What a device may still do, apart from some grants that are ending: its roles in words, or "" if none is known here.
+ * It `mayHaveMore` if this phone does not follow every group, or has no answer.
+ */
+export function useRolesLeft(key: string, ending: { id: string }[] = []): { roles: string; mayHaveMore: boolean } {
+  const { rows, loading, error, groups } = useLive<Grant>("SELECT id, role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live' ORDER BY scope, role", [key]);
+  const left = rows.filter((grant) => !ending.some(({ id }) => id === grant.id));
+  const roles = new Set(left.map(({ role, scope }) => `${role} in ${scope === "*" ? "every group" : scope}`));
+  const seesAll = groups === undefined || groups.includes("*");
+  return { roles: [...roles].join(", "), mayHaveMore: loading || error !== undefined || !seesAll };
+}
+
 /** Says that a list is empty, unless that may only be for want of an answer. */
 export function Empty({ className = "empty", children }: { className?: string; children: ReactNode }) {
   const isLoading = useUnanswered("loading"), isFailing = useUnanswered("failing");

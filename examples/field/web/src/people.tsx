@@ -6,7 +6,7 @@ import type { Alert, IssuedTicket, Ticket } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 import { encode } from "uqr";
 
-import { count, Empty, nameOf, outranks, peopleSql, type Person, rolesBelow, useRows, useWorld } from "./data";
+import { count, Empty, nameOf, outranks, peopleSql, type Person, rolesBelow, useRolesLeft, useRows, useWorld } from "./data";
 import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
@@ -74,7 +74,7 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
           <label>Name<input name="name" defaultValue={p.name ?? ""} required maxLength={60} /></label>
         </Form>
       )}
-      {!step && !p.live && <p className="banner off">This device can no longer read or write.</p>}
+      {!step && !p.live && <Revoked person={p} />}
       {!step && left !== null && <><h3>Allowance left</h3><Meter share={left} tone={left < 0.5 ? "warn" : "good"} label="Allowance left" /></>}
       {problem}
       {!step && mayManage && (
@@ -88,6 +88,12 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
       )}
     </Sheet>
   );
+}
+
+function Revoked({ person }: { person: Person }) {
+  const { roles, mayHaveMore } = useRolesLeft(person.key);
+  if (roles) return <p className="banner warn">This role has ended, but the device still works as {roles}.</p>;
+  return <p className="banner off">This device can no longer read or write{mayHaveMore && " in the groups that you follow"}.</p>;
 }
 
 function InviteSheet({ onClose }: { onClose(): void }) {

@@ -4,7 +4,7 @@ import { useEffect, useState } from "react";
 import { type Cut, type Effect, type Ticket, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { ago, count, nameOf, type Person, useWorld } from "./data";
+import { ago, count, nameOf, type Person, useRolesLeft, useWorld } from "./data";
 import { describe } from "./describe";
 import { useAttempt } from "./parts";
 import { TicketCode } from "./people";
@@ -34,7 +34,11 @@ export function Revoke({ person }: { person: Person }) {
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
   const [effect, setEffect] = useState<Effect & { partial?: true }>();
   const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
-  const [done, setDone] = useState<{ ticket?: Ticket }>();
+  const [done, setDone] = useState<{ ticket?: Ticket; whyNoTicket?: string }>();
+  // A revocation ends only the grants that this phone outranks, in the groups that it follows.
+  const { roles: rolesLeft, mayHaveMore } = useRolesLeft(person.key, effect?.grants.filter((grant) => grant.status !== "live"));
+  const mayWorkElsewhere = effect?.partial || mayHaveMore;
+  const stillWorks = rolesLeft && `works as ${rolesLeft}. Ask someone who can end that to revoke it too.`;
 
   useEffect(() => {
     setEffect(undefined);
@@ -67,11 +71,14 @@ export function Revoke({ person }: { person: Person }) {
   if (done) {
     return (
       <>
-        <p className={`banner ${effect?.partial ? "warn" : "good"}`}>
-          The old phone is shut out{effect?.partial && " of the groups that you follow"}{effect?.cancelled ? `, and ${count(effect.cancelled, "change")} undone` : ""}.
-          {effect?.partial && " It may still work in the others, so revoke it from a phone that follows them too."}
+        <p className={`banner ${stillWorks || mayWorkElsewhere ? "warn" : "good"}`}>
+          {stillWorks ? "The old phone is revoked only in part" : `The old phone is shut out${mayWorkElsewhere ? " of the groups that you follow" : ""}`}
+          {effect?.cancelled ? `, and ${count(effect.cancelled, "change")} undone` : ""}.
+          {stillWorks && ` It still ${stillWorks}`}
+          {mayWorkElsewhere && ` It may still work in ${stillWorks ? "groups that you do not follow" : "the others"}, so revoke it from a phone that follows them too.`}
           {done.ticket && ` The phone that scans this takes over as ${nameOf(person)}, with their tasks.`}
         </p>
+        {done.whyNoTicket && <p className="banner warn">No ticket could be made, so invite the new phone separately. The reason: {done.whyNoTicket}.</p>}
         {done.ticket && <TicketCode ticket={done.ticket} />}
       </>
     );
@@ -95,14 +102,19 @@ export function Revoke({ person }: { person: Person }) {
   }
   async function revoke() {
     const revocation = { key: person.key, ...cut, partial: effect?.partial };
+    let whyNoTicket;
     try {
       if (reason !== "leaving") return setDone({ ticket: await db.replace({ ...revocation, seconds: 12 * 3600 }) });
     } catch (error) {
-      // No ticket can be made for a role in a group that this phone has left out. That must not spare a thief.
-      if (!revocation.partial || !isForbidden(error)) throw error;
+      // A ticket needs more than a revocation does: an address, an allowance, and the right to grant the same roles.
+      // The lack of those must not spare a thief. A broken phone can wait, unless its roles lie in groups that are left out here.
+      if (!(error instanceof TidewatchError) || error.maybeSaved) throw error;
+      const goesOnWithout = reason === "stolen" || revocation.partial && error.code === "forbidden";
+      if (!goesOnWithout) throw error;
+      whyNoTicket = error.message;
     }
     await db.revoke(revocation);
-    setDone({});
+    setDone({ whyNoTicket });
   }
   function chooseAfresh(cut?: Cut) {
     setRefused(undefined);
@@ -118,9 +130,9 @@ export function Revoke({ person }: { person: Person }) {
       {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
       {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
       {effect && (
-        <p className={`banner ${effect.cancelled ? "warn" : "off"}`}>
-          {effect.cancelled ? `${count(effect.cancelled, "change")} will be undone on every device` : "Nothing here will be undone"},
-          and nothing more from this phone will count{effect.partial && " in the groups that you follow"}.
+        <p className={`banner ${effect.cancelled || stillWorks ? "warn" : "off"}`}>
+          {effect.cancelled ? `${count(effect.cancelled, "change")} will be undone on every device` : "Nothing here will be undone"}
+          {stillWorks ? `, but this phone still ${stillWorks}` : `, and nothing more from this phone will count${mayWorkElsewhere ? " in the groups that you follow" : ""}.`}
         </p>
       )}
       <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>

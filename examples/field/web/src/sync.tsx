@@ -80,11 +80,18 @@ const advanced = (known: Known): Known => known.unread.length > 0 ? known : { ..
 
 function withFates(known: Known, { changes, resume }: Fates): Known {
   const unread = new Map(known.unread.map((change) => [noticeId(change), change]));
+  const dismissed = new Set(known.dismissed);
   for (const change of changes) {
-    if (!change.overwritten && change.status === "live") unread.delete(noticeId({ ...change, status: "cancelled" }));
-    else if (!known.dismissed.includes(noticeId(change))) unread.set(noticeId(change), change);
+    if (!change.overwritten && change.status === "live") {
+      // A write that is back in effect may be cancelled again, and that is news.
+      const cancellation = noticeId({ ...change, status: "cancelled" });
+      unread.delete(cancellation);
+      dismissed.delete(cancellation);
+    } else if (!dismissed.has(noticeId(change))) {
+      unread.set(noticeId(change), change);
+    }
   }
-  return advanced({ ...known, heardTo: resume, unread: [...unread.values()] });
+  return advanced({ ...known, heardTo: resume, unread: [...unread.values()], dismissed: [...dismissed] });
 }
 
 function recall(status: Status): Known {
