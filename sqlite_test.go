@@ -458,6 +458,26 @@ func TestEveryKindOfKeyHasAHistory(t *testing.T) {
 	}
 }
 
+func TestAReferenceThatReadsNullHasNotWon(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT, up TEXT REFERENCES t ON DELETE SET NULL)`)
+	winners := func() (columns []string) {
+		for _, write := range must(db.History(t.Context(), "t", "child")) {
+			for _, set := range write.Sets {
+				if set.Won {
+					columns = append(columns, set.Column)
+				}
+			}
+		}
+		return columns
+	}
+	play(t, db, `INSERT INTO t VALUES ('parent', '', NULL), ('child', 'kept', 'parent')`)
+	before := winners()
+	play(t, db, `DELETE FROM t WHERE id = 'parent'`)
+	if got := fmt.Sprint(before, winners()); got != "[note up] [note]" {
+		t.Errorf("before and after the parent's delete, the sets that have won are %s", got)
+	}
+}
+
 func TestViewsMayAskWhoWroteARow(t *testing.T) {
 	db := found(t, `CREATE TABLE tasks (id TEXT PRIMARY KEY, next TEXT REFERENCES tasks);
 		CREATE VIEW task AS SELECT id, tidewatch_author('tasks', id) AS who FROM tasks;

@@ -111,7 +111,7 @@ func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, addsNothing 
 		switch {
 		case it.Slot != merge.Existence:
 			if column := slices.Index(t.slots, it.Slot); column >= 0 { // or else it is no column's
-				w.Sets = append(w.Sets, Set{t.Columns[column].Name, adds, it.Value, won})
+				w.Sets = append(w.Sets, Set{t.Columns[column].Name, adds, it.Value, won && !t.readsNull(row, column)})
 			}
 		case it.Value == merge.Inserted:
 			w.Verb, w.Won = op.Insert, won
@@ -120,4 +120,11 @@ func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, addsNothing 
 		}
 	}
 	return w
+}
+
+// readsNull reports whether a row shows with NULL in a column, in place of a reference that does not hold.
+func (t *table) readsNull(row *merge.Row, column int) bool {
+	return row.Shown && slices.ContainsFunc(t.parents, func(fk *foreignKey) bool {
+		return row.Nulled(fk.slot) && slices.Contains(fk.Columns, column)
+	})
 }

@@ -1,0 +1,17 @@
+# history-says-nulled-value-won: a row's history marked as the column's value a reference that reads NULL
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients and the apps, on real processes.
+
+**How it showed.** The parent of an `ON DELETE SET NULL` reference was deleted. The column read NULL, and `/v1/history` still gave the reference `won`.
+
+**Cause.** The history asked which write wins the cell, and not whether the fold shows NULL in its place.
+
+**Fix.** It asks both.
+
+**Test.** `TestAReferenceThatReadsNullHasNotWon`.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
