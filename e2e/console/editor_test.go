@@ -155,3 +155,24 @@ func TestTheEditorKeepsLineBreaksAndReadsExponents(t *testing.T) {
 		t.Errorf("the note's length and the count are %s", got)
 	}
 }
+
+func TestTheEditorKeepsTheEndOfEachLineThatIsLeftAlone(t *testing.T) {
+	const replace = `((field) => {
+		field.focus();
+		field.setSelectionRange(%v, %v);
+		document.execCommand("insertText", false, %s);
+	})(document.querySelector("dialog [aria-label=note]"))`
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE halls (name TEXT PRIMARY KEY, note TEXT)`)
+	r.exec(`INSERT INTO halls VALUES ('School gym', ?)`, "a\r\n\r\nb\nc\r\nd\ne")
+	page.Open(r.link()).See("School gym")
+	page.Press("Edit")
+	page.Eval(replace, 5, 7, "")
+	page.Eval(replace, 0, 0, "new\n")
+	page.Press("Save")
+	page.SeeNo("Edit a row")
+	const want = "new\r\na\r\n\r\nb\nd\ne"
+	if rows := must(r.Query(t.Context(), `SELECT note = ?, hex(note) FROM halls`, want)).Rows; fmt.Sprint(rows[0][0]) != "1" {
+		t.Errorf("the note is %v, and not %X", rows[0][1], want)
+	}
+}

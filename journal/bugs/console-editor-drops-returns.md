@@ -12,6 +12,6 @@
 
 **Test.** `TestTheEditorKeepsLineBreaksAndReadsExponents`, in e2e/console.
 
-**Cost.** In a text with mixed line ends, adding a line moves them by one.
+**Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** In a text with mixed line ends, adding a line moved them by one: [console-editor-shifts-line-ends](console-editor-shifts-line-ends.md), which replaced this fix.

@@ -14,11 +14,36 @@ function typed(column, old, text) {
   return isNumber ? new Exact(text.trim()) : text;
 }
 
-/** withBreaksOf gives an edited text the line breaks of the old one, since a text area has turned them all into line feeds. */
-function withBreaksOf(old, text) {
+/**
+ * keepBreaks follows the edits of a text area, which has turned all of the old text's line breaks into line feeds.
+ * It returns a function that gives the edited text, in which each break that was left alone is as it was.
+ */
+function keepBreaks(input, old) {
   const breaks = typeof old === "string" && old.match(/\r\n?|\n/g);
-  let line = 0;
-  return breaks ? text.replace(/\n/g, () => breaks[line++] ?? breaks.at(-1)) : text;
+  if (!breaks) return () => input.value;
+  const breaksIn = (text) => text.split("\n").length - 1;
+  let before = input.value;
+
+  // One edit replaces one stretch of the text, and leaves the caret at the end of what it has put there.
+  function follow() {
+    const now = input.value, shorter = Math.min(before.length, now.length);
+    let head = 0, tail = 0;
+    while (tail < Math.min(shorter, now.length - input.selectionEnd) && before.at(-1 - tail) === now.at(-1 - tail)) tail++;
+    while (head + tail < shorter && before[head] === now[head]) head++;
+    while (head + tail < shorter && before.at(-1 - tail) === now.at(-1 - tail)) tail++;
+    const first = breaksIn(now.slice(0, head));
+    const nearest = breaks[first] ?? breaks.at(-1) ?? old.match(/\r\n?|\n/)[0];
+    const added = Array(breaksIn(now.slice(head, now.length - tail))).fill(nearest);
+    breaks.splice(first, breaksIn(before.slice(head, before.length - tail)), ...added);
+    before = now;
+  }
+
+  input.addEventListener("input", follow);
+  return () => {
+    follow();
+    let line = 0;
+    return input.value.replace(/\n/g, () => breaks[line++]);
+  };
 }
 
 /** A control's edit() is undefined if it was left alone, or else the SQL for the new value and its parameter. */
@@ -31,13 +56,14 @@ function plainControl(column, old, adding) {
   });
   input.value = isBlob ? "" : String(old ?? "");
   const shown = input.value; // as the browser has normalised its line breaks
+  const edited = keepBreaks(input, old);
   const isNull = h("input", { type: "checkbox", checked: old === null, "aria-label": `NULL for ${column.name}` });
   input.addEventListener("input", () => { isNull.checked = false; });
   return {
     element: h("div.control", input, !column.not_null && h("label.line", isNull, "NULL")),
     edit() {
       if (isNull.checked) return old === null ? undefined : ["?", null];
-      return !isBlob && (input.value !== shown || old === null) ? ["?", typed(column, old, withBreaksOf(old, input.value))] : undefined;
+      return !isBlob && (input.value !== shown || old === null) ? ["?", typed(column, old, edited())] : undefined;
     },
   };
 }

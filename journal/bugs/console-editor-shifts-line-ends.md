@@ -1,0 +1,17 @@
+# console-editor-shifts-line-ends: the console's editor changed the ends of lines that were not touched
+
+**Status:** fixed.
+
+**Found by.** A tester who attacked the fix of [console-editor-drops-returns](console-editor-drops-returns.md), on real processes.
+
+**How it showed.** A line was typed at the start of a text with both CRLF and LF. A later line lost its CR.
+
+**Cause.** The n-th line of the new text got the n-th end of the old one, so adding or removing a line shifted all that followed.
+
+**Fix.** The editor follows each edit, and adds or removes only the line ends within it. A new line ends as the one in which it was typed did.
+
+**Test.** `TestTheEditorKeepsTheEndOfEachLineThatIsLeftAlone`, in e2e/console.
+
+**Cost.** A line that is deleted and then pasted back, or brought back by undo, counts as new.
+
+**Attempts to break it.** None yet.
