@@ -48,6 +48,8 @@ type Session struct {
 	tx *node.Tx // nil outside a transaction
 	// savepoints names those that are open, if SAVEPOINT opened the transaction. Releasing the first then commits it.
 	savepoints []string
+	// tallyAtBegin is the tally from before the last transaction that was opened.
+	tallyAtBegin sandbox.Tally
 }
 
 // Session opens a session. The caller must Close it.
@@ -206,7 +208,7 @@ func (s *Session) begin(ctx context.Context, mode node.TxMode) (err error) {
 		mode = node.ReadOnly
 	}
 	s.tx, err = s.db.node.Load().BeginMode(ctx, context.WithoutCancel(ctx), mode)
-	s.savepoints = nil
+	s.savepoints, s.tallyAtBegin = nil, s.tally
 	return err
 }
 
@@ -242,6 +244,34 @@ func (s *Session) commit() error {
 		s.commits++
 	}
 	return err
+}
+
+// Rerun runs the statements of a transaction whose COMMIT has just failed, as one that is sent whole, which nothing
+// that arrives can overtake. It is for a driver whose client has seen none of their results yet. Once they are saved,
+// it gives each new result to replace, during which LastInsertID answers as it would have after that statement.
+func (s *Session) Rerun(ctx context.Context, statements []Statement, replace func(i int, result StatementResult)) error {
+	if s.tx != nil || s.readOnly || len(statements) == 0 {
+		return errorf(ErrBadRequest, "there is no transaction to run again")
+	}
+	bound := make([]sandbox.Statement, len(statements))
+	for i, st := range statements {
+		var err error
+		if bound[i], err = bind(st.SQL, st.Args); err != nil {
+			return err
+		}
+	}
+	bound[0].Tally = s.tallyAtBegin
+	saved, err := s.db.node.Load().Execute(ctx, bound, nil, "")
+	if err != nil {
+		return s.db.wrap(err)
+	}
+	s.saved = resultOf(saved)
+	s.commits++
+	for i, result := range saved.Results {
+		s.tally = result.Tally
+		replace(i, statementResultOf(result))
+	}
+	return nil
 }
 
 // Describe compiles a statement without running it.

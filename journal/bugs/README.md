@@ -274,9 +274,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again
+- [app-cannot-revoke-without-ticket](app-cannot-revoke-without-ticket.md): the volunteers' app could not revoke a stolen phone unless it could make a ticket too †
+- [app-hides-second-cancellation](app-hides-second-cancellation.md): the volunteers' app did not tell of a write's second cancellation †
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
 - [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form
+- [app-says-shut-out-of-live-key](app-says-shut-out-of-live-key.md): the volunteers' app said that a stolen phone was shut out while it had another role †
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
 - [barred-write-blocks-leaving](barred-write-blocks-leaving.md): the default cut is refused for a key with two scopes and a barred write
@@ -305,7 +308,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [concurrent-exports-spoil-backup](concurrent-exports-spoil-backup.md): two exports to one file shared a temporary file, and one reported success over a corrupt backup
 - [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3
-- [console-editor-drops-returns](console-editor-drops-returns.md): the console's editor turned a text's CRLF into LF †
+- [console-editor-drops-returns](console-editor-drops-returns.md): the console's editor turned a text's CRLF into LF
+- [console-editor-shifts-line-ends](console-editor-shifts-line-ends.md): the console's editor changed the ends of lines that were not touched †
+- [console-migration-undoes-later-change](console-migration-undoes-later-change.md): the console's schema change undid one that came after its dialog had opened †
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
@@ -415,6 +420,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
+- [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL †
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
@@ -445,6 +451,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*`
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [leftover-barred-after-widening](leftover-barred-after-widening.md): a change of a policy that had never allowed a cancelled write helped to bar it
+- [libsql-batch-fails-locked](libsql-batch-fails-locked.md): a libSQL transaction that was sent whole failed with "database is locked" †
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
 - [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket
 - [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups †
@@ -511,6 +518,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
+- [open-transaction-overwrites-regained-group](open-transaction-overwrites-regained-group.md): a transaction overwrote a row of a group that its device regained while it was open †
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket
 - [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off †

@@ -19,6 +19,8 @@ type call struct {
 	share   budget.Share
 	// setback is why one of its statements failed through no fault of its own, or nil.
 	setback error
+	// whole is the open transaction if it began in this call and none of its statements has failed, or else nil.
+	whole *transaction
 }
 
 // setbacks are the failures that come from the replica's state, and not from a statement.
@@ -78,21 +80,51 @@ func (c *call) charge(bytes int, failure error) error {
 	return c.setback
 }
 
-// run runs a statement as a part of the present call. KeepsRows says that its rows will be in the answer.
-func (st *stream) run(ctx context.Context, text string, keepsRows bool, args ...any) (tidewatch.StatementResult, error) {
-	kind := sandbox.KindOf(text)
+// run runs a statement as a part of the present call, and puts its outcome in an answer.
+func (st *stream) run(ctx context.Context, statement tidewatch.Statement, into *answer) error {
+	kind := sandbox.KindOf(statement.SQL)
 	if err := st.call.refusal(); err != nil && kind != sandbox.Rollback {
-		return tidewatch.StatementResult{}, err
+		return err
 	}
-	result, err := st.session.Run(ctx, text, args...)
-	kept := result.Rows
-	if !keepsRows {
-		kept = nil
+	result, err := st.session.Run(ctx, statement.SQL, statement.Args...)
+	if kind == sandbox.Commit && st.call.whole != nil && isOvertaken(err) {
+		err = st.rerun(ctx, st.call.whole)
 	}
-	st.call.escapes += budget.EscapesIn(kept)
 	// Any other kind of statement has taken effect, and must not be called a failure.
-	if tooMuch := st.call.charge(budget.SizeOf(result.Columns, kept), err); tooMuch != nil && kind == sandbox.Read {
-		return tidewatch.StatementResult{}, tooMuch
+	if tooMuch := st.fill(into, result, err); tooMuch != nil && kind == sandbox.Read {
+		err = tooMuch
 	}
-	return result, err
+	switch {
+	case err != nil || !st.session.InTransaction():
+		st.call.whole = nil
+	case kind == sandbox.Begin:
+		st.call.whole = &transaction{}
+	case st.call.whole != nil:
+		st.call.whole.add(statement, into)
+	}
+	return err
+}
+
+// An answer is what the client will be told of one statement.
+type answer struct {
+	result   *statementResult // nil if it is told nothing, as in a script
+	wantRows bool
+	// The call has been charged these for it.
+	bytes, escapes int
+}
+
+// fill puts a statement's outcome in its answer, in place of any earlier one. It fails if there is no room for that.
+func (st *stream) fill(a *answer, done tidewatch.StatementResult, failure error) error {
+	var kept [][]tidewatch.Value
+	if a.wantRows {
+		kept = done.Rows
+	}
+	bytes, escapes := budget.SizeOf(done.Columns, kept), budget.EscapesIn(kept)
+	st.call.escapes += escapes - a.escapes
+	tooMuch := st.call.charge(bytes-a.bytes, failure)
+	a.bytes, a.escapes = bytes, escapes
+	if a.result != nil && failure == nil {
+		*a.result = st.resultOf(done, kept)
+	}
+	return tooMuch
 }

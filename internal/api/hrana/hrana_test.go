@@ -1,6 +1,7 @@
 package hrana_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/core/budget"
@@ -119,4 +121,50 @@ func TestATextThatFindsNoRoomStopsItsTransaction(t *testing.T) {
 	body := strings.NewReader(`{"requests": [` + strings.Join(requests, ", ") + `]}`)
 	hrana.NewServer(a.DB, memory).Pipeline(httptest.NewRecorder(), httptest.NewRequest("POST", "/", body), false)
 	a.WantRows("[]", "SELECT id FROM shelters")
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A member's writes to the transaction's cell keep arriving while its slow query runs.
+func TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting(t *testing.T) {
+	ctx, a := t.Context(), apitest.NewDevice(t)
+	id := must(tidewatch.Init(a.Dir, `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); CREATE POLICY p ON t USING (has_role('member'));
+		CREATE TABLE log (id INTEGER PRIMARY KEY, n INTEGER)`))
+	a.Start(tidewatch.Options{})
+	member := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: id, Offline: true}))
+	defer member.Close()
+	carry := func(from, to *tidewatch.DB) {
+		var file bytes.Buffer
+		must(0, from.Export(ctx, &file, must(to.Holdings())))
+		must(to.Import(ctx, &file, 0, nil))
+	}
+	must(a.DB.Grant(ctx, tidewatch.Grant{Key: member.Key(), Role: "member", Scope: "*"}))
+	a.Exec(`INSERT INTO t VALUES (1, 0)`)
+	carry(a.DB, member)
+
+	const slow = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT max(i) FROM n`
+	steps := []string{`{"stmt": {"sql": "BEGIN IMMEDIATE"}}`}
+	for i, sql := range []string{`INSERT INTO log (n) SELECT n FROM t RETURNING n`, `UPDATE t SET n = -1`, slow, "COMMIT"} {
+		steps = append(steps, fmt.Sprintf(`{"condition": {"type": "ok", "step": %d}, "stmt": {"sql": %q}}`, i, sql))
+	}
+	body := `{"requests": [{"type": "batch", "batch": {"steps": [` + strings.Join(steps, ", ") + `]}}, {"type": "close"}]}`
+	answered := make(chan []byte, 1)
+	go func() {
+		_, answer := apitest.Send(a.Request("POST /v2/pipeline", body))
+		answered <- answer
+	}()
+	for len(answered) == 0 {
+		must(member.Exec(ctx, `UPDATE t SET n = n + 1`))
+		carry(member, a.DB)
+	}
+	const result = "results.0.response.result."
+	answer := apitest.Parse(<-answered).Want(t, result+"step_errors.4", "null", result+"step_results.3.rows.0.0.value", "500000")
+	told := fmt.Sprintf("[[%s,%s]]", answer.At(result+"step_results.1.last_insert_rowid"), answer.At(result+"step_results.1.rows.0.0.value"))
+	a.WantRows(told, `SELECT id, n FROM log`)
 }

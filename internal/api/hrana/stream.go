@@ -184,25 +184,27 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 		args = append(args, sql.Named(strings.TrimLeft(arg.Name, ":@$"), arg.Value.Value))
 	}
 	began := time.Now()
-	wantsRows := s.WantRows == nil || *s.WantRows
-	done, err := st.run(ctx, text, wantsRows, args...)
-	if err != nil {
+	a := &answer{result: new(statementResult), wantRows: s.WantRows == nil || *s.WantRows}
+	if err := st.run(ctx, tidewatch.Statement{SQL: text, Args: args}, a); err != nil {
 		return nil, err
 	}
-	result := &statementResult{
+	a.result.DurationMs = time.Since(began).Seconds() * 1000
+	return a.result, nil
+}
+
+// resultOf is the result of the statement that the session has just run, with those of its rows that are wanted.
+func (st *stream) resultOf(done tidewatch.StatementResult, rows [][]tidewatch.Value) statementResult {
+	result := statementResult{
 		Columns: columnsOf(done.Columns, done.Types), Rows: [][]value{},
 		RowsAffected: done.RowsAffected, RowsRead: len(done.Rows), RowsWritten: done.RowsAffected,
-		DurationMs: time.Since(began).Seconds() * 1000,
 	}
 	if id, err := st.session.LastInsertID(); err == nil && done.RowsAffected > 0 {
 		result.LastInsertID = new(strconv.FormatInt(id, 10))
 	}
-	if wantsRows {
-		for _, row := range done.Rows {
-			result.Rows = append(result.Rows, valuesOf(row))
-		}
+	for _, row := range rows {
+		result.Rows = append(result.Rows, valuesOf(row))
 	}
-	return result, nil
+	return result
 }
 
 // runScript runs statements until one fails.
@@ -212,7 +214,7 @@ func (st *stream) runScript(ctx context.Context, t text) error {
 		return err
 	}
 	for _, statement := range tidewatch.SplitSQL(script) {
-		if _, err := st.run(ctx, statement, false); err != nil {
+		if err := st.run(ctx, tidewatch.Statement{SQL: statement}, new(answer)); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,17 @@
+# libsql-batch-fails-locked: a libSQL transaction that was sent whole failed with "database is locked"
+
+**Status:** fixed.
+
+**Found by.** A tester of the clients and the apps, on real processes.
+
+**How it showed.** `batch([...], "write")` updated a row that a peer was updating 90 times a second. 5 of 300 failed with `SQLITE_BUSY`, which these clients do not retry.
+
+**Cause.** A call's statements ran as an interactive transaction, and nothing ran that again when it was overtaken.
+
+**Fix.** A call remembers the statements since its own `BEGIN`, as long as none fails. If `COMMIT` is overtaken, `Session.Rerun` saves them as `/v1/execute` would, and the new results replace the old, which the client has not seen.
+
+**Test.** `TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting`, in internal/api/hrana.
+
+**Cost.** Such a transaction runs at least twice. A statement that fails only in the later run is reported at `COMMIT`. A transaction that goes on after a failed statement, or that `SAVEPOINT` has opened, is not run again.
+
+**Attempts to break it.** None yet.
