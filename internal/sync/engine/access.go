@@ -27,12 +27,15 @@ type permit struct {
 	until   dag.Index  // the last operation, or zero if there is no last
 	reason  string     // why it may not read, or not all
 	noticed bool       // see history.Access
+	// isEmpty is set while this replica lacks the genesis. Its refusals then have no proof, so they must be made again.
+	isEmpty bool
 }
 
 func (p permit) allowed() bool { return p.member || p.until != 0 }
 
 func (p permit) sameAs(other permit) bool {
-	return p.member == other.member && p.until == other.until && p.noticed == other.noticed && p.scope.Equal(other.scope)
+	isRefusedAlike := p.noticed == other.noticed && p.isEmpty == other.isEmpty
+	return p.member == other.member && p.until == other.until && isRefusedAlike && p.scope.Equal(other.scope)
 }
 
 func followed(h History) wire.Scope {
@@ -64,6 +67,7 @@ func (e *Engine) reviewAccess() {
 	e.credentials, e.spares = map[string]credential{}, nil
 	for _, l := range e.links {
 		l.credentialsDue = true
+		l.checkProof(l.proofShown)
 		if gained {
 			l.readAgain()
 		}
@@ -77,7 +81,8 @@ func (e *Engine) reviewAccess() {
 }
 
 func (e *Engine) permitFor(access history.Access) permit {
-	return permit{access.Member, scopeOf(access.Groups, access.All).Intersect(e.follows), access.Until, access.Reason, access.Noticed}
+	scope := scopeOf(access.Groups, access.All).Intersect(e.follows)
+	return permit{access.Member, scope, access.Until, access.Reason, access.Noticed, e.history.Len() == 0}
 }
 
 // judge decides what the peer may read, and how far its link is trusted.

@@ -35,6 +35,7 @@ type reading struct {
 	ours     []wire.Name // operations of this device's key that the peer had, and that may not be held here
 
 	refusal       string    // why the peer will not let us read, or only so far
+	proofShown    [32]byte  // its latest, which may have come before we had the genesis to check it by
 	provedInsider bool      // it has shown that it has read the genesis
 	showedOurs    bool      // we have answered a refusal with our credentials
 	sparesAt      time.Time // when our other grants are shown, if it is still refusing; zero while a list is open
@@ -158,6 +159,7 @@ func (l *link) onRefuse(m *wire.Refuse) error {
 
 func (l *link) checkProof(proof [32]byte) {
 	e := l.engine
+	l.proofShown = proof
 	l.provedInsider = e.history.Len() > 0 && proof == e.insiderProof(l.peer.Key, e.config.Key)
 }
 
