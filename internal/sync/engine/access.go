@@ -124,7 +124,6 @@ func (l *link) onCredentials(now time.Time, m *wire.Credentials) error {
 	if l.credentialsCounted > wire.MaxGranted {
 		return errors.New("too many credentials")
 	}
-	e := l.engine
 	l.credentialsSeen++
 	l.charge(now)
 	if l.credentialsSeen > wire.MaxGranted && l.account.Waste.PaidAt(limit.WastedOps).After(now) {
@@ -132,23 +131,24 @@ func (l *link) onCredentials(now time.Time, m *wire.Credentials) error {
 		return nil
 	}
 	l.source.Waste += len(m.Ops)
-	verified, err := e.verifyCredentials(m.Ops)
-	if err != nil {
-		return err
+	verified, err := l.engine.verifyCredentials(m.Ops)
+	if err == nil {
+		l.weighCredentials(now, verified)
 	}
-	all := slices.Clone(l.credentials)
-	for _, v := range verified {
-		if !slices.ContainsFunc(all, func(kept op.Verified) bool { return kept.Op().ID == v.Op().ID }) {
-			all = append(all, v)
-		}
-	}
+	return err
+}
+
+// weighCredentials takes all of some credentials or none. It sets them aside if they show no grant yet.
+func (l *link) weighCredentials(now time.Time, verified []op.Verified) {
+	e := l.engine
+	all := withoutRepeats(l.credentials, verified)
 	fits, claimed := commonRoom.holds(all), l.claimedGroups(verified)
 	if len(all) == len(l.credentials) || !fits && len(claimed) == 0 {
-		return nil
+		return
 	}
 	if !sharedRoom.holds(all) {
 		l.turnAway(now)
-		return nil
+		return
 	}
 	access := e.history.Access(l.peer.Key, l.hello.Rules, all)
 	showsGrant := access.Member || access.Until != 0 || access.Noticed
@@ -156,10 +156,35 @@ func (l *link) onCredentials(now time.Time, m *wire.Credentials) error {
 	if fits && showsGrant || opensGroup {
 		l.credentials = all
 		l.judge()
-	} else {
-		l.source.Waste += len(l.credentials) // They were looked at again in vain.
+		return
 	}
-	return nil
+	l.source.Waste += len(l.credentials) // They were looked at again in vain.
+	if unproved := withoutRepeats(l.unproved, verified); !showsGrant && commonRoom.holds(unproved) {
+		l.unproved = unproved
+	}
+}
+
+// reviewUnproved weighs again the credentials that showed no grant, since a reader shows each only once on a link.
+// What they lacked, such as their role, may have come since. Anyone can show such credentials, so each look is charged for.
+func (l *link) reviewUnproved(now time.Time, inDebt bool) {
+	if len(l.unproved) == 0 || l.weighedIn == l.engine.generation || inDebt {
+		return
+	}
+	unproved := l.unproved
+	l.unproved, l.weighedIn = nil, l.engine.generation
+	l.source.Waste += len(unproved)
+	l.weighCredentials(now, unproved)
+}
+
+// withoutRepeats is some credentials, and then those of others that are not among them.
+func withoutRepeats(credentials, others []op.Verified) []op.Verified {
+	all := slices.Clone(credentials)
+	for _, v := range others {
+		if !slices.ContainsFunc(all, func(kept op.Verified) bool { return kept.Op().ID == v.Op().ID }) {
+			all = append(all, v)
+		}
+	}
+	return all
 }
 
 // claimedGroups lists this device's groups that the peer may not read yet, and in which some credentials give it a grant.

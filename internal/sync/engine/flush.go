@@ -85,6 +85,7 @@ func (l *link) review(now time.Time) {
 	l.charge(now)
 	var inDebt bool
 	l.readsInDebt, inDebt = l.inDebt(now)
+	l.reviewUnproved(now, inDebt)
 	l.followChoking()
 	// An unchoked list that is being opened afresh would only repeat what is held.
 	l.resuming = l.resuming && l.opener.Opening()

@@ -27,6 +27,10 @@ type sending struct {
 	credentialsCounted int           // and of those that were empty, or came before any list
 	grantsShown        []string      // the groups for which the peer has been sent a Granted
 
+	// unproved is the credentials that have shown no grant so far. They have no part in the peer's permit.
+	unproved  []op.Verified
+	weighedIn uint64 // the generation in which reviewUnproved last looked at them
+
 	// renewAt is zero unless credentials have been turned away: see reviewRenewal.
 	renewAt             time.Time
 	reliesOnCredentials bool

@@ -1,0 +1,17 @@
+# new-role-credentials-dropped: the holder of a new role stayed refused by a device that had not heard of the role when they linked
+
+**Status:** fixed.
+
+**Found by.** A tester of groups and access, by reading and then on real processes.
+
+**How it showed.** A device was off while the founder created a role, and gave it to a device of another group. The two then linked. The first fetched the new schema, but went on refusing the second, which lacked its root write after 90 s.
+
+**Cause.** Credentials that showed no grant were thrown away, and a reader shows each only once on a link. These showed none until the schema had arrived.
+
+**Fix.** The sender sets such credentials aside, and weighs them again whenever access may have changed. Until they show a grant they decide nothing, not even the words of a refusal. Each look is charged to the peer's key as waste, and none is made while it is in debt.
+
+**Test.** `TestCredentialsForARoleThatIsNotKnownYetCountOnceItIs` in internal/testing/sim fails without the fix with "the medic has not been let in".
+
+**Cost.** Memory: a link, even a stranger's, may hold another 64 operations and 1 MiB.
+
+**Attempts to break it.** None yet.
