@@ -162,7 +162,7 @@ type Options struct {
 	// as it waits for one when its log has been damaged.
 	//
 	// That keeps a restored device from forking its key. It is off because the device takes no write while it is cut
-	// off. Set it at the first Open after a restore. The gain was not measured. See
+	// off. Set it after a restore, until [DB.Ready] and [DB.SaveCopied] have succeeded. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied bool
 	// HasLatestTickets says that no ticket of such a folder has been used since it was copied, so that they stay open.

@@ -217,7 +217,7 @@ func (g *globals) guardCopy(c *client.Client) {
 		return err
 	}
 	c.BeforeClose = func() {
-		if at := confirmedAt.Load(); at != 0 && position() > at {
+		if at := confirmedAt.Load(); at != 0 && position() > at && c.Local.SaveCopied() == nil {
 			client.MarkOrigin(g.dir)
 		}
 	}

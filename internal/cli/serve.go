@@ -139,7 +139,7 @@ func (f *serveFlags) apiConfig(dir string) (c api.Config, err error) {
 	return c, nil
 }
 
-// markWhenReady marks a folder as in use here, though a copy only once it has caught up. Call the
+// markWhenReady marks a folder as in use here, though a copy only once it has caught up and saved that it was one. Call the
 // result before closing it: that marks it again, so that a copy which was made meanwhile is known for one.
 func markWhenReady(db *tidewatch.DB, dir string, isCopy bool) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -147,6 +147,15 @@ func markWhenReady(db *tidewatch.DB, dir string, isCopy bool) (stop func()) {
 	marking.Go(func() {
 		if isCopy && db.Ready(ctx) != nil {
 			return
+		}
+		for isCopy && db.SaveCopied() != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Second):
+			}
 		}
 		client.MarkOrigin(dir)
 		<-ctx.Done()

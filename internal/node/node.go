@@ -164,6 +164,9 @@ type Node struct {
 	joining     sync.Mutex // orders changes to joinedFile, and comes before mu
 	vouching    sync.Mutex // so that only one caller at a time competes with the steps for mu
 
+	// isCopyUnsaved is set if the start has failed to save what follows from Config.Copied, until SaveCopied has.
+	isCopyUnsaved atomic.Bool
+
 	// networkMu orders changes to the network, and guards config. It comes before both.
 	networkMu sync.Mutex
 	config    Config
@@ -185,6 +188,7 @@ func Start(c Config) (*Node, error) {
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {
 		if err := n.invites.NoteRestore(); err != nil {
+			n.isCopyUnsaved.Store(true)
 			n.logger.Warn("cannot note that the tickets are from a backup; delete invites.json, or a later run may honour a used one", "error", err)
 		}
 	}
@@ -279,7 +283,7 @@ func (n *Node) Restart() (*Node, error) {
 	c := n.config
 	n.networkMu.Unlock()
 	c.DB = n.replica.Ledger.DB()
-	c.Copied = c.Copied && !n.readiness.get().waited
+	c.Copied = c.Copied && (!n.readiness.get().waited || n.isCopyUnsaved.Load())
 	c.rebuildTables = errors.Is(context.Cause(n.life), tables.ErrDamaged)
 	return Start(c)
 }

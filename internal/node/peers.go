@@ -195,6 +195,7 @@ func (n *Node) watchPeers(damaged bool) {
 	if n.config.Copied && n.peers.restored { // The owner stops saying so once this run has caught up.
 		if err := n.savePeers(true); err != nil {
 			n.peers.unsaid = true
+			n.isCopyUnsaved.Store(true)
 		}
 	}
 	n.busy.Go(n.rememberPeers)

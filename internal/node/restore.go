@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -264,6 +265,31 @@ func (n *Node) saveIfChanged(before restoreState) {
 			n.peers.unsaid = true // for rememberPeers, which warns and keeps trying
 		}
 	})
+}
+
+// SaveCopied saves what follows from Config.Copied, if the start has failed to.
+func (n *Node) SaveCopied() error {
+	if n.life.Err() != nil {
+		return context.Cause(n.life)
+	}
+	if !n.isCopyUnsaved.Load() {
+		return nil
+	}
+	n.networkMu.Lock()
+	hasLatestTickets := n.config.HasLatestTickets
+	n.networkMu.Unlock()
+	if !hasLatestTickets {
+		if err := n.invites.NoteRestore(); err != nil {
+			return err
+		}
+	}
+	n.peers.writing.Lock()
+	defer n.peers.writing.Unlock()
+	if err := n.writeRestoreState(); err != nil {
+		return err
+	}
+	n.isCopyUnsaved.Store(false)
+	return nil
 }
 
 // IsPartlyRestored reports whether the folder may lack writes of this device that its peers have, since it has
