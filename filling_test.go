@@ -13,6 +13,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
 const bulkNotes, bulkNoteBytes = 200, 4000
@@ -506,6 +507,46 @@ func TestAFirstImportThatFailsLeavesAPartUntilAFileOrAPeerBringsTheRest(t *testi
 		wantRows(t, `[["north" 200]]`, tasksOf(t, db))
 		exportOf(t, db)
 	}
+}
+
+func TestAnOlderFileDoesNotFinishAFirstImportThatWasCutShort(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north")
+	must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -1, '')`))
+	older := exportOf(t, c.hub)
+	c.addNorthernBulk()
+	file := exportOf(t, c.hub)
+	wantCutShort(t, c.importInto(dir, file[:len(file)/2]))
+	must(0, c.importInto(dir, older))
+	c.wantPartRefused(dir)
+	must(0, c.importInto(dir, file))
+	wantAnswer(t, c.open(dir, tidewatch.Options{Offline: true}))
+}
+
+// The file is well formed, but lacks an operation, so all that descend from that are refused.
+func TestAFirstImportWithRefusalsLeavesAPart(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	dir := c.newClerk("north")
+	c.addNorthernBulk()
+	file := exportOf(t, c.hub)
+	var spoilt bytes.Buffer
+	reader := opfile.NewReader(bytes.NewReader(file))
+	writer := opfile.NewWriter(&spoilt, must(reader.DB()))
+	for i := 0; ; i++ {
+		o, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		must(0, err)
+		if i != bulkNotes/2 {
+			must(0, writer.Write(o))
+		}
+	}
+	must(0, writer.Close())
+	must(0, c.importInto(dir, spoilt.Bytes()))
+	c.wantPartRefused(dir)
+	must(0, c.importInto(dir, file))
+	wantAnswer(t, c.open(dir, tidewatch.Options{Offline: true}))
 }
 
 func TestAHalfFilledFolderWaitsWithoutItsListOfPeers(t *testing.T) {

@@ -123,6 +123,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 			isRest := start.digest != "" && file.notes.RestOf == start.digest && others == start.ops
 			isWhole := file.founds && report.Known >= others
 			file.covers = report.Refused == 0 && (isRest || isWhole)
+			file.isFirst = report.Refused == 0 && file.founds && start.ops == 0
 			n.noteImported(file)
 		}
 		n.noteFellows()
@@ -150,6 +151,7 @@ func (n *Node) importStart() (importStart, error) {
 type importedFile struct {
 	founds     bool // it has the genesis
 	covers     bool // its writer had all that the log has, and the log now has all that its writer could give
+	isFirst    bool // it has the genesis, none of it was refused, and it began in no half-filled folder
 	partitions map[string]bool
 	notes      opfile.Notes
 }

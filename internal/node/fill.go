@@ -200,7 +200,8 @@ func (n *Node) noteImported(file *importedFile) {
 	})
 	w.unsaid = n.setUnfetched(append(old, w.unfetched...)) || w.unsaid
 
-	isFirst := file.founds && (next.IsImporting || w.wasEmpty && n.config.AcceptOldDisk)
+	hasEndedWell := file.isFirst || file.founds && file.covers
+	isFirst := next.IsImporting && hasEndedWell || file.founds && w.wasEmpty && n.config.AcceptOldDisk
 	isRest := file.covers && w.filling
 	brought := only(following.groups, func(group string) bool {
 		return (file.has(group) || isRest) && n.holds(group) && !finalParts.Has(group) && !provisionalParts.Has(group)
