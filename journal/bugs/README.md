@@ -717,6 +717,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double
 - [undone-rename-fails-trigger](undone-rename-fails-trigger.md): an older trigger failed for good if its table was renamed while another founder made that table anew
+- [undone-retirement-spends-notices](undone-retirement-spends-notices.md): a witness was charged twice for taking a notice back †
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen

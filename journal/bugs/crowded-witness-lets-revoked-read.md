@@ -27,4 +27,4 @@ The tester's 520 revocations on real processes now end with the volunteer refuse
 
 **Cost.** A thief can have every device keep 32 MiB of notices, where it was 8, and can make the list in its own revocation four times as long. No format has changed.
 
-**Attempts to break it.** A tester's 1,400 revocations by one coordinator were all passed on, across kills of the witness and of the reader. But a notice that takes another back is charged although it was paid for. So 700 are too many if their author is revoked with no work kept and then reinstated, and 400 if that happens twice, which the build before the shares withstood.
+**Attempts to break it.** A tester's 1,400 revocations by one coordinator were all passed on, across kills of the witness and of the reader. But a notice that takes another back is charged although it was paid for. So 700 are too many if their author is revoked with no work kept and then reinstated, and 400 if that happens twice, which the build before the shares withstood. That is [fixed](undone-retirement-spends-notices.md).

@@ -486,6 +486,24 @@ func TestAWitnessTellsOfFifteenHundredRevocationsByOneCoordinator(t *testing.T) 
 	}
 }
 
+func TestANoticeThatWasPaidForInAdvanceIsNotChargedAgain(t *testing.T) {
+	o := newOutsider(t)
+	coordinator := in("north", o.enrol(o.founder, "busy", "coordinator", "north"))
+	var history []op.Verified
+	for i := range 700 {
+		leaver, enrolment := coordinator.Enrol(signer(fmt.Sprint("leaver", i)), "observer", "north")
+		history = append(history, enrolment, coordinator.Revoke(leaver))
+	}
+	witness := o.follower(t, o.founder, append(history, coordinator.Revoke(o.volunteer))...)
+	mistake := o.founder.Next(op.Revocation{Grants: coordinator.Uses})
+	witness.save(mistake)
+	witness.save(o.founder.Next(withdraw(mistake)))
+	o.hearFrom(witness)
+	if o.letsIn() {
+		t.Error("the revoked volunteer may read")
+	}
+}
+
 // A stolen lead revokes its puppet and reinstates it, again and again. Each time, the verdicts on the puppet's revocations turn.
 func TestTurnedVerdictsDoNotFillAWitnessesRoom(t *testing.T) {
 	const revocations = 128

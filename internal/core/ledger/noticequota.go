@@ -22,13 +22,18 @@ type noticeAccount struct {
 	sum      uint64 // the chain's Sum when the charges were last brought up to date
 	byAuthor map[op.Key]int
 	total    int
+	prepaid  map[op.Alias]int // by revocation, what has been paid for a notice that takes it back
 }
 
 // charge enters a notice. One which says that a revocation stands also pays for the notice that may have to take it back.
 func (a *noticeAccount) charge(n *Notice, author op.Key) {
 	price := n.cost()
 	if n.Stands {
+		a.prepaid[n.Revocation] = price
 		price *= 2
+	} else {
+		price = max(0, price-a.prepaid[n.Revocation])
+		delete(a.prepaid, n.Revocation)
 	}
 	a.byAuthor[author] += price
 	a.total += price
@@ -45,7 +50,7 @@ func (ns *Notices) accountFor(draft op.Notice) *noticeAccount {
 	if a := ns.accounts[draft.Group]; a != nil && a.sum == chain.Sum {
 		return a
 	}
-	a := &noticeAccount{byAuthor: map[op.Key]int{}}
+	a := &noticeAccount{byAuthor: map[op.Key]int{}, prepaid: map[op.Alias]int{}}
 	for _, n := range chain.Notices {
 		var author op.Key // The zero key is charged for revocations that are not held.
 		if p, isLogged := ns.logged[n.Revocation]; isLogged {
