@@ -861,3 +861,13 @@ A tester who made neither change read their diffs.
 | --- | --- | --- |
 | internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | The marked test has a lead's puppets, in place of 520 revocations | The old test was right, and is kept word for word as the first line of `TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers`, where it must pass. The new marked test asserts the same of a harder case. As strict |
 | internal/cli/apiport_linux_test.go | The marked test becomes ordinary, runs only on Linux, and shortens the wait to 300 ms | The old test was right. The story is the same, and the squatter keeps its connection throughout, so the shorter wait hides nothing. It is stricter about the error, and about taking the port once that is free. It no longer runs on macOS, which takes this path, though nothing in it needs Linux |
+
+## Barred writes, buried grants and dropped heads
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/core/ledger/excuses_test.go, revoke_test.go | The default cut must be refused for a barred write | The old tests demanded the success that is the bug. As strict: what they asserted of the log is now asserted under `keep_live`, and the marked test's outcome under `since`. Two small things went: the case of a key with two scopes, and the check that the plan warns |
+| internal/core/ledger/revoke_test.go | The coordinator gives `Partial`, and the marked test of buried grants expects a refusal | The first keeps its assertions. The marked test demanded a plan that no allowance pays for, so it was right only if such a revocation must succeed. The new one keeps its last assertion, with the lead as the revoker. It holds P86 for revocations that succeed, and not that the coordinator can end the key for good |
+| internal/node/groups_synced_test.go, internal/store/opfile/notes_test.go | A dropped head is a record, and the unknown kind of note is 6 | They only follow the type and the format. The record has no schema's hash, so it counts as possibly cancelled, but the test's peer is no final source, so each assertion still bites |

@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `dropped_heads` takes the place of `dropped_at` in `peers.json`. After a change of schema or such a revocation, a final source that is out of date can vouch for the group, as it can for one that was only left out.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester showed that the fix lets a member who is out of date vouch for a dropped group with no revocation and no change of schema, if the head's grant was made in the group and that member lacks it. A stricter policy then cancelled three settled rows, where the build before refused it. An unrelated `CREATE TABLE` after the drop let `revoke --keep-all` do the same.

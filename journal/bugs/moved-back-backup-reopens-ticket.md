@@ -15,4 +15,4 @@ The inviter caught up with two members who lacked the new grant, and let a secon
 
 **Cost.** One more fsync for each ticket that is issued, used or voided.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again on real processes, and also with a start and a clean stop after the kill. The ticket let no second device in. An unused ticket outlasted a use followed by a kill, and one followed by a stop and a `chmod`.
