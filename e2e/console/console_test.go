@@ -306,6 +306,34 @@ func TestADeviceThatRunsLowIsToppedUp(t *testing.T) {
 	own.Front().SeeNo("KB left")
 }
 
+// The device's second role is another member's gift, so it is not renewed.
+func TestATopUpAndAReplacementSayWhatTheyLeaveOut(t *testing.T) {
+	page := browser.New(t)
+	hq := found(t, `CREATE ROLE lead GRANTED BY founder; CREATE ROLE member GRANTED BY lead ALLOWANCE 100 KB;
+		CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);
+		CREATE POLICY anyone ON notes USING (has_role('member'));`)
+	phone, lead := hq.enrol("member"), hq.enrol("lead")
+	must(hq.Grant(t.Context(), tidewatch.Grant{Key: lead.Key(), Role: "lead", Scope: "south"}))
+	page.Open(hq.link()).Press("Grants")
+	page.Until("the lead can grant in the south", func() bool {
+		_, err := lead.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "member", Scope: "south"})
+		return err == nil
+	})
+	page.Until("the grant has arrived", func() bool {
+		return len(must(hq.Query(t.Context(), `SELECT 1 FROM tidewatch_grants WHERE role = 'member'`)).Rows) == 2
+	})
+	page.Press("Top up " + phone.Key().Short())
+	page.See("leaves out")
+	page.Press("Close")
+	page.SeeNo("leaves out")
+	page.Press("Revoke " + phone.Key().Short())
+	page.Press("It is leaving")
+	page.Press("Make a ticket for")
+	page.See("would be revoked")
+	page.Eval(`document.querySelector("dialog button.danger").click()`)
+	page.See("tidewatch join", "leaves out")
+}
+
 func TestTheFollowedGroupsAreShown(t *testing.T) {
 	page := browser.New(t)
 	hq := found(t, examples.FloodGroups)

@@ -176,3 +176,22 @@ func TestTheEditorKeepsTheEndOfEachLineThatIsLeftAlone(t *testing.T) {
 		t.Errorf("the note is %v, and not %X", rows[0][1], want)
 	}
 }
+
+// A count that equals the old one, and is sent with all the other columns, is no recount.
+func TestTheEditorAndTheSQLBoxShowAWritesWarning(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE supplies (item TEXT PRIMARY KEY, quantity COUNTER, place TEXT, note TEXT)`)
+	r.exec(`INSERT INTO supplies VALUES ('cots', 40, 'hall', '')`)
+	page.Open(r.link()).See("cots")
+	page.Press("Edit")
+	page.Eval(`document.querySelector("dialog select").value = "set"`)
+	page.Enter("quantity", "40")
+	page.Enter("place", "gym")
+	page.Enter("note", "folding")
+	page.Press("Save")
+	page.See("is no recount")
+	page.Press("Close")
+	page.SeeNo("is no recount")
+	page.Press("SQL")
+	runSQL(page, "UPDATE supplies SET quantity = 40, place = 'barn', note = 'wet'", "is no recount")
+}

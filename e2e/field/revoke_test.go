@@ -253,3 +253,26 @@ func TestTheAppTellsOfAWriteThatIsCancelledASecondTime(t *testing.T) {
 	do(tidewatch.Action{Revoke: &revocation})
 	phone.See("was cancelled")
 }
+
+// Vera's role in the south is another coordinator's gift, so it is not renewed.
+func TestTheAppSaysWhatATopUpAndAReplacementLeaveOut(t *testing.T) {
+	phone := browser.New(t).NewTab().Phone("light")
+	w := foundHamlet(t)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	sid, _ := w.enrol(w.hq, "coordinator", "south", "Sid")
+	must(sid.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south"}))
+	w.carry(sid, w.hq)
+	must(0, w.hq.Close())
+	start(t, "tidewatch", "serve", "--dir", w.dir, "--no-discovery", "--app", "../../examples/field/dist")
+	phone.Open(start(t, "tidewatch", "app", "--dir", w.dir).URL)
+	for _, name := range []string{"People", "Vera Lind", "Top up"} {
+		phone.Press(name)
+	}
+	phone.See("leaves out")
+	phone.Press("Stolen, lost or leaving")
+	phone.Press("It is broken")
+	phone.See("Nothing here will be undone")
+	phone.SeeNo("leaves out")
+	phone.Press("Revoke this phone")
+	phone.See("takes over as Vera", "leaves out")
+}

@@ -1,7 +1,7 @@
 // What a person should look at: alerts, and who is writing most.
 
 import { post, requestID } from "./api.js";
-import { fill, h, painter, problem } from "./dom.js";
+import { fill, h, painter, problem, warn } from "./dom.js";
 import { bytes } from "./format.js";
 import { keyLink } from "./history.js";
 import { onPoll, replica } from "./live.js";
@@ -10,7 +10,11 @@ import { revoke } from "./revoke.js";
 /** topUpButton works once, so that a double click costs one allowance. */
 export function topUpButton(key, failure) {
   const id = requestID();
-  const onclick = () => post("/v1/top-ups", { key, request_id: id }).then(() => fill(failure), (error) => fill(failure, problem(error)));
+  function done({ warning }) {
+    fill(failure);
+    warn(warning);
+  }
+  const onclick = () => post("/v1/top-ups", { key, request_id: id }).then(done, (error) => fill(failure, problem(error)));
   return h("button.link", { "data-key": `top up ${key}`, "aria-label": `Top up ${key.slice(0, 12)}`, onclick }, "Top up");
 }
 

@@ -103,6 +103,14 @@ export function form(selector, submit, ...children) {
 
 export const problem = (error) => h("p.notice.bad", { role: "alert" }, error.message);
 
+/** caveat draws the warning of a write that has been saved, if it has one. */
+export const caveat = (warning) => warning && h("p.notice.warn", { role: "alert" }, `Warning: ${warning}.`);
+
+/** warn shows such a warning in a dialog, for a write whose own controls may be gone by now. */
+export function warn(warning) {
+  if (warning) dialog("Saved, with a warning", caveat(warning));
+}
+
 export const empty = (...text) => h("p.empty", text);
 
 /** grid makes a table that scrolls sideways. */

@@ -1,7 +1,7 @@
 // Adding, changing and deleting one row.
 
 import { Exact, mayHaveSaved, quote, stringify, writer } from "./api.js";
-import { dialog, field, fill, form, h, problem } from "./dom.js";
+import { dialog, field, fill, form, h, problem, warn } from "./dom.js";
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
 
@@ -98,12 +98,13 @@ export function editRow(table, values) {
     if (doubtful && doubtful !== text) {
       throw new Error("Your last try may have been saved. Repeat it unchanged, or close this and look at the row first.");
     }
-    const { rows_affected: affected } = await execute({ statements: [statement] }).catch((error) => {
+    const { rows_affected: affected, warning } = await execute({ statements: [statement] }).catch((error) => {
       if (mayHaveSaved.includes(error.code)) doubtful = text;
       throw error;
     });
     if (affected === 0) throw new Error("That row is gone: another device has deleted it, or changed its key.");
     close();
+    warn(warning);
   }
 
   async function save() {

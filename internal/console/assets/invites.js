@@ -1,7 +1,7 @@
 // Tickets: issuing, listing and voiding them.
 
 import { call, get, post } from "./api.js";
-import { dialog, field, fill, form, h, problem, svg } from "./dom.js";
+import { caveat, dialog, field, fill, form, h, problem, svg } from "./dom.js";
 import { badge, time } from "./format.js";
 import { drawGrant } from "./history.js";
 import { live } from "./live.js";
@@ -21,9 +21,10 @@ function drawCode(rows) {
 }
 
 /** showTicket takes an answer that was asked for with "qr". It is the only time that the ticket can be seen. */
-export function showTicket({ ticket, qr, expires }) {
+export function showTicket({ ticket, qr, expires, warning }) {
   changed.dispatchEvent(new Event("change"));
   dialog("The ticket", h("div.stack",
+    caveat(warning),
     qr && drawCode(qr),
     h("p", "On the new device, scan this or run the command, before ", time(Date.parse(expires)), ". This device must be serving then."),
     h("code.card.padded", `tidewatch join ${ticket}`)));

@@ -1,7 +1,7 @@
 // Revoking a key, and taking that back. Neither can be confirmed before its dry run is on the screen.
 
 import { call, get, post, requestID } from "./api.js";
-import { dialog, fill, form, h, problem } from "./dom.js";
+import { dialog, fill, form, h, problem, warn } from "./dom.js";
 import { badge, count, plural, tag } from "./format.js";
 import { drawGrant, opLink } from "./history.js";
 import { showTicket } from "./invites.js";
@@ -120,7 +120,7 @@ export function revoke(key) {
     cuts,
     partly,
     h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
-  ], { done: (answer) => answer.ticket && showTicket(answer) });
+  ], { done: (answer) => answer.ticket ? showTicket(answer) : replace.checked && warn(answer.warning) });
 }
 
 export function withdraw(op) {

@@ -1,7 +1,7 @@
 // The SQL box.
 
 import { query, writer } from "./api.js";
-import { empty, fill, form, h } from "./dom.js";
+import { caveat, empty, fill, form, h } from "./dom.js";
 import { count, plural, resultGrid } from "./format.js";
 import { opLink } from "./history.js";
 import { live } from "./live.js";
@@ -43,8 +43,7 @@ function results(signal, sql) {
 
 const execute = writer("/v1/execute");
 
-async function write(statements) {
-  const { op, rows_affected: rows, repeated } = await execute({ statements });
+function drawWritten({ op, rows_affected: rows, repeated }) {
   if (op && repeated) {
     return h("p.notice", { role: "status" }, `Saved once: ${plural(rows, "row")}, as operation `, opLink(op),
       ". This repeated a try that got no answer. If that one was saved, nothing more was written now. Run it again to write anew.");
@@ -65,7 +64,8 @@ export function sqlBox(signal) {
     const statements = split(input.value);
     if (statements.length === 1 && !statements[0].writes) return fill(output, results(answer.signal, statements[0].sql));
     if (!statements.length || statements.some((s) => !s.writes)) throw new Error("Give one SELECT, or any number of writes.");
-    fill(output, await write(statements.map(({ sql }) => ({ sql }))));
+    const written = await execute({ statements: statements.map(({ sql }) => ({ sql })) });
+    fill(output, drawWritten(written), caveat(written.warning));
   }
 
   const input = h("textarea", {

@@ -54,6 +54,7 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
   const db = useTidewatch(), { me } = useWorld();
   const [attempt, problem, busy] = useAttempt();
   const [step, setStep] = useState<"rename" | "revoke">();
+  const [warning, setWarning] = useState<string>(); // of the last top-up
   const [namedBy, setNamedBy] = useState<string>();
   useEffect(() => {
     if (p.name) db.named(p.name).then((all) => setNamedBy(all.find((n) => n.key === p.key)?.named_by), () => {});
@@ -77,10 +78,11 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
       {!step && !p.live && <Revoked person={p} />}
       {!step && left !== null && <><h3>Allowance left</h3><Meter share={left} tone={left < 0.5 ? "warn" : "good"} label="Allowance left" /></>}
       {problem}
+      {!step && warning && <p className="banner warn">Note: {warning}.</p>}
       {!step && mayManage && (
         <>
           <div className="buttons">
-            {left !== null && <button disabled={busy} onClick={() => attempt(() => db.topUp(p.key))}>Top up</button>}
+            {left !== null && <button disabled={busy} onClick={() => attempt(() => db.topUp(p.key).then((saved) => setWarning(saved.warning)))}>Top up</button>}
             <button onClick={() => setStep("rename")}>Correct the name</button>
           </div>
           <button className="danger" onClick={() => setStep("revoke")}>Stolen, lost or leaving</button>

@@ -34,7 +34,7 @@ export function Revoke({ person }: { person: Person }) {
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
   const [effect, setEffect] = useState<Effect & { partial?: true }>();
   const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
-  const [done, setDone] = useState<{ ticket?: Ticket; whyNoTicket?: string }>();
+  const [done, setDone] = useState<{ ticket?: Ticket; warning?: string; whyNoTicket?: string }>();
   // A revocation ends only the grants that this phone outranks, in the groups that it follows.
   const { roles: rolesLeft, mayHaveMore } = useRolesLeft(person.key, effect?.grants.filter((grant) => grant.status !== "live"));
   const mayWorkElsewhere = effect?.partial || mayHaveMore;
@@ -78,6 +78,7 @@ export function Revoke({ person }: { person: Person }) {
           {mayWorkElsewhere && ` It may still work in ${stillWorks ? "groups that you do not follow" : "the others"}, so revoke it from a phone that follows them too.`}
           {done.ticket && ` The phone that scans this takes over as ${nameOf(person)}, with their tasks.`}
         </p>
+        {done.warning && <p className="banner warn">Note: {done.warning}.</p>}
         {done.whyNoTicket && <p className="banner warn">No ticket could be made, so invite the new phone separately. The reason: {done.whyNoTicket}.</p>}
         {done.ticket && <TicketCode ticket={done.ticket} />}
       </>
@@ -104,7 +105,10 @@ export function Revoke({ person }: { person: Person }) {
     const revocation = { key: person.key, ...cut, partial: effect?.partial };
     let whyNoTicket;
     try {
-      if (reason !== "leaving") return setDone({ ticket: await db.replace({ ...revocation, seconds: 12 * 3600 }) });
+      if (reason !== "leaving") {
+        const replaced = await db.replace({ ...revocation, seconds: 12 * 3600 });
+        return setDone({ ticket: replaced.ticket ? replaced : undefined, warning: replaced.warning });
+      }
     } catch (error) {
       // A ticket needs more than a revocation does: an address, an allowance, and the right to grant the same roles.
       // The lack of those must not spare a thief. A broken phone can wait, unless its roles lie in groups that are left out here.
@@ -113,8 +117,8 @@ export function Revoke({ person }: { person: Person }) {
       if (!goesOnWithout) throw error;
       whyNoTicket = error.message;
     }
-    await db.revoke(revocation);
-    setDone({ whyNoTicket });
+    const { warning } = await db.revoke(revocation);
+    setDone({ warning, whyNoTicket });
   }
   function chooseAfresh(cut?: Cut) {
     setRefused(undefined);
