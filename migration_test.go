@@ -1386,6 +1386,32 @@ func TestACopyIsFollowedThroughTheRowsOfTriggers(t *testing.T) {
 	}
 }
 
+func TestACopyIsFollowedThroughUpdatesAndOlderTables(t *testing.T) {
+	const (
+		tables = `CREATE TABLE staging (line TEXT); CREATE TABLE spare (line TEXT);` + usersAndBans + `; CREATE TABLE people (address TEXT)`
+		stage  = "INSERT INTO staging SELECT email FROM users\n"
+		drop   = "\nDROP TABLE users"
+		fails  = drop + " => !seems to be a copy"
+	)
+	for _, script := range []string{
+		`UPDATE people SET address = (SELECT email FROM users)` + fails,
+		`UPDATE people SET address = email FROM users` + fails,
+		`WITH found AS (SELECT email FROM users) UPDATE people SET (address) = (SELECT * FROM found)` + fails,
+		"CREATE TRIGGER fill AFTER DELETE ON users BEGIN UPDATE people SET address = old.email; END\nDELETE FROM users" + fails,
+		stage + `INSERT INTO people SELECT * FROM staging` + fails,
+		stage + "INSERT INTO spare SELECT * FROM staging\nUPDATE people SET address = line FROM spare" + fails,
+		"CREATE TRIGGER pass AFTER INSERT ON staging BEGIN INSERT INTO people SELECT * FROM staging; END\n" + stage + "DROP TRIGGER pass" + fails,
+		// These bring no value of the table into a newer one.
+		`UPDATE people SET address = NULL WHERE address IN (SELECT email FROM users)` + drop,
+		"INSERT INTO people SELECT * FROM staging\n" + stage + "DELETE FROM staging" + drop,
+		"CREATE TABLE aside (line TEXT)\nINSERT INTO aside SELECT email FROM users\nUPDATE users SET email = upper(line) FROM aside\nDROP TABLE aside",
+	} {
+		t.Run(script, func(t *testing.T) {
+			play(t, found(t, tables), "INSERT INTO users VALUES ('ann')\nINSERT INTO people VALUES ('')\nBEGIN\n"+script)
+		})
+	}
+}
+
 // The new view may fail, but must not give one column's values under the other's name.
 func TestANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
 	a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
@@ -1486,6 +1512,65 @@ func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T
 
 	// The founder who drops the column knows of the trigger.
 	inEitherOrder(t, tables+";"+trigger(`INSERT INTO pairs VALUES (new.a, new.b)`), `ALTER TABLE t RENAME a TO x`, inPairs, works)
+}
+
+// The new view may fail, but must not sort by another column.
+func TestANewViewSortsByTheColumnThatItsAuthorNumbered(t *testing.T) {
+	a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+	play(t, a, `INSERT INTO t VALUES (1, 'first', 'z'), (2, 'second', 'y')
+		CREATE VIEW v AS SELECT * FROM base ORDER BY 1 LIMIT 1`)
+	play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT b, a, id FROM t")
+	exchange(t, a, b)
+	if _, err := a.Exec(t.Context(), `SELECT a FROM v`); err == nil {
+		play(t, a, `SELECT a FROM v => [["first"]]`)
+	}
+}
+
+func TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses(t *testing.T) {
+	const (
+		tables = twoColumns + `; CREATE TABLE twins (a TEXT, b TEXT); CREATE TABLE spares (a TEXT, b TEXT); CREATE TABLE dated (a TEXT, b TEXT, day TEXT);
+			CREATE VIEW one AS SELECT a, b FROM t; CREATE VIEW two AS SELECT a, b FROM t; CREATE VIEW whole AS SELECT * FROM twins;
+			CREATE VIRTUAL TABLE search USING fts5(a, b, content = 't', content_rowid = 'id')`
+		works = "INSERT INTO t VALUES (1, 'aa', 'bb')\nSELECT count(*) >= 0 FROM v => [[1]]"
+		fails = "SELECT * FROM v => !could not be respelt"
+		stops = "INSERT INTO t VALUES (1, 'aa', 'bb') => !could not be respelt"
+		view  = "CREATE VIEW v AS "
+	)
+	trigger := func(statement string) string {
+		return view + "SELECT 1\nCREATE TRIGGER g AFTER INSERT ON t BEGIN " + statement + "; END"
+	}
+	edit := func(name, columns string) string {
+		return fmt.Sprintf("DROP VIEW %s\nCREATE VIEW %[1]s AS SELECT %s FROM t\n", name, columns)
+	}
+	index := func(columns string) string {
+		return "DROP TABLE search\nCREATE VIRTUAL TABLE search USING fts5(" + columns + ", content = 't', content_rowid = 'id')"
+	}
+	for _, c := range []struct{ text, change, check string }{
+		{view + `SELECT * FROM one ORDER BY 2`, edit("one", "a, id, b"), fails},
+		{view + `SELECT * FROM one ORDER BY a, (+0x2) DESC`, edit("one", "a, id, b"), fails},
+		{view + `SELECT * FROM one, twins GROUP BY 3`, edit("one", "a, b, id"), fails},
+		{view + `SELECT * FROM one UNION ALL SELECT * FROM two`, edit("one", "a, b, id") + edit("two", "id, a, b"), fails},
+		{view + `SELECT * FROM one UNION ALL SELECT * FROM two`, edit("one", "a") + edit("two", "b"), fails},
+		{view + `SELECT * FROM whole ORDER BY 1`, "ALTER TABLE twins DROP a", fails},
+		{view + `SELECT * FROM twins, log ORDER BY 3`, "ALTER TABLE twins ADD c TEXT", fails},
+		{view + `SELECT highlight(search, 0, '[', ']') FROM search('aa')`, index("b, a"), fails},
+		{trigger(`INSERT INTO spares SELECT * FROM twins`), "ALTER TABLE twins DROP a\nALTER TABLE spares DROP b", stops},
+		{trigger(`INSERT INTO dated SELECT *, 'today' FROM twins`), "ALTER TABLE twins ADD c TEXT\nALTER TABLE dated ADD c TEXT", stops},
+
+		{view + `SELECT * FROM one ORDER BY 1 LIMIT 5, 9`, edit("one", "a, id, b"), works},
+		{view + `SELECT DISTINCT * FROM one ORDER BY substr(b, 2)`, edit("one", "id, a, b"), works},
+		{view + `SELECT a, b FROM one ORDER BY 2`, edit("one", "id, a, b"), works},
+		{view + `SELECT * FROM one UNION ALL SELECT * FROM two`, edit("one", "id, a, b") + edit("two", "id, a, b"), works},
+		{view + `SELECT * FROM whole ORDER BY 2`, "ALTER TABLE twins ADD c TEXT", works},
+		{view + `SELECT * FROM whole ORDER BY 1`, "ALTER TABLE twins DROP b", works},
+		{view + `SELECT a FROM search('aa') ORDER BY rank`, index("b, a"), works},
+		{trigger(`INSERT INTO dated (a, b) SELECT a, b FROM whole`), "ALTER TABLE twins ADD c TEXT\nALTER TABLE dated ADD c TEXT", works},
+		// Later changes do not alter the verdict, and so are not refused for its sake.
+		{trigger(`INSERT INTO spares SELECT * FROM twins`), "ALTER TABLE twins ADD c TEXT\nALTER TABLE spares ADD c TEXT",
+			"ALTER TABLE twins ADD d TEXT\nALTER TABLE spares ADD d TEXT\n" + works},
+	} {
+		t.Run(c.text, func(t *testing.T) { inEitherOrder(t, tables, c.text, strings.TrimSpace(c.change), c.check) })
+	}
 }
 
 // Each founder leaves the trigger sound, but the merge can put the first's star over the second's view, which has no email.

@@ -31,7 +31,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
-- [position-escapes-check](position-escapes-check.md): a new text can take another column by position after a concurrent change, if it does not depend on the count of columns
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
@@ -316,6 +315,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
 - [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger
+- [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md): a table could be dropped by the transaction that had copied it by `UPDATE`, or through a staging table †
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
@@ -542,6 +542,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars
+- [position-escapes-check](position-escapes-check.md): a new text could take another column by position after a concurrent change, if it does not depend on the count of columns †
 - [pragma-ignores-trailing-text](pragma-ignores-trailing-text.md): a statement after a pragma with no semicolon was dropped
 - [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself

@@ -12,6 +12,6 @@
 
 **Test.** `TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition` in migration_test.go.
 
-**Cost.** Such a text must be created again, also if the last column is replaced by one just like it. The check goes by counts, so it misses what [position-escapes-check](position-escapes-check.md) describes.
+**Cost.** Such a text must be created again, also if the last column is replaced by one just like it. The check goes by counts, so it missed what [position-escapes-check](position-escapes-check.md) describes.
 
 **Attempts to break it.** None yet.

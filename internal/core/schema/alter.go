@@ -373,7 +373,7 @@ func (c *compiler) dropColumn(t *Table, name token) {
 		refuse(name.at, "drop or change that first", "%s.%s cannot be dropped, as it is in %s", t.Name, col.Name, user)
 	}
 	id := col.ID
-	c.version.droppedColumns = append(c.version.droppedColumns, referent{object: t.ID, column: id})
+	c.version.changesColumns = true
 	c.removeFrom(t, func(t *Table) { t.removeColumn(id) })
 }
 

@@ -315,6 +315,7 @@ func (c *compiler) column(d columnDecl) {
 	case col.Counter && col.Default.Int() != 0:
 		refuse(at, "use DEFAULT 0", "a counter that is added to a table starts at 0")
 	}
+	c.version.changesColumns = c.version.changesColumns || col.late
 	c.editTable(t, func(t *Table) { t.addColumn(col) })
 }
 

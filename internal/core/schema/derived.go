@@ -219,6 +219,7 @@ func (c *compiler) fullText(d fullTextDecl) {
 		}
 	}
 	index.ID = c.declare(d.name, "full-text index", c.catalog.clashesWithFullText(d.name.text), len(c.catalog.FullTexts), limit.TableParts)
+	c.version.changesColumns = true
 	c.editTable(t, func(t *Table) {
 		if !t.hasColumns(index.columns) {
 			return

@@ -25,8 +25,8 @@ type Version struct {
 	wordings   map[policyID]*wording // of each policy that it makes, replaces or drops
 	allowances map[RoleID]allowance  // of each role that it alters
 	joined     joinCache
-	// droppedColumns are those that it drops. They have no names.
-	droppedColumns []referent
+	// changesColumns says that it adds a column to an older table, drops a column, or creates a full-text index.
+	changesColumns bool
 	// pastTrials gives the trials that were open in the catalog of past. It is nil if there were none.
 	pastTrials func() []Trial
 }

@@ -219,6 +219,10 @@ type Trial struct {
 	Edited []string
 	// IsWidened says that Merged is Original with more columns. The trial then asks only whether the subject still compiles.
 	IsWidened bool
+	// LastOrdinal is, for a trial of edits, the highest number by which the subject may name a column of a *.
+	LastOrdinal int
+	// IsLost says that the subject fails without being compiled. The trial then has no sides.
+	IsLost bool
 }
 
 // A TrialSide is the catalog under one set of names.
@@ -287,7 +291,7 @@ func (c *Catalog) openTrials() (trials []Trial) {
 			if len(edited) > 0 {
 				id := d.id()
 				merged, original := c.trialSide(id, c.usedBy(id), known), known.trialSide(id, known.usedBy(id), known)
-				trials = append(trials, Trial{ID: id, Merged: merged, Original: original, Edited: edited})
+				trials = append(trials, Trial{ID: id, Merged: merged, Original: original, Edited: edited, LastOrdinal: lastOrdinal(d)})
 			}
 		}
 	}

@@ -28,7 +28,7 @@ type plan struct {
 	catalog    *schema.Catalog
 	own        update
 	inTriggers map[string][]update // by the trigger's name, and then by statement
-	copies     [][2]schema.TableID // each table that an insert may read, and the one that it writes
+	copies     [][2]schema.TableID // each table whose values a write may store, and the one that it writes
 }
 
 // Our own statements are cached apart, or a client could borrow a COMMIT.
@@ -154,17 +154,17 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	return err
 }
 
-// addCopies records the tables that a write may copy, if it inserts into a table. Others are the writes that may run with it.
+// addCopies records the tables that a write may copy, if it inserts into a table or updates one. Others are the writes that may run with it.
 // A trigger's new and old hold a row of its own table or view, and whatever the write that fires it has read.
 func (p *plan) addCopies(w *write, others []*write) {
 	t := p.catalog.Table(w.table)
-	if t == nil || !w.inserts {
+	if t == nil {
 		return
 	}
 	names, isFollowed := map[string]bool{}, map[string]bool{}
 	for queue := []*write{w}; len(queue) > 0; queue = queue[1:] {
 		readsRow := false
-		for name := range tokens(queue[0].sql) {
+		for _, name := range queue[0].sources() {
 			if name.isName() {
 				names[name.name()] = true
 				readsRow = readsRow || hasName([]string{"new", "old"}, name.name())
@@ -189,6 +189,21 @@ func (p *plan) addCopies(w *write, others []*write) {
 			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
 		}
 	}
+}
+
+// sources lists the words of a write that may say where its values come from. The WHERE of an update or a delete only picks rows.
+func (w *write) sources() []token {
+	if w.inserts {
+		return slices.Collect(tokens(w.sql))
+	}
+	if len(w.assignments) == 0 {
+		return nil
+	}
+	words := slices.AppendSeq(slices.Clone(w.from), tokens(w.with))
+	for _, a := range w.assignments {
+		words = append(words, a.value...)
+	}
+	return words
 }
 
 // compiles reports whether SQLite accepts a statement, without running it.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -59,7 +60,7 @@ type verdictCache struct {
 var verdicts = verdictCache{passed: map[[sha256.Size]byte]bool{}}
 
 func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
-	sides, err := json.Marshal([]any{trial.Merged, trial.Original, trial.Edited, trial.IsWidened})
+	sides, err := json.Marshal([]any{trial.Merged, trial.Original, trial.Edited, trial.IsWidened, trial.LastOrdinal, trial.IsLost})
 	if err != nil {
 		return false, err
 	}
@@ -84,10 +85,16 @@ func (c *verdictCache) of(trial schema.Trial) (passed bool, err error) {
 
 // passes runs a trial.
 func passes(trial schema.Trial) (bool, error) {
+	if trial.IsLost {
+		return false, nil
+	}
 	if trial.IsWidened {
 		return stillCompiles(trial)
 	}
 	isSame, err := compare(trial)
+	if isSame && len(trial.Edited) > 0 {
+		isSame, err = keepsPlaces(trial)
+	}
 	if errors.Is(err, errNoProgram) {
 		return false, nil
 	}
@@ -110,14 +117,53 @@ func stillCompiles(trial schema.Trial) (bool, error) {
 	return err == nil, err
 }
 
+// keepsPlaces reports whether the subject takes no column by position from an edited view that has gained or lost columns.
+// Views that had the same columns and have changed alike are widened together, since their columns still match.
+func keepsPlaces(trial schema.Trial) (bool, error) {
+	columns, err := editedColumns(trial)
+	if err != nil {
+		return false, err
+	}
+	additions := map[string][]schema.Definition{}
+	for _, view := range trial.Edited {
+		now, was := lowered(columns[0][view]), lowered(columns[1][view])
+		if slices.Equal(was, now) || isReordered(was, now) {
+			continue
+		}
+		if !schema.BeginAlike(was, now, trial.LastOrdinal) {
+			return false, nil
+		}
+		change := fmt.Sprint(was, now)
+		additions[change] = append(additions[change], schema.Definition{Name: view, SQL: "ALTER TABLE " + Quote(view) + " ADD _tw_beside"})
+	}
+	side := sidesOfEdit(trial, columns)[1]
+	for _, change := range slices.Sorted(maps.Keys(additions)) {
+		widened := side
+		widened.Definitions = slices.Concat(side.Definitions, additions[change])
+		if compiles, err := stillCompiles(schema.Trial{Merged: widened, Original: side}); !compiles {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func lowered(names []string) (lower []string) {
+	for _, name := range names {
+		lower = append(lower, strings.ToLower(name))
+	}
+	return lower
+}
+
 // compare reports whether the sides of a trial have the same programs. It fails with errNoProgram if one has none.
 func compare(trial schema.Trial) (isSame bool, err error) {
 	sides := [2]schema.TrialSide{trial.Merged, trial.Original}
 	results := [2]string{"*", "*"}
 	if len(trial.Edited) > 0 {
-		if sides, err = sidesOfEdit(trial); err != nil {
+		columns, err := editedColumns(trial)
+		if err != nil {
 			return false, err
 		}
+		sides = sidesOfEdit(trial, columns)
 		if results, err = resultsByName(sides); err != nil {
 			return false, err
 		}
@@ -135,13 +181,7 @@ func compare(trial schema.Trial) (isSame bool, err error) {
 // sidesOfEdit gives the original side twice, with a table in the place of each edited view. That has the columns of the old view
 // and of the new. On the first side only those of the new view have their names, and on the second only those of the old.
 // A text may take columns by position. So a view that is only reordered selects from that table in each side's order.
-func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
-	var columns [2]map[string][]string
-	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
-		if columns[i], err = columnsIn(side, trial.Edited); err != nil {
-			return sides, err
-		}
-	}
+func sidesOfEdit(trial schema.Trial, columns [2]map[string][]string) (sides [2]schema.TrialSide) {
 	for i := range sides {
 		side := trial.Original
 		isEdited := func(name string) bool { return hasName(trial.Edited, name) }
@@ -168,7 +208,17 @@ func sidesOfEdit(trial schema.Trial) (sides [2]schema.TrialSide, err error) {
 		}
 		sides[i] = side
 	}
-	return sides, nil
+	return sides
+}
+
+// editedColumns has the columns of each edited view, as it is now and as it was.
+func editedColumns(trial schema.Trial) (columns [2]map[string][]string, err error) {
+	for i, side := range []schema.TrialSide{trial.Merged, trial.Original} {
+		if columns[i], err = columnsIn(side, trial.Edited); err != nil {
+			return columns, err
+		}
+	}
+	return columns, nil
 }
 
 // resultsByName gives what to select from the subject on each side of an edit, if it is a view.

@@ -236,12 +236,26 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	return nil
 }
 
+// noteCopies records what a statement may copy. A copy of a table is also one of all that the transaction has copied into it.
+// The writes of a statement's triggers may run in any order, so they are followed until they add nothing.
 func (s *Scratch) noteCopies(p *plan) {
-	for _, pair := range p.copies {
-		if s.copies == nil {
-			s.copies = map[[2]schema.TableID]bool{}
+	if s.copies == nil && len(p.copies) > 0 {
+		s.copies = map[[2]schema.TableID]bool{}
+	}
+	for known := -1; known != len(s.copies); {
+		known = len(s.copies)
+		for _, pair := range p.copies {
+			source, target := pair[0], pair[1]
+			if source == target {
+				continue
+			}
+			s.copies[pair] = true
+			for earlier := range s.copies {
+				if earlier[1] == source {
+					s.copies[[2]schema.TableID{earlier[0], target}] = true
+				}
+			}
 		}
-		s.copies[pair] = true
 	}
 }
 
