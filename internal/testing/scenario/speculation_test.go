@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -41,7 +43,14 @@ func (d *delivery) applyAhead(coming []op.Verified) {
 	o := coming[i].Op()
 	d.speculation = must(d.Speculate(d.Ledger.Cancelled()))
 	check(d.speculation.Follow(d.t.Context(), d.shown))
-	check(d.speculation.ApplyAhead(d.t.Context(), o, d.g.history.Catalog(o.Parents)))
+	err := d.speculation.ApplyAhead(d.t.Context(), o, d.g.history.Catalog(o.Parents))
+	// A row may lack a NOT NULL column whose drop has yet to arrive. A node gives such a speculation up.
+	if _, missing := d.Ledger.Resolve(o); len(missing) > 0 && o.Catalog != d.Ledger.Catalog().Hash() && errors.Is(err, sqlite3.CONSTRAINT_NOTNULL) {
+		d.speculation.Close()
+		d.speculation = nil
+		return
+	}
+	check(err)
 	d.reached.add("a row change applied ahead")
 }
 
