@@ -597,3 +597,31 @@ func TestAFirstFileDoesNotFetchAGroupThatItsWriterLacked(t *testing.T) {
 		t.Error("the settled task is gone")
 	}
 }
+
+// A lead of every group has had only the north. It writes in the south, and later gets a file from there.
+func TestADevicesOwnWriteDoesNotFetchAGroup(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	south, _ := c.enrol("coordinator", "south")
+	await(t, c.hub, must(addTask(t, south, "south", "settled")))
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
+	await(t, north, must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+	lead := c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, north, lead)
+	must(addTask(t, lead, "south", "own"))
+	must(0, lead.Close())
+
+	lead = c.open(dir, tidewatch.Options{Offline: true})
+	revocation := tidewatch.Revocation{Key: south.Key()}
+	_, err := lead.Revoke(t.Context(), revocation)
+	wantCode(t, tidewatch.ErrForbidden, err)
+	_, err = lead.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key(), Partial: true})
+	wantCode(t, tidewatch.ErrForbidden, err)
+
+	carry(t, south, lead)
+	must(lead.Revoke(t.Context(), revocation))
+	if rows := must(lead.Query(t.Context(), `SELECT 1 FROM tasks WHERE id = 'settled'`)).Rows; len(rows) != 1 {
+		t.Error("the settled task is gone")
+	}
+}

@@ -29,8 +29,8 @@ type fill struct {
 	// Imported is the groups that were followed when an import filled the folder, but for those that its writer lacked. One of which
 	// the file had nothing may be empty, or may have been left out by holdings. So it is not whole, but is not unfetched either.
 	Imported wire.Scope `json:"imported,omitzero"`
-	// Met matters once Final or Imported covers every group, and so also those that are opened later.
-	// It is the groups that existed by then, and the later ones of which the device has since had word: see heedUnmet.
+	// Met is the groups of which the device has had word from others, by a link (see noteMet) or by a file.
+	// It also has those that existed when Final or Imported came to cover every group.
 	Met wire.Scope `json:"met,omitzero"`
 	// Narrowing is the groups to which the last run was narrowed, if the log holds a part of another.
 	Narrowing []string `json:"narrowing,omitempty"`
@@ -206,6 +206,7 @@ func (n *Node) noteImported(file *importedFile) {
 	brought := only(following.groups, func(group string) bool {
 		return (file.has(group) || isRest) && n.holds(group) && !finalParts.Has(group) && !provisionalParts.Has(group)
 	})
+	next.Met = next.Met.Union(wire.Scope{Groups: slices.DeleteFunc(slices.Clone(brought), lacked.Has)})
 	hasFilled := (isFirst || isRest) && !slices.Contains(file.notes.FinalParts, schema.Root)
 	if !hasFilled {
 		next.Provisional = next.Provisional.completed(only(brought, func(group string) bool { return !next.IsImporting && !next.hasBegun(group) }))

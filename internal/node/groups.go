@@ -206,44 +206,50 @@ func (n *Node) setUnfetched(groups []string) (changed bool) {
 
 // heedUnfetched has the replica heed that list, and with it the followed groups that it has never fetched, as after a
 // wider grant. It does not if its owner has said to go on.
+//
+// A group that was opened after the replica had had them all is only unmet. Anyone above a
+// group can open one that nobody serves, so those bear only on what partial overcomes.
 func (n *Node) heedUnfetched() {
+	n.noteMet()
 	if n.config.AcceptOldDisk {
 		return
 	}
+	f, met := n.peers.fill.saved, n.peers.fill.Met
 	groups := slices.Clone(n.peers.unfetched)
+	var unmet []string
 	for _, group := range n.following.Load().groups {
-		f := n.peers.fill.saved
 		hasHad := f.Final.Whole.Has(group) || n.groups.everSynced[group] || f.Imported.Has(group) && !n.isPart(group)
-		if !hasHad && (!n.replica.Ledger.Log().Holds(group) || n.isPart(group)) {
+		holdsOthersWork := met.Has(group) && n.holds(group) && !n.isPart(group)
+		if !hasHad && !holdsOthersWork {
 			groups = append(groups, group)
+		} else if f.coversLaterGroups() && !met.Has(group) {
+			unmet = append(unmet, group)
 		}
 	}
+	n.replica.Ledger.SetUnmet(unmet)
 	if !slices.Equal(groups, n.groups.heeded) {
 		n.groups.heeded = groups
 		n.replica.SetUnfetched(groups)
 	}
-	n.heedUnmet()
 }
 
-// heedUnmet tells the ledger of the groups that were opened after the replica had had them all, and of which it has
-// had no word: no follower has brought it up to date there, and nothing has come from there before its own first write.
-// Anyone above a group can open one that nobody serves, so these bear only on what partial overcomes.
-func (n *Node) heedUnmet() {
+// noteMet records the groups in which a follower has brought the replica up to date, or from which
+// something has come before the device's first write there. Its own work says nothing of anyone else's.
+func (n *Node) noteMet() {
 	next := n.peers.fill.fill
-	unmet := only(n.following.Load().groups, func(group string) bool { return next.coversLaterGroups() && !next.Met.Has(group) })
-	if len(unmet) > 0 {
-		peers := n.linkedPeers()
-		met := only(unmet, func(group string) bool {
-			_, hasWritten := n.replica.Ledger.Log().AuthorIn(n.key, group) // A staged write is in the log before it is in the history.
-			return isVouchedFor(group, peers) || n.holds(group) && !hasWritten
-		})
-		if len(met) > 0 {
-			next.Met = next.Met.Union(wire.Scope{Groups: met})
-			n.setFill(next)
-			unmet = slices.DeleteFunc(unmet, next.Met.Has)
-		}
+	unmet := slices.DeleteFunc(slices.Clone(n.following.Load().groups), next.Met.Has)
+	if len(unmet) == 0 {
+		return
 	}
-	n.replica.Ledger.SetUnmet(unmet)
+	peers := n.linkedPeers()
+	met := only(unmet, func(group string) bool {
+		_, hasWritten := n.replica.Ledger.Log().AuthorIn(n.key, group) // A staged write is in the log before it is in the history.
+		return isVouchedFor(group, peers) || n.holds(group) && !hasWritten
+	})
+	if len(met) > 0 {
+		next.Met = next.Met.Union(wire.Scope{Groups: met})
+		n.setFill(next)
+	}
 }
 
 // isVouchedFor reports whether the replica has caught up in a group with one of some peers.

@@ -530,6 +530,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
+- [own-write-passes-for-fetch](own-write-passes-for-fetch.md): a device's own write in a group that it had never fetched counted as a fetch †
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
 - [pages-drop-warnings](pages-drop-warnings.md): the console and the volunteers' app dropped the warnings of saved writes †

@@ -8,7 +8,7 @@
 
 **Cause.** A device that has once had every group counts each later one as had (`heedUnfetched` in internal/node/groups.go). So it is treated as any revoker that is out of date, though it can tell that it lacks the group.
 
-**Fix.** The folder records which of the later groups it has met: those in which it has caught up with a follower, or of which others' work has come (`heedUnmet` in internal/node/groups.go). A revocation is refused, with nothing saved, while the revoker manages any other that it did not open itself.
+**Fix.** The folder records which of the later groups it has met: those in which it has caught up with a follower, or of which others' work has come (`noteMet` in internal/node/groups.go). A revocation is refused, with nothing saved, while the revoker manages any other that it did not open itself.
 `partial` overcomes that at once and offline, so a thief who opens a group that nobody serves cannot put off its revocation. Such a group bears on no policy change, and on no cut.
 
 **Test.** `TestARevokerIsToldOfANewGroupThatItHasNeverFetched` in groups_rights_test.go fails without the fix, since the revocation succeeds. `TestAnEmptyGroupThatARevokerHasOpenedOrSyncedRefusesNothing` holds the other side.
