@@ -338,10 +338,13 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 				must(founder.Grant(t.Context(), tidewatch.Grant{Key: newcomer.Key(), Role: "lead", Scope: "*"}))
 				carry(t, founder, newcomer)
 				link(founder, newcomer)
-				eventually(t, "south counts as synced", func() bool {
-					rows := tasksOf(t, founder)
-					return rows.Synced && len(rows.UnsyncedGroups) == 0
-				})
+				awaitAllButSouth := func() {
+					eventually(t, "only the south is unsynced", func() bool {
+						rows := tasksOf(t, founder)
+						return rows.Synced && slices.Equal(rows.UnsyncedGroups, []string{"south"})
+					})
+				}
+				awaitAllButSouth()
 				if strings.HasSuffix(how, "twice") {
 					later := *must(addTask(t, newcomer, "south", "later")).Op
 					awaitOp(t, founder, later)
@@ -350,10 +353,7 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 					must(0, founder.Close())
 					founder = c.open(dir, tidewatch.Options{Peers: must(newcomer.Status()).Addrs})
 					awaitOp(t, founder, later)
-					eventually(t, "south counts as synced again", func() bool {
-						rows := tasksOf(t, founder)
-						return rows.Synced && len(rows.UnsyncedGroups) == 0
-					})
+					awaitAllButSouth()
 				}
 			}
 			changes := []string{
@@ -624,4 +624,34 @@ func TestADevicesOwnWriteDoesNotFetchAGroup(t *testing.T) {
 	if rows := must(lead.Query(t.Context(), `SELECT 1 FROM tasks WHERE id = 'settled'`)).Rows; len(rows) != 1 {
 		t.Error("the settled task is gone")
 	}
+}
+
+// The laptop drops the south with a write of its own, and follows it again from a device that has been off since before that write.
+func TestAStalePeerDoesNotSyncADroppedGroup(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	stale, staleDir := c.enrol("lead", "*")
+	must(0, stale.Close())
+	await(t, c.hub, must(addTask(t, laptop, "south", "own")))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, laptop.Close())
+	must(0, c.hub.Pause())
+
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	link(laptop, c.open(staleDir, tidewatch.Options{Offline: true}))
+	var rows tidewatch.Rows
+	eventually(t, "the laptop has caught up with the stale peer", func() bool {
+		rows = tasksOf(t, laptop)
+		return rows.Synced && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
+	})
+	if !slices.Contains(rows.UnsyncedGroups, "south") {
+		t.Error("the south counts as synced without the laptop's own write")
+	}
+	_, err := addTask(t, laptop, "south", "fork")
+	wantCode(t, tidewatch.ErrCatchingUp, err)
+
+	link(laptop, c.hub)
+	eventually(t, "the south is synced", func() bool { return len(tasksOf(t, laptop).UnsyncedGroups) == 0 })
+	must(addTask(t, laptop, "south", "later"))
 }

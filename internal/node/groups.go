@@ -101,7 +101,9 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	isFed := func(group string) bool {
-		return isVouchedFor(group, peers) && (!n.isPart(group) || n.awaitsWhole(group))
+		// The peer may itself be new to the group, so its word is not enough for one that was dropped.
+		isOwed := func(head ledger.DroppedHead) bool { return n.isOwed(group, head) }
+		return isVouchedFor(group, peers) && !slices.ContainsFunc(n.peers.droppedAt[group], isOwed) && (!n.isPart(group) || n.awaitsWhole(group))
 	}
 	w.graceEnds = time.Time{}
 	if len(w.arriving) == 0 {
@@ -170,12 +172,7 @@ func (n *Node) reviewUnfetched() {
 	if w.restored {
 		n.noteUnheld()
 	}
-	isDone := func(group string) bool {
-		// The peer may itself be new to the group, so its word is not enough for one that was dropped.
-		isOwed := func(head ledger.DroppedHead) bool { return n.isOwed(group, head) }
-		isBack := f.isSynced(group) && !slices.ContainsFunc(w.droppedAt[group], isOwed)
-		return isBack || f.All && !f.has(group)
-	}
+	isDone := func(group string) bool { return f.isSynced(group) || f.All && !f.has(group) }
 	if slices.ContainsFunc(w.unfetched, isDone) {
 		n.setUnfetched(slices.DeleteFunc(slices.Clone(w.unfetched), isDone))
 		maps.DeleteFunc(w.droppedAt, func(group string, _ []ledger.DroppedHead) bool { return !slices.Contains(w.unfetched, group) })
@@ -187,9 +184,8 @@ func (n *Node) reviewUnfetched() {
 // isOwed reports whether a dropped group must still wait for one of its old heads. No peer offers one that has been
 // cancelled since, so the word of a final source takes its place. So does the word of the device's owner.
 func (n *Node) isOwed(group string, head ledger.DroppedHead) bool {
-	// One that is only admitted is not back yet, since a change that is drafted now would not have seen it.
-	if i := n.history.Find(head.ID); i != 0 {
-		return n.history.PosOf(i) == 0
+	if n.history.Find(head.ID) != 0 {
+		return false // It may be only admitted, but the group is not synced until all that is admitted has been shown.
 	}
 	isWhole := n.peers.fill.saved.Final.Whole.Has(group)
 	return !n.config.AcceptOldDisk && !(isWhole && n.replica.Ledger.MayHaveCancelled(group, head))

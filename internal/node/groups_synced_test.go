@@ -71,7 +71,7 @@ func TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved(t *testing.T) {
 	phone.peers.droppedAt["south"] = []ledger.DroppedHead{{ID: id}}
 	phone.setUnfetched([]string{"south"})
 	// It has caught up with a newcomer, who lacks the old head.
-	isSynced := !isBack() && phone.following.Load().isSynced("south")
+	isWaiting := !isBack() && !phone.following.Load().isSynced("south")
 	var parents []history.Index
 	for _, parent := range head.Parents {
 		parents = append(parents, phone.history.Find(parent))
@@ -80,8 +80,8 @@ func TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved(t *testing.T) {
 	isSaved, isBackEarly := phone.history.IsSaved(i), isBack()
 	phone.inbox.wake()
 	phone.mu.Unlock()
-	if err != nil || isSaved || !isSynced {
-		t.Fatalf("admitting the old head: synced before %v, saved %v, %v", isSynced, isSaved, err)
+	if err != nil || isSaved || !isWaiting {
+		t.Fatalf("admitting the old head: waiting before %v, saved %v, %v", isWaiting, isSaved, err)
 	}
 	if isBackEarly {
 		t.Error("the group counts as fetched while its old head is only admitted")

@@ -87,7 +87,7 @@ type peerWatch struct {
 	ownDropped map[string]uint32
 	// unfetched is the groups that it has left out with Config.Follow, or dropped, and has not caught up with since, ascending.
 	unfetched []string
-	// droppedAt has the heads that each of those had when it was dropped. It is not fetched while one is owed: see isOwed.
+	// droppedAt has the heads that each of those had when it was dropped. It is not synced while one is owed: see isOwed.
 	droppedAt map[string][]ledger.DroppedHead
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
 	lastWrite *ledger.LastWrite
