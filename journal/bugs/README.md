@@ -506,8 +506,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column
 - [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up
 - [new-role-credentials-dropped](new-role-credentials-dropped.md): the holder of a new role stayed refused by a device that had not heard of the role when they linked †
-- [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north' †
 - [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md): a member who lacked a dropped group's rows had it count as synced, and the device then forked its key †
+- [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north' †
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
