@@ -383,7 +383,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
 - [failed-fsync-answered-503](failed-fsync-answered-503.md): when the disk went away, a write was told that nothing was saved, and was there after the restart
 - [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md): a key whose grant was never saved read the database while the failing fsync lasted
-- [failed-import-still-fills](failed-import-still-fills.md): a first import that had failed still ended an empty folder's wait †
+- [failed-import-still-fills](failed-import-still-fills.md): a first import that had failed still ended an empty folder's wait
 - [failed-output-exits-well](failed-output-exits-well.md): a command whose output could not be written exited with 0
 - [failed-release-ends-transaction](failed-release-ends-transaction.md): a `RELEASE` that failed ended its transaction, and later writes were saved one by one
 - [failed-save-decides-access](failed-save-decides-access.md): a grant or a revocation that was never saved decided what a peer could read
@@ -398,7 +398,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [file-export-ignores-revocation](file-export-ignores-revocation.md): `export --except` gave a revoked device the root beyond its revocation, and withheld the revocation
 - [filter-hides-for-nothing](filter-hides-for-nothing.md): an update that a CHECK hides could hide any number of children, uncharged and unforeseen
 - [first-serve-on-full-disk-fails](first-serve-on-full-disk-fails.md): `serve` did not start on a full disk if it had never run there
-- [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes †
+- [first-write-unsyncs-group](first-write-unsyncs-group.md): a synced group can be unsynced for a moment when its first write comes
 - [fixed-port-gets-token](fixed-port-gets-token.md): with a fixed `--api` port, whoever took that port while `serve` was stopped could get a page's lasting token
 - [foreign-key-check-sees-nothing](foreign-key-check-sees-nothing.md): `PRAGMA foreign_key_check` passed a transaction with a broken deferred key
 - [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md): after 256 later withdrawals, a key that is still revoked can read by showing its revoker's revocation
@@ -414,7 +414,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [grant-ladder](grant-ladder.md): one live write could carry in any number of branches of a revoked key that can grant
 - [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md): a half-filled disk answers as `synced` once a new device has fetched its half
 - [half-filled-folder-exports](half-filled-folder-exports.md): a folder whose first download was cut off gave an export, as if that were a backup
-- [half-filled-pair-says-synced](half-filled-pair-says-synced.md): two empty disks of a group end each other's wait, and answer from a part of it as `synced` †
+- [half-filled-pair-says-synced](half-filled-pair-says-synced.md): two empty disks of a group end each other's wait, and answer from a part of it as `synced`
 - [handed-group-never-fills](handed-group-never-fills.md): an empty disk that gets a group from a device which has left it never answers, and its `join` fails
 - [handed-prefix-completes-part](handed-prefix-completes-part.md): a device that had left a group early completed a download of much more
 - [handover-leaves-checked-columns](handover-leaves-checked-columns.md): `replace` left a row with the lost key if a `CHECK` tied two of its owner's columns
@@ -494,7 +494,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [moved-member-shows-dead-grant](moved-member-shows-dead-grant.md): a volunteer who was moved to another group while offline was refused by every third group's device
 - [narrow-submit-hides-rows](narrow-submit-hides-rows.md): a proposal that was submitted on a device that follows only some groups hid other groups' rows
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
-- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export did not finish a first download in a run with `--follow` †
+- [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export did not finish a first download in a run with `--follow`
 - [narrowed-folder-refuses-commands](narrowed-folder-refuses-commands.md): a folder that had settled for one group refused every command without `serve`
 - [narrowed-retry-denies-its-write](narrowed-retry-denies-its-write.md): a restored device that had left a group said that a saved write there had written nothing
 - [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too
@@ -527,7 +527,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [open-transaction-overwrites-regained-group](open-transaction-overwrites-regained-group.md): a transaction overwrote a row of a group that its device regained while it was open †
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket
-- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off †
+- [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
@@ -539,7 +539,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back
 - [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md): a copy that was made before its first link answered at once, and forked its key
-- [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that was restored from an export, and was given no peer, answered at once without its own later writes †
+- [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that was restored from an export, and was given no peer, answered at once without its own later writes
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas
 - [planted-grant-arrives-first](planted-grant-arrives-first.md): the volunteers' app worked for a thief's group if the thief's grant reached the device first
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
@@ -748,6 +748,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md): a revoked volunteer read the root again once the coordinator who had passed on its revocation was retired
 - [wrapped-join-misses-rename](wrapped-join-misses-rename.md): a view with a join by name failed after its author renamed another column
 - [wrapped-star-misses-column](wrapped-star-misses-column.md): a respelt view that selects `*` from a join by name lacked a column that was added later
-- [write-spoils-handover](write-spoils-handover.md): one write during a handover leaves a group whose new devices never answer †
+- [write-spoils-handover](write-spoils-handover.md): one write during a handover leaves a group whose new devices never answer
 - [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md): a row that devices with wrong clocks have often entered again gets its old count
 - [zeroed-last-save-taken-for-torn](zeroed-last-save-taken-for-torn.md): a last save that lost its receipt to a power cut, and then a sector to decay, was taken for a torn write

@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a new folder whose first file has even one operation that is refused waits for a sound file, a peer, or `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 20 honest first imports, whole and for holdings, some after a cut file, of a database with forks and revocations in groups. Nothing was refused, and each folder answered.

@@ -15,4 +15,4 @@ Without the link between them, both name the north as unsynced. Before the undoi
 
 **Cost.** [handed-group-never-fills](handed-group-never-fills.md) was open again, and has since been fixed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 24 random rounds in which three devices filled one group from a hub or a leaver over links that were cut, and from each other, with writes and kills. None called a part synced.

@@ -15,4 +15,4 @@ api.md says under "Catching up" that a file ends the wait if it has all that the
 
 **Cost.** None. A later run that follows more groups waits for those, until a peer has brought them or the file is imported again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester filled about 60 new devices by random cut links and by whole, partial and cut files, under changing `--follow`, with kills. A whole file always ended the wait, and no part passed for synced. But a wiped device whose narrowed download was cut off now answers from an older export without its own write, as it already did with no `--follow`.

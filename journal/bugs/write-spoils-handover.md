@@ -14,4 +14,4 @@
 
 **Cost.** Up to 4,096 records are read for a group when a leaver's standing changes. A reader that needs more, or that has writes of a third device which no leaver has, still waits for a follower of the group.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 24 random rounds in which three devices filled one group from a hub or a leaver over links that were cut, and from each other, with writes and kills. All answered in full once the source was back.
