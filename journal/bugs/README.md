@@ -28,6 +28,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
+- [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
@@ -473,6 +474,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md): a folder that had lost `peers.json`, or was restored from an export, took a group that it had left out for up to date
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
+- [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md): a device that was revoked in many groups heard of one every two seconds †
 - [many-groups-not-traded](many-groups-not-traded.md): two members of dozens of groups, who knew of none of each other's grants there, traded only some of them
 - [many-groups-slow-on-phones](many-groups-slow-on-phones.md): on phones' lines, two members of 600 groups who know none of each other's grants take over a minute to converge
 - [many-groups-still-slow](many-groups-still-slow.md): two members of 600 groups, who knew none of each other's grants, took over 30 s to converge

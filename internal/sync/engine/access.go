@@ -71,6 +71,7 @@ func (e *Engine) reviewAccess() {
 		if gained {
 			l.readAgain()
 		}
+		l.refundInquiries(before.scope)
 		l.reviewSeeking()
 		// What it has declined, it declined by its grants as they were.
 		if !e.own.sameAs(before) && l.inquiry == notInquiring {

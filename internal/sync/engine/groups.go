@@ -179,6 +179,17 @@ func (l *link) reviewScope() {
 	l.beginInquiry()
 }
 
+// refundInquiries is for when this device's groups have changed from those before. An inquiry that was about a group
+// which is now lost was not in vain, so it does not delay the next. Only a valid revocation can bring that about.
+func (l *link) refundInquiries(before wire.Scope) {
+	e := l.engine
+	for _, group := range l.inquired {
+		if before.Has(group) && !e.own.scope.Has(group) {
+			l.opener.Refund(e.flushedAt)
+		}
+	}
+}
+
 // endInquiry goes on to the next group only if this one was indeed lost. Otherwise the peer had merely not
 // taken our credentials for it yet. That may be so of hundreds, which the usual list will bring all at once.
 func (l *link) endInquiry() {

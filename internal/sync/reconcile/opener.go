@@ -53,6 +53,9 @@ func (o *Opener) OpenStrictly() {
 	}
 }
 
+// Refund takes a round off the count that paces them. It is for one that the sender could not have caused at will.
+func (o *Opener) Refund(now time.Time) { o.rounds.Spend(now, limit.Openings, -1) }
+
 // Busy reports whether a round of requests is under way.
 func (o *Opener) Busy() bool { return o.awaits != nothing }
 

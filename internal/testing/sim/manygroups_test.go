@@ -56,3 +56,35 @@ func convergeInGroups(t *testing.T, groups int, line simnet.Line) {
 		}
 	}
 }
+
+func TestADeviceThatIsRevokedInThirtyGroupsHearsOfAll(t *testing.T) {
+	hearRevocations(t, 30)
+}
+
+// hearRevocations links a volunteer to a hub that has revoked it in each of its groups.
+func hearRevocations(t *testing.T, groups int) {
+	w := newGroupWorld(1, simnet.FieldPath, simnet.FieldLine)
+	defer w.close()
+	volunteer := ledgertest.Signer("volunteer")
+	var opening op.Grants
+	for g := range groups {
+		opening = append(opening, op.Grant{Key: ledgertest.Signer("coordinator").Key(), Role: "coordinator", Scope: fmt.Sprint(g)})
+	}
+	opened := w.founder.Next(opening)
+	w.base = append(w.base, opened)
+	var grants, revocations []op.Verified
+	for _, g := range opening {
+		founder := w.founderOf(g.Scope)
+		member, grant := founder.Enrol(volunteer, "volunteer", g.Scope, opened)
+		grants, revocations = append(grants, grant), append(revocations, founder.Revoke(member))
+	}
+	hub, phone := w.newNode(w.founder), w.newNode(&ledgertest.Author{Signer: volunteer, DB: w.founder.DB})
+	hub.start(slices.Concat(w.base, grants, revocations)...)
+	phone.start(slices.Concat(w.base, grants)...)
+
+	w.join(phone, hub)
+	w.Run(convergeWithin)
+	if heard := int(phone.history.Len()) - len(w.base) - groups; heard != groups || w.err != nil {
+		t.Errorf("after %v the volunteer has heard of %d revocations of %d: %v", convergeWithin, heard, groups, w.err)
+	}
+}
