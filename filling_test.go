@@ -765,3 +765,22 @@ func TestAFileThatFinishesANarrowedDownloadCompletesNoOtherGroup(t *testing.T) {
 	must(0, phone.Close())
 	c.wantPartRefused(dir)
 }
+
+// The exporter follows only the south, and has not heard of the phone's grant there, which is its second.
+func TestAnExportHasEveryGroupThatTheHoldingsShowAGrantIn(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	c.newClerk("north", "south") // A group's first grant is in the root.
+	exporter, _ := c.enrol("clerk", "south")
+	must(0, exporter.Pause())
+	must(exporter.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1, '')`))
+	phone := c.open(c.newClerk("north", "south"), tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	eventually(t, "the phone has both grants", func() bool {
+		return must(phone.Status()).Position == must(c.hub.Status()).Position
+	})
+	wantAnswer(t, phone)
+
+	var file bytes.Buffer
+	must(0, exporter.Export(t.Context(), &file, must(phone.Holdings())))
+	must(phone.Import(t.Context(), &file, 0, nil))
+	wantRows(t, `[["south" 1]]`, tasksOf(t, phone))
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -33,12 +34,16 @@ type Holdings struct {
 	Checkpoints []op.ID `json:"checkpoints,omitempty"`
 	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
 	Key *op.Key `json:"key,omitempty"`
-	// Credentials are the encoded operations that made a grant to that key, for an exporter that does not follow its group.
+	// Credentials are the encoded operations that made the grants to that key, for an exporter that has not heard of them.
 	Credentials [][]byte `json:"credentials,omitempty"`
 }
 
-// maxCredentials is far more operations than any chain of grants has.
-const maxCredentials = 256
+const (
+	// credentialsBytes is how far further grants may fill the credentials. It is what the most tips leave of a request.
+	credentialsBytes = 256 << 10
+	// maxCredentials is more operations than fit in that.
+	maxCredentials = 4096
+)
 
 // VerifyCredentials checks their form and their signatures.
 func (h Holdings) VerifyCredentials() (credentials []op.Verified, err error) {
@@ -81,7 +86,7 @@ func (r *Replica) Holdings() (Holdings, error) {
 	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
 	h.Key = new(r.Signer.Key())
 	if r.Log.Len() > 0 && r.Ledger.Partitioned() {
-		for _, p := range r.Ledger.Credentials(*h.Key) {
+		for _, p := range r.credentials(*h.Key) {
 			o, err := r.Log.Op(p)
 			if err != nil {
 				return h, err
@@ -95,6 +100,40 @@ func (r *Replica) Holdings() (Holdings, error) {
 		h.Tips = append(h.Tips, Tip{r.Log.KeyOf(e.Author), e.Seq, e.ID})
 	}
 	return h, r.Log.Err()
+}
+
+// credentials is the operations that made a key's earliest grant, and its grant in each group as far as they fit, ascending.
+func (r *Replica) credentials(key op.Key) []Pos {
+	chains := [][]Pos{r.Ledger.Credentials(key)}
+	for _, group := range r.Ledger.Access(key).Groups {
+		chains = append(chains, r.Ledger.CredentialsIn(key, group))
+	}
+	chains = append(chains, r.Ledger.SpareCredentials(key)...)
+	taken, size := map[Pos]bool{}, 0
+	for i, chain := range chains {
+		with := size
+		for _, p := range chain {
+			if !taken[p] {
+				with += r.encodedSize(p)
+			}
+		}
+		if i > 0 && with > credentialsBytes {
+			continue
+		}
+		size = with
+		for _, p := range chain {
+			taken[p] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(taken))
+}
+
+func (r *Replica) encodedSize(p Pos) int {
+	o, err := r.Log.Op(p)
+	if err != nil {
+		return 0 // The log remembers the failure.
+	}
+	return o.Size()
 }
 
 // tips are those of every author, ascending.

@@ -107,3 +107,14 @@ func TestTheLargestHoldingsFitInARequest(t *testing.T) {
 		t.Fatalf("they take %d bytes", size)
 	}
 }
+
+func TestTheLargestHoldingsFitInARequestWithTheirCredentials(t *testing.T) {
+	h := Holdings{
+		Tips:        slices.Repeat([]Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
+		Checkpoints: make([]op.ID, len(checkpoints(math.MaxUint32))),
+		Credentials: slices.Repeat([][]byte{make([]byte, credentialsBytes/maxCredentials)}, maxCredentials),
+	}
+	if size := len(must(json.Marshal(h))); size >= limit.RequestBytes {
+		t.Fatalf("they take %d bytes", size)
+	}
+}
