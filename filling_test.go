@@ -784,3 +784,66 @@ func TestAnExportHasEveryGroupThatTheHoldingsShowAGrantIn(t *testing.T) {
 	must(phone.Import(t.Context(), &file, 0, nil))
 	wantRows(t, `[["south" 1]]`, tasksOf(t, phone))
 }
+
+// The only whole copy is lost during a first download, and its key comes back with an empty disk. So the three devices hold all that there still is.
+func TestMembersWhoseOnlySourceHasLostItsDiskAnswer(t *testing.T) {
+	for name, prepare := range map[string]func(t *testing.T) (c *county, halfDir, newDir string){
+		"without groups": func(t *testing.T) (c *county, halfDir, newDir string) {
+			c = newHub(t, clerksNotes)
+			halfDir, newDir = c.newClerk("*"), c.newClerk("*")
+			c.addBulk()
+			return c, halfDir, newDir
+		},
+		"a final source": func(t *testing.T) (c *county, halfDir, newDir string) {
+			c = newHub(t, clerksTasks)
+			halfDir, newDir = c.newClerk("north"), c.newClerk("north")
+			c.addNorthernBulk()
+			return c, halfDir, newDir
+		},
+		"a provisional source": func(t *testing.T) (c *county, halfDir, newDir string) {
+			c = newHub(t, clerksTasks)
+			halfDir, newDir = c.newClerk("north"), c.newClerk("north")
+			dir := c.newClerk("north")
+			outsider, _ := c.enrol("clerk", "south")
+			must(0, c.hub.Close())
+			c.dir, c.hub = dir, c.open(dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+			wantAnswer(t, c.hub)
+			c.addNorthernBulk()
+			must(0, outsider.Close())
+			return c, halfDir, newDir
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, halfDir, newDir := prepare(t)
+			source := c.hub.Key()
+			must(0, errors.Join(c.halfFill(halfDir).Close(), c.hub.Close()))
+			half := c.open(halfDir, tidewatch.Options{})
+			peers := tidewatch.Options{Peers: must(half.Status()).Addrs}
+			newcomer := c.open(newDir, peers)
+			// The newcomer has had all that its only source has, but that one misses its own.
+			wantNoAnswer(t, newcomer, 3*limit.CatchUpPatience)
+			wantWaiting(t, half, time.Second, source.Short())
+
+			wiped := c.open(keyOnly(t, c.dir), peers)
+			for _, db := range []*tidewatch.DB{half, newcomer, wiped} {
+				wantAnswer(t, db)
+			}
+			for _, db := range []*tidewatch.DB{half, newcomer, wiped} {
+				eventually(t, "it is synced", func() bool { return must(db.Status()).Synced })
+			}
+		})
+	}
+}
+
+// The folder's part came from a file, so nothing says who has the rest.
+func TestAPartFromAFileIsNotFilledByItsOwnEcho(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	cutDir, newDir := c.newClerk("north"), c.newClerk("north")
+	c.addNorthernBulk()
+	file := exportOf(t, c.hub)
+	wantCutShort(t, c.importInto(cutDir, file[:len(file)/2]))
+	cut := c.open(cutDir, tidewatch.Options{})
+	newcomer := c.open(newDir, tidewatch.Options{Peers: must(cut.Status()).Addrs})
+	wantNoAnswer(t, newcomer, 3*limit.CatchUpPatience)
+	wantNoAnswer(t, cut, time.Second)
+}

@@ -1,14 +1,22 @@
-# lost-source-leaves-members-waiting: if the last whole copy of a group is lost during a download, its members never answer
+# lost-source-leaves-members-waiting: if the last whole copy of a group was lost during a download, its members never answered
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The outside check at ac814dc: `run -seed 12003 -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`, which broke `recovers` and `converges`.
 
 **How it showed.** The two members of the south had their disks replaced within 1.3 s of each other. Both then answered `catching_up`, with "it has only a part of the database", until the run ended 110 s later.
 
-**Cause.** A download is completed only by a source as good as the one that began it. That the last such source was wiped in the middle of one is inferred from the times of the faults and that message, and was not traced in the record.
-Whether 7a117e8e fails the same run was not tried. It completed a download from lesser sources, so the fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) has probably widened this.
+**Cause.** A download was completed only by a source as good as the one that began it, and a folder did not record who that was. So it could not tell a source that was lost from one that was away.
+In the record, the south's head is on one member's disk when that is wiped, and on both at the end. The wiped member had fetched it back from the other, whose download it had begun, and each waited for the other.
 
-**What was tried.** Nothing was built. The members cannot tell a source that is lost from one that is away, and for that one they must wait, or they would answer from a part. They could tell if the source's own key came back with an empty disk, as it did here, and if they remembered which key that was. Until then, `--accept-old-disk` ends the wait.
+**Fix.** A folder records the keys that have offered something of an unfinished download. If all are linked, and it has had all that they have for 5 s, and the same holds of their sources and so on, then nothing more can come. The download is then complete, and the replica logs a warning.
+`Standing` has a count for that, which works as the rounds do. The code is in internal/node/exhaustion.go.
+A source that is absent is still waited for without end, since it may be merely away. The refusal now names it, beside `--accept-old-disk`. A part that came from a file has no source that could come back, and waits as before.
 
-**Test.** `TestBugMembersWhoseOnlySourceIsLostNeverAnswer` shows the wait without end, in a database without groups. Its source does not come back, so a fix of that kind would need it to.
+**Test.** `TestMembersWhoseOnlySourceHasLostItsDiskAnswer` in filling_test.go fails without the fix with "it does not answer". It also holds that they wait until the source is back. `TestAPartFromAFileIsNotFilledByItsOwnEcho` holds the other side. The first run now holds.
+The test of the open bug had a source that never came back. No replica can tell that from `TestTwoEmptyDisksDoNotVouchForEachOther`, in which it must wait.
+
+**Cost.** Protocol: one more number in `Standing`. Folder: two lists in `catching-up.json`.
+A whole copy may still exist on a device that is away, and that no member remembers or is given. The members then answer from less than it has, as they would if both disks had been wiped a moment earlier.
+
+**Attempts to break it.** None yet.
