@@ -535,7 +535,8 @@ func TestADeviceThatIsRestoredFromAnExportOlderThanItsFirstWriteWaitsForAPeer(t 
 }
 
 // Commands without serve warn before they write in a folder that is partly restored.
-func TestAFounderThatIsRestoredFromAnExportIsPartlyRestoredUnlessItWasAlone(t *testing.T) {
+// That a backup shows no other member says nothing of later ones.
+func TestAFounderThatIsRestoredFromAnExportIsPartlyRestored(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	for id, hasFellow := range []bool{false, true} {
 		must(c.hub.Exec(t.Context(), `INSERT INTO notes VALUES (?, 'own')`, id))
@@ -548,9 +549,12 @@ func TestAFounderThatIsRestoredFromAnExportIsPartlyRestoredUnlessItWasAlone(t *t
 		founder := c.open(dir, tidewatch.Options{Offline: true})
 		must(founder.Import(t.Context(), &backup, 0, nil))
 		must(0, founder.Close())
-		if got := c.open(dir, tidewatch.Options{Offline: true}).IsPartlyRestored(); got != hasFellow {
-			t.Errorf("it has a fellow: %t, and is partly restored: %t", hasFellow, got)
+		founder = c.open(dir, tidewatch.Options{Offline: true})
+		if !founder.IsPartlyRestored() {
+			t.Errorf("it has a fellow: %t, and is not partly restored", hasFellow)
 		}
+		must(0, founder.Close())
+		wantNoAnswer(t, c.open(dir, tidewatch.Options{}), time.Second)
 	}
 }
 

@@ -847,3 +847,26 @@ func TestAPartFromAFileIsNotFilledByItsOwnEcho(t *testing.T) {
 	wantNoAnswer(t, newcomer, 3*limit.CatchUpPatience)
 	wantNoAnswer(t, cut, time.Second)
 }
+
+// A member's log is cut in the middle of the bulk, and it is asked for what a new device lacks.
+func TestTheFileOfACutLogFillsNoFolder(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	newDir := c.newClerk("north")
+	member, dir := c.enrol("clerk", "north")
+	for id, body := range []string{"before", decaying, "after"} {
+		await(t, member, must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, id, body)))
+	}
+	must(0, member.Close())
+	decay(dir, decaying)
+	must(0, os.Remove(filepath.Join(dir, "tables.db"))) // so that the start reads the whole log
+
+	key := must(tidewatch.DeviceKey(newDir))
+	var file bytes.Buffer
+	must(0, c.open(dir, tidewatch.Options{Offline: true}).Export(t.Context(), &file, tidewatch.Holdings{Key: &key}))
+	must(0, c.importInto(newDir, file.Bytes()))
+	c.wantPartRefused(newDir)
+
+	phone := c.open(newDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 3]]`, tasksOf(t, phone))
+}

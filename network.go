@@ -95,6 +95,6 @@ func (db *DB) changeConditions(change func(*conditions)) error {
 // Open does that, but goes on without it on a full disk. Set Copied at each Open until this has succeeded.
 func (db *DB) SaveCopied() error { return db.wrap(db.node.Load().SaveCopied()) }
 
-// IsPartlyRestored reports whether the folder was restored or began empty, and has yet to catch up with its
+// IsPartlyRestored reports whether the folder was copied, restored or began empty, and has yet to catch up with its
 // peers, or has done so only with [Options.Follow]. A write with [Options.Offline] may then fork the device's key.
 func (db *DB) IsPartlyRestored() bool { return db.node.Load().IsPartlyRestored() }

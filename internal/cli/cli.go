@@ -200,6 +200,7 @@ func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.
 
 // guardCopy has a client confirm its first write from a folder that was copied. The folder
 // counts as a copy until something has been saved after that, which a dry run does not do.
+// If it may have peers, it does until it has caught up with them: they may hold later writes in other groups.
 func (g *globals) guardCopy(c *client.Client) {
 	position := func() int64 {
 		s, _ := c.Local.Status() // If this fails, the only harm is another warning.
@@ -217,7 +218,8 @@ func (g *globals) guardCopy(c *client.Client) {
 		return err
 	}
 	c.BeforeClose = func() {
-		if at := confirmedAt.Load(); at != 0 && position() > at && c.Local.SaveCopied() == nil {
+		hasWritten := confirmedAt.Load() != 0 && position() > confirmedAt.Load()
+		if hasWritten && !c.Local.IsPartlyRestored() && c.Local.SaveCopied() == nil {
 			client.MarkOrigin(g.dir)
 		}
 	}
@@ -231,7 +233,7 @@ func (g *globals) confirmCopy(ctx context.Context, db *tidewatch.DB) error {
 	if !client.IsCopy(g.dir) && !db.IsPartlyRestored() {
 		return nil
 	}
-	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync.\n", copyWarning)
+	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync. If the folder is the latest, run serve once with --accept-old-disk.\n", copyWarning)
 	if g.canAsk() && !terminal.Ask(ctx, "Write all the same?") {
 		return &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: "nothing was changed"}
 	}

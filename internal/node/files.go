@@ -126,7 +126,6 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 			file.isFirst = report.Refused == 0 && file.founds && start.ops == 0
 			n.noteImported(file)
 		}
-		n.noteFellows()
 		n.saveIfChanged(before)
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
 		return report, err
@@ -263,7 +262,7 @@ func (n *Node) noteRestore(own []op.ID, isOwnBackup bool) error {
 	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && (hasLostAll || slices.ContainsFunc(own, isLacking))
 	if isNews {
 		w.restored, w.vouched = true, nil
-		n.readiness.update(func(s *readyState) { s.copied = s.copied || w.knewPeers && !s.waited })
+		n.readiness.update(func(s *readyState) { s.copied = s.copied || !s.waited })
 	}
 	n.mu.Unlock()
 	if !isNews {

@@ -161,11 +161,16 @@ func (n *Node) recallFill(f fill, dropped []string) {
 }
 
 // noteParts has an export say of which partitions the log holds only a part. A folder that is waiting to be filled names the root too.
+// A log that was cut may have only a part of any.
 func (n *Node) noteParts(e *replica.Export, isHalfFilled bool) {
 	f := n.peers.fill
 	isGiven := func(group string) bool { return n.holds(group) && e.MayRead(group) }
 	e.Notes.FinalParts, e.Notes.ProvisionalParts = only(f.Final.Begun, isGiven), only(f.Provisional.Begun, isGiven)
-	if isHalfFilled {
+	isDamaged := n.readiness.get().damaged
+	if isDamaged && n.following.Load().Partitioned {
+		e.Notes.ProvisionalParts = only(n.replica.Ledger.Groups(), isGiven)
+	}
+	if isHalfFilled || isDamaged {
 		e.Notes.FinalParts = slices.Insert(e.Notes.FinalParts, 0, schema.Root)
 	}
 	if n.following.Load().Partitioned {

@@ -67,8 +67,6 @@ type peerWatch struct {
 	knewPeers bool // when it started
 	// hasNewKey is set while the folder says that its key was made there, and has never been used.
 	hasNewKey bool
-	// hasFellows is set if it started as a restored folder whose log shows other members.
-	hasFellows bool
 	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
 	restored bool
 	// vouched is the groups in which it has caught up while it was restored or filling, in runs that followed only those.
@@ -156,8 +154,9 @@ func (n *Node) watchPeers(damaged bool) {
 	// An empty folder has yet to meet whoever has the database.
 	// One whose first download was cut off has nothing to answer from, however it is started.
 	isPart := n.peers.filling && (len(last.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
-	// A copy may be older than its first link, and an export names no peers. So any other member in the log counts as one.
-	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && n.hasFellows()
+	// An export names no peers, and may be older than the first grant. A copied folder
+	// may be older than its first link, so any other member in its log counts as a peer.
+	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && (last.Restored || n.hasFellows())
 	alone := !mayHavePeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience

@@ -38,7 +38,6 @@ func (w *peerWatch) noteVouched(groups []string) {
 // recallRestore takes in what the last run knew, and reports whether this one must wait as a copy.
 func (n *Node) recallRestore(saved restoreState) (isCopy bool) {
 	w, only := &n.peers, n.replica.Ledger.Narrowed()
-	w.hasFellows = saved.Restored && n.hasFellows()
 	if n.config.Copied {
 		w.restored, w.isFilling = saved.Restored || len(only) > 0, w.filling
 		return true
@@ -63,14 +62,6 @@ func (n *Node) noteRegained() {
 	w.restored, w.vouched, w.unsaid = true, nil, true
 	w.doubt.level = wire.MaxDoubt // It may have become sure by the rules for an ordinary replica.
 	n.readiness.update(func(s *readyState) { s.copied = true })
-}
-
-// noteFellows makes a copy of a replica that is still waiting, if a file has restored it and shows other members.
-// That is what its next start would find, even if it knows of no peer. The caller holds the step's lock.
-func (n *Node) noteFellows() {
-	if s := n.readiness.get(); s.wary && !s.waited && n.peers.isWhollyRestored() && n.hasFellows() {
-		n.readiness.update(func(s *readyState) { s.copied = true })
-	}
 }
 
 // noteKeyInUse has the folder stop saying that its key is new, once the log shows a grant to it.
@@ -293,13 +284,15 @@ func (n *Node) SaveCopied() error {
 }
 
 // IsPartlyRestored reports whether the folder may lack writes of this device that its peers have, since it has
-// yet to catch up with them in all its groups after it was restored, or after it began empty.
+// yet to catch up with them in all its groups after it was copied or restored, or after it began empty.
 func (n *Node) IsPartlyRestored() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	w := &n.peers
 	hasProof := w.gate != nil && len(w.gate.proofs) > 0
-	mayLackOwn := w.filling || w.restored && (w.knewPeers || w.wasEmpty || w.hasFellows) || len(w.vouched) > 0 || hasProof
+	s := n.readiness.get()
+	isUncheckedCopy := n.config.Copied && !n.config.AcceptOldDisk && !(s.waited && s.caughtUp) && (w.knewPeers || n.hasFellows())
+	mayLackOwn := w.filling || w.restored || isUncheckedCopy || len(w.vouched) > 0 || hasProof
 	return mayLackOwn && !n.isRevoked(n.key)
 }
 

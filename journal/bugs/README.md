@@ -326,6 +326,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cut-cancels-lost-writes](cut-cancels-lost-writes.md): `keep_through` silently cancelled the writes that a restored device's backup had lacked
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
+- [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md): a file from a log that was cut filled a new device with a part of the database †
 - [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
 - [damaged-log-panics-at-start](damaged-log-panics-at-start.md): `serve` panicked at its first start after damage to an old part of its log
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
@@ -360,6 +361,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
+- [early-founder-export-unwarned](early-founder-export-unwarned.md): a founder that was restored from a backup older than its first grant wrote with no warning †
 - [early-kill-forgets-filling](early-kill-forgets-filling.md): a folder that was killed just after its first save answered from that part
 - [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
@@ -378,7 +380,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [export-overwrites-key](export-overwrites-key.md): `export` replaced a replica's key or log, if that was the file that was named
 - [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md): a device that was restored from an export answered after 5 s
 - [export-stalls](export-stalls.md): one row under a trim of two columns held up the export to SQLite for many minutes
-- [exported-part-passes-for-whole](exported-part-passes-for-whole.md): a part of a group that is exported and imported counts as the whole †
+- [exported-part-passes-for-whole](exported-part-passes-for-whole.md): a part of a group that is exported and imported counts as the whole
 - [failed-answer-hides-retry](failed-answer-hides-retry.md): the request id of a write that had failed could outrank that of its retry, so that a later retry wrote twice
 - [failed-end-spoils-salvage](failed-end-spoils-salvage.md): one failed fsync at the end of a repair left the replica saying for good that it had lost writes
 - [failed-fsync-answered-503](failed-fsync-answered-503.md): when the disk went away, a write was told that nothing was saved, and was there after the restart
@@ -407,6 +409,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later
 - [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning †
 - [full-disk-forgets-copy](full-disk-forgets-copy.md): a copy that first caught up on a full disk forgot that it was one †
+- [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later †
+- [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning
 - [full-disk-unmarks-folder](full-disk-unmarks-folder.md): a folder that was stopped on a full disk lost its mark, so that its copy was not known for one †
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0
@@ -746,6 +750,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [values-cast-changes-integers](values-cast-changes-integers.md): a `CAST` in one row of a `VALUES` converted the rows after it †
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
+- [warned-write-ends-copy-wait](warned-write-ends-copy-wait.md): one write by a command ended a copied folder's wait for its peers †
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
 - [witness-falls-with-granter](witness-falls-with-granter.md): a revoked volunteer read the root again when its witness's grant fell with its granter's
 - [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait

@@ -14,4 +14,4 @@
 
 **Cost.** Format: the end mark of an export may have notes. Availability: an empty folder that imports a part of a group that it follows waits for a peer, a file with the rest, or `--accept-old-disk`. A folder that was already filled names the group as unsynced until a peer has completed it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester got a part with no note from a damaged log: [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md).

@@ -10,8 +10,8 @@
 
 **Fix.** It also counts so if the log shows another founder, or a grant that this device has made to another key.
 
-**Test.** `TestAFounderThatIsRestoredFromAnExportIsPartlyRestoredUnlessItWasAlone` in catchup_test.go fails without the fix.
+**Test.** `TestAFounderThatIsRestoredFromAnExportIsPartlyRestored` in catchup_test.go fails without the fix.
 
 **Cost.** Such a folder warns before each command's first write, until it has synced or has been started with `--accept-old-disk`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored a backup from before the first grant: [early-founder-export-unwarned](early-founder-export-unwarned.md).
