@@ -8,7 +8,13 @@
 
 **Cause.** A folder records the grade of the source that began a download, and not how much that source had. The stale member fetches the half, and then looks like one who has it all. The answer is one that any device could give that has been offline.
 
-**What was tried.** Only reasoning. The source could state its heads, or a count, for the reader to wait for. But a member who lies could then name what does not exist, and a head may be cancelled before it comes. So an honest member who is whole must be able to overrule that, and the stale member is one.
+**What was tried.** A folder now records who began its download, for [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md). Two rules were built on that, and neither was kept.
+
+- *Nobody completes a download while one of its sources is absent.* The test then passes. But a member who has everything can no longer stand in for a hub that has gone, so a new device waits without end beside it. `TestTwoHalfFilledDisksCompleteEachOther` and `TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome` fail.
+- *While a source is absent, only a member that has brought something completes it.* The test passes, and so do those two. But the answer is back as soon as the stale member has one offline write of its own, which a test showed. And a device that has had every operation, and lost its source before word of that came, would wait beside a whole member.
+
+A third was only reasoned: the source states its heads, or a count, for the reader to wait for. That is exact among honest members. But a liar can deliver a few writes of its own, name more, and leave. The reader then sees just what it sees here, so any one member could keep every new device from answering.
+The two cases look alike, and the answer is the milder harm: it has all that the stale member has, and is the one that this member itself gives once it has fetched the half. A device that had never met the hub would rightly answer with less.
 The heads do settle it for a device that has left the group, since that fetches nothing there. That was built.
 
 **Test.** `TestBugAHalfFilledDiskTakesAStaleMemberForItsSource` in bug_stale_source_completes_part_test.go is expected to fail, with "it answers with".
