@@ -870,3 +870,33 @@ func TestTheFileOfACutLogFillsNoFolder(t *testing.T) {
 	wantAnswer(t, phone)
 	wantRows(t, `[["north" 3]]`, tasksOf(t, phone))
 }
+
+// The south trades by files, and the hub's log is damaged among its rows. The hub's only peer is of the north.
+func TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	southDir, newDir := c.newClerk("south"), c.newClerk("south")
+	north, _ := c.enrol("clerk", "north")
+	must(0, c.importInto(southDir, exportOf(t, c.hub)))
+	south := c.open(southDir, tidewatch.Options{Offline: true})
+	for id, body := range []string{"before", decaying, "after"} {
+		must(south.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', ?, ?)`, id, body))
+		carry(t, south, c.hub)
+	}
+	must(0, c.hub.Close())
+	decay(c.dir, decaying)
+	must(0, os.Remove(filepath.Join(c.dir, "tables.db"))) // so that the start reads the whole log
+
+	c.hub = c.open(c.dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	wantAnswer(t, c.hub)
+	newcomer := c.open(newDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	wantNoAnswer(t, newcomer, 3*limit.CatchUpPatience)
+	wantCode(t, tidewatch.ErrCatchingUp, c.hub.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
+	if second(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key()})) == nil {
+		t.Fatal("it revokes a key whose work it has lost")
+	}
+
+	carry(t, south, c.hub)
+	wantAnswer(t, newcomer)
+	wantRows(t, `[["south" 3]]`, tasksOf(t, newcomer))
+	eventually(t, "the hub is synced", func() bool { return must(c.hub.Status()).Synced })
+}

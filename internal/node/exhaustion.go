@@ -132,6 +132,8 @@ func (n *Node) reviewExhaustion(now time.Time, peers []engine.PeerStatus, hasWai
 		return access.All || slices.Contains(access.Groups, group)
 	}
 	switch {
+	case len(n.cutGroups()) > 0: // The rest is with members that it cannot name.
+		*x = exhaustion{pending: wire.MaxPending}
 	case len(parts) == 0:
 		*x = exhaustion{}
 		if !hasWaited && g != nil && g.rounds == wire.MaxRounds { // It may yet fetch a group that its peers wait for.

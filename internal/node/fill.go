@@ -356,5 +356,11 @@ func (n *Node) stateFill(canComplete bool) (changed bool) {
 	whole.Groups = only(whole.Groups, n.holds)
 	provisional := wire.Fill{Begun: whole.Union(wire.Scope{Groups: only(f.Provisional.Begun, n.holds)}), Whole: whole}
 	final.Begun = final.Begun.Union(wire.Scope{Groups: only(f.Final.Begun, n.holds)})
+	if cut := n.cutGroups(); len(cut) > 0 {
+		isKept := func(group string) bool { return !slices.Contains(cut, group) }
+		kept := wire.Scope{Groups: only(groups, isKept)}
+		final = wire.Fill{Begun: final.Begun.Intersect(kept), Whole: final.Whole.Intersect(kept)}
+		provisional = wire.Fill{Begun: provisional.Begun.Union(wire.Scope{Groups: cut}), Whole: provisional.Whole.Intersect(kept)}
+	}
 	return n.engine.SetFill(final, provisional)
 }

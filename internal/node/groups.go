@@ -211,7 +211,7 @@ func (n *Node) heedUnfetched() {
 		return
 	}
 	f, met := n.peers.fill.saved, n.peers.fill.Met
-	groups := slices.Clone(n.peers.unfetched)
+	groups := slices.Concat(n.peers.unfetched, n.cutGroups())
 	var unmet []string
 	for _, group := range n.following.Load().groups {
 		hasHad := f.Final.Whole.Has(group) || n.groups.everSynced[group] || f.Imported.Has(group) && !n.isPart(group)

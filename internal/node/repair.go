@@ -150,12 +150,29 @@ func (r *repair) awaitRoom(bytes int64) {
 type outlook struct {
 	waited, inTouch bool
 	level           bool // the replica has had all that its peers have, in each of its own groups
+	cutGroups       int
 	position        replica.Pos
 }
 
 func (r *repair) outlook() outlook {
 	s, f := r.readiness.get(), r.following.Load()
-	return outlook{s.waited, s.inTouch, s.waited && s.caughtUp && (f.All || len(f.unsynced) == 0), r.shown.position()}
+	return outlook{s.waited, s.inTouch, s.waited && s.caughtUp && (f.All || len(f.unsynced) == 0), r.countCutGroups(), r.shown.position()}
+}
+
+// cutGroups is the groups in which a hub is known to have lost operations, and for which no member has vouched.
+// A hub does not wait for groups whose members are away, so it must not pass for one that has these. The caller holds the step's lock.
+func (n *Node) cutGroups() []string {
+	f := n.following.Load()
+	if !f.All || n.config.AcceptOldDisk || !n.readiness.get().damaged {
+		return nil
+	}
+	return only(f.unsynced, func(group string) bool { return slices.Contains(n.groups.stranded, group) })
+}
+
+func (r *repair) countCutGroups() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.cutGroups())
 }
 
 // awaitNews waits until the outlook has changed. Mere growth of the log counts only after a pause,
@@ -191,7 +208,7 @@ func (r *repair) round(o outlook) (done bool, err error) {
 	isAllBack := r.stranded.Count == 0 && !lacksOwn
 	r.readiness.update(func(s *readyState) { s.lacksOwn, s.strandedOwn = lacksOwn, r.stranded.Own })
 	if isWhole := !r.readiness.get().damaged || isAllBack && r.hasRegained(); !isWhole {
-		if !o.level {
+		if !o.level || r.countCutGroups() > 0 {
 			return false, nil
 		}
 		if err := r.noteNarrowedRepair(); err != nil {

@@ -430,6 +430,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
 - [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL †
 - [holdings-show-one-grant](holdings-show-one-grant.md): an export for a member of two groups silently left out the second †
+- [hub-repair-ends-without-group](hub-repair-ends-without-group.md): a hub called its log repaired while it lacked much of a group †
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device

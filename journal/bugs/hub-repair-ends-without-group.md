@@ -1,0 +1,19 @@
+# hub-repair-ends-without-group: a hub called its log repaired while it lacked much of a group
+
+**Status:** fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** The founder's log was damaged among 200 rows of the south, whose member traded by files. It caught up with a member of the north and logged "the log is repaired", with 75 operations still in `salvage`.
+It showed 107 rows with no `reason`, and passed `verify`. A new member of the south answered with those as synced, and `revoke --keep-all` cancelled the other 93 with no warning.
+
+**Cause.** A replica that follows all groups does not wait for those whose members are away. The repair went by that too, even for a group in which salvaged operations still lacked their parents.
+
+**Fix.** The repair does not end while such a group is unsynced. The hub answers as any replica does whose log is damaged, with `"synced": false` and a `reason`. It tells its peers that it has only a part of the group, and counts that as unfetched, so it refuses a revocation there.
+
+**Test.** `TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost` in filling_test.go fails without the fix with "it answers with".
+
+**Cost.** Availability: the hub stays unsynced and gives no backup, and new members of that group wait, until a member or a file brings the rest, `salvage` is moved away, or it is started with `--accept-old-disk`.
+If the damage took only a group's last operations, nothing of it is stranded, and nothing names the group. The repair then ends as before.
+
+**Attempts to break it.** None yet.
