@@ -407,10 +407,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [forked-restore-repeats-request](forked-restore-repeats-request.md): after a restore, a retry wrote again if its first write was on another branch
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
 - [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later
-- [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning †
-- [full-disk-forgets-copy](full-disk-forgets-copy.md): a copy that first caught up on a full disk forgot that it was one †
-- [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later †
 - [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning
+- [full-disk-forgets-copy](full-disk-forgets-copy.md): a copy that first caught up on a full disk forgot that it was one †
 - [full-disk-unmarks-folder](full-disk-unmarks-folder.md): a folder that was stopped on a full disk lost its mark, so that its copy was not known for one †
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0
@@ -477,7 +475,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-peers-file-forgets-drop](lost-peers-file-forgets-drop.md): a folder that had lost `peers.json` took a dropped group for an empty one †
 - [lost-peers-file-forgets-filling](lost-peers-file-forgets-filling.md): a half-filled folder that had lost `peers.json` counted as whole
 - [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md): a folder that had lost `peers.json`, or was restored from an export, took a group that it had left out for up to date
-- [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md): a folder that had lost `peers.json`, or was restored from an export, took a group that it had left out for up to date †
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group was lost during a download, its members never answered †
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
