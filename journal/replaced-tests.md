@@ -871,3 +871,11 @@ A tester who made none of these changes read their diffs.
 | internal/core/ledger/excuses_test.go, revoke_test.go | The default cut must be refused for a barred write | The old tests demanded the success that is the bug. As strict: what they asserted of the log is now asserted under `keep_live`, and the marked test's outcome under `since`. Two small things went: the case of a key with two scopes, and the check that the plan warns |
 | internal/core/ledger/revoke_test.go | The coordinator gives `Partial`, and the marked test of buried grants expects a refusal | The first keeps its assertions. The marked test demanded a plan that no allowance pays for, so it was right only if such a revocation must succeed. The new one keeps its last assertion, with the lead as the revoker. It holds P86 for revocations that succeed, and not that the coordinator can end the key for good |
 | internal/node/groups_synced_test.go, internal/store/opfile/notes_test.go | A dropped head is a record, and the unknown kind of note is 6 | They only follow the type and the format. The record has no schema's hash, so it counts as possibly cancelled, but the test's peer is no final source, so each assertion still bites |
+
+## A migration's base
+
+A tester who did not make the change read its diff.
+
+| files | change | verdict |
+| --- | --- | --- |
+| e2e/openapi/openapi_test.go | Two more calls, to send `based_on` | Only additions. The old test was right, and is as strict. The refusal is tested in e2e/console, not here |

@@ -270,16 +270,16 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: found after the review
 
-- [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md): an alias hid a missing `rowid` from its check †
+- [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md): an alias hid a missing `rowid` from its check
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s
 - [anchors-stall-writer](anchors-stall-writer.md): many keys' anchored moves of one row stall the write that enters it again
-- [app-cannot-revoke-without-ticket](app-cannot-revoke-without-ticket.md): the volunteers' app could not revoke a stolen phone unless it could make a ticket too †
-- [app-hides-second-cancellation](app-hides-second-cancellation.md): the volunteers' app did not tell of a write's second cancellation †
+- [app-cannot-revoke-without-ticket](app-cannot-revoke-without-ticket.md): the volunteers' app could not revoke a stolen phone unless it could make a ticket too
+- [app-hides-second-cancellation](app-hides-second-cancellation.md): the volunteers' app did not tell of a write's second cancellation
 - [app-keep-it-cancels-later-work](app-keep-it-cancels-later-work.md): the volunteers' app cancelled a leaver's write that arrived just before the confirmation
 - [app-misreads-unfollowed-refusal](app-misreads-unfollowed-refusal.md): the volunteers' app offers to keep a leaver's work in a group that it does not follow, and cancels it
 - [app-revokes-by-cleared-time](app-revokes-by-cleared-time.md): the volunteers' app revoked by a time that had been cleared from its form
-- [app-says-shut-out-of-live-key](app-says-shut-out-of-live-key.md): the volunteers' app said that a stolen phone was shut out while it had another role †
+- [app-says-shut-out-of-live-key](app-says-shut-out-of-live-key.md): the volunteers' app said that a stolen phone was shut out while it had another role
 - [asked-name-forgotten](asked-name-forgotten.md): after `invites.json` was deleted, a command trusted a name that a device chose for itself
 - [bad-bookmark-ends-others](bad-bookmark-ends-others.md): one malformed subscription ended those that were opened with it
 - [barred-write-blocks-leaving](barred-write-blocks-leaving.md): the default cut is refused for a key with two scopes and a barred write
@@ -309,8 +309,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md): `Confirm` tells a peer whether a replica holds operations that the peer may not read
 - [console-editor-changes-values](console-editor-changes-values.md): the console's editor dropped line breaks, and added 1 for 1e3
 - [console-editor-drops-returns](console-editor-drops-returns.md): the console's editor turned a text's CRLF into LF
-- [console-editor-shifts-line-ends](console-editor-shifts-line-ends.md): the console's editor changed the ends of lines that were not touched †
-- [console-migration-undoes-later-change](console-migration-undoes-later-change.md): the console's schema change undid one that came after its dialog had opened †
+- [console-editor-shifts-line-ends](console-editor-shifts-line-ends.md): the console's editor changed the ends of lines that were not touched
+- [console-migration-undoes-later-change](console-migration-undoes-later-change.md): the console's schema change undid one that came after its dialog had opened
 - [console-retry-adds-twice](console-retry-adds-twice.md): the SQL box saved a retry twice if another statement had succeeded in between
 - [console-says-saved-writes-nothing](console-says-saved-writes-nothing.md): the console said "Saved" of a statement that it took for a retry, and wrote nothing
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
@@ -351,7 +351,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before
 - [drop-lets-thief-lure](drop-lets-thief-lure.md): after a group was dropped and fetched again, a thief's longer branch took over the owner's next write
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
-- [dropped-column-shifts-values](dropped-column-shifts-values.md): a new trigger wrote values to the wrong columns if a column of its table was replaced concurrently †
+- [dropped-column-shifts-values](dropped-column-shifts-values.md): a new trigger wrote values to the wrong columns if a column of its table was replaced concurrently
 - [dropped-group-back-before-saved](dropped-group-back-before-saved.md): a policy change went ahead before a dropped group's work was saved again †
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
 - [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md): dropping a foreign key changes the count of a row that shows
@@ -373,7 +373,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md): a device is not told that a change of key has lost its additions, if its total is 0 or equals the other's
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
-- [explain-blames-excused-barrier](explain-blames-excused-barrier.md): an explanation blames a policy change that a standby grant satisfies †
+- [explain-blames-excused-barrier](explain-blames-excused-barrier.md): an explanation blames a policy change that a standby grant satisfies
 - [explicit-write-taken-for-cascade](explicit-write-taken-for-cascade.md): a DELETE, or a SET to NULL, is not saved if its transaction also deletes the row's first parent
 - [export-drops-index](export-drops-index.md): one row made the export to SQLite do without an index
 - [export-during-restore-replaces-backup](export-during-restore-replaces-backup.md): a folder that was an old copy, or half restored, overwrote the good backup
@@ -426,7 +426,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [held-pages-keep-the-disk](held-pages-keep-the-disk.md): the scratch file of held operations kept the space that the log needed
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
-- [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL †
+- [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL
 - [holdings-show-one-grant](holdings-show-one-grant.md): an export for a member of two groups silently left out the second †
 - [hub-repair-ends-without-group](hub-repair-ends-without-group.md): a hub called its log repaired while it lacked much of a group †
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
@@ -459,10 +459,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [later-star-view-fails-trial](later-star-view-fails-trial.md): a sound trigger refused every write once a view that it reads was replaced with one that selects `*`
 - [leavers-ack-each-other](leavers-ack-each-other.md): two devices that had left a group acknowledged each other's writes there, which then reached no follower
 - [leftover-barred-after-widening](leftover-barred-after-widening.md): a change of a policy that had never allowed a cancelled write helped to bar it
-- [libsql-batch-fails-locked](libsql-batch-fails-locked.md): a libSQL transaction that was sent whole failed with "database is locked" †
+- [libsql-batch-fails-locked](libsql-batch-fails-locked.md): a libSQL transaction that was sent whole failed with "database is locked"
 - [lifted-clock-lasts](lifted-clock-lasts.md): a row that an honest device wrote after a thief's fast clock kept that time after the revocation
 - [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md): a restored backup by hard links can let a second device in on a used ticket
-- [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups †
+- [live-past-view-misses-group](live-past-view-misses-group.md): a live query of a past view missed a change of the device's groups
 - [live-query-dies-on-pause](live-query-dies-on-pause.md): a live query ended for good if its replica was suspended while it ran
 - [live-thief-parts-retypers](live-thief-parts-retypers.md): a thief can make two concurrent inserts after an honest cascade end one another
 - [loans-slow-saves](loans-slow-saves.md): a thief with many puppets can slow a replica's saves by enlarging the file `loans`
@@ -513,7 +513,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up
 - [new-role-credentials-dropped](new-role-credentials-dropped.md): the holder of a new role stayed refused by a device that had not heard of the role when they linked †
 - [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md): a member who lacked a dropped group's rows had it count as synced, and the device then forked its key †
-- [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north' †
+- [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north'
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief
 - [notices-cross-groups](notices-cross-groups.md): a group's revocations, and the grants behind them, were sent whole to every other group
@@ -530,7 +530,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [one-branch-many-loans](one-branch-many-loans.md): a valid operation that named 17 operations of one branch never crossed a lone link
 - [one-transaction-still-inherits](one-transaction-still-inherits.md): a key that one transaction vacates and uses again inherits the children of an insert that its writer had not seen
 - [open-query-misses-returning-rows](open-query-misses-returning-rows.md): a query in an open transaction was answered without the rows that a loosened CHECK brings back
-- [open-transaction-overwrites-regained-group](open-transaction-overwrites-regained-group.md): a transaction overwrote a row of a group that its device regained while it was open †
+- [open-transaction-overwrites-regained-group](open-transaction-overwrites-regained-group.md): a transaction overwrote a row of a group that its device regained while it was open
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket
 - [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off
@@ -541,7 +541,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [own-write-passes-for-fetch](own-write-passes-for-fetch.md): a device's own write in a group that it had never fetched counted as a fetch †
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
-- [pages-drop-warnings](pages-drop-warnings.md): the console and the volunteers' app dropped the warnings of saved writes †
+- [pages-drop-warnings](pages-drop-warnings.md): the console and the volunteers' app dropped the warnings of saved writes
 - [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back
 - [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md): a copy that was made before its first link answered at once, and forked its key
@@ -618,7 +618,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [resumed-stream-false-overwrite](resumed-stream-false-overwrite.md): a resumed stream named a write that never showed as the winner
 - [resumed-stream-forgets-revived-winner](resumed-stream-forgets-revived-winner.md): a stream that was resumed after a revival named a second winner
 - [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md): a resumed stream named a revived write that had overwritten nothing
-- [resumed-stream-skips-fetched-group](resumed-stream-skips-fetched-group.md): after a restore, a resumed stream lost one group's overwrites †
+- [resumed-stream-skips-fetched-group](resumed-stream-skips-fetched-group.md): after a restore, a resumed stream lost one group's overwrites
 - [retired-granter-locks-out](retired-granter-locks-out.md): those whom a coordinator had enrolled were refused by other groups' devices once it left
 - [retry-lacks-warning](retry-lacks-warning.md): the retry of a top-up, a revocation or a replacement did not repeat its warning
 - [retry-says-nothing-saved](retry-says-nothing-saved.md): the repeat of a saved write failed with `maybeSaved` false
@@ -723,12 +723,12 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [trials-slow-past-reads](trials-slow-past-reads.md): respelt views made reads of the past slow, and long migrations time out
 - [trigger-changes-after-view](trigger-changes-after-view.md): in a trigger, `changes()` was wrong after a write to a view that matched nothing
 - [trigger-changes-is-outer-count](trigger-changes-is-outer-count.md): in a trigger, `changes()` after a statement that changed nothing was the client's count, or an error
-- [twice-remade-fails-text](twice-remade-fails-text.md): an older trigger or view failed if two founders each dropped and made again a table or a view that it uses †
+- [twice-remade-fails-text](twice-remade-fails-text.md): an older trigger or view failed if two founders each dropped and made again a table or a view that it uses
 - [two-parents-split](two-parents-split.md): two founders each made the parent of a pending foreign key, and the replicas differed
 - [two-restored-wait-for-ever](two-restored-wait-for-ever.md): two restored members of a group never answer while a third member that one of them remembers is away
 - [two-same-moves-double-counters](two-same-moves-double-counters.md): two devices make the same two changes of key, and the counters under both double
 - [undone-rename-fails-trigger](undone-rename-fails-trigger.md): an older trigger failed for good if its table was renamed while another founder made that table anew
-- [undone-retirement-spends-notices](undone-retirement-spends-notices.md): a witness was charged twice for taking a notice back †
+- [undone-retirement-spends-notices](undone-retirement-spends-notices.md): a witness was charged twice for taking a notice back
 - [unfollowed-row-has-author](unfollowed-row-has-author.md): `tidewatch_author()` answers for a row of a group that is not followed
 - [unforeseen-founders-barrier](unforeseen-founders-barrier.md): a barrier on a founder's fifth branch was foreseen to do nothing
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
@@ -745,7 +745,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [upgrade-keeps-old-fold](upgrade-keeps-old-fold.md): a folder from before the rule of stale inserts shows other rows than a fresh replica with the same heads
 - [use-query-spins-after-timeout](use-query-spins-after-timeout.md): `useQuery` runs a query that is too slow again and again, with too little rest
 - [using-join-not-respelt](using-join-not-respelt.md): after two founders add one column, a view that joins by its name compares the other's, or fails
-- [values-cast-changes-integers](values-cast-changes-integers.md): a `CAST` in one row of a `VALUES` converted the rows after it †
+- [values-cast-changes-integers](values-cast-changes-integers.md): a `CAST` in one row of a `VALUES` converted the rows after it
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [warned-write-ends-copy-wait](warned-write-ends-copy-wait.md): one write by a command ended a copied folder's wait for its peers †

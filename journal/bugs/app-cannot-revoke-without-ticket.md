@@ -14,4 +14,4 @@
 
 **Cost.** The new phone must then be invited separately, and does not take over the old one's tasks. For a broken phone the app still shows the refusal, since that can wait.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked, offline, a phone that had a second role, and another that the founder had revoked since the preview. Both times the app revoked it, and said why there was no ticket.

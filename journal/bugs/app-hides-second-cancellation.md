@@ -14,4 +14,4 @@
 
 **Cost.** None. If the app is closed from before the revival until after the second cancellation, it tells of neither, and what it last said is true.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester cancelled and revived one write three times, with reloads. Each cancellation was told, and stayed away once it was dismissed.

@@ -14,4 +14,4 @@
 
 **Cost.** With groups, a coordinator of one group always gets that reservation, since her phone cannot know of other groups' grants.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked phones that had top-ups, a role in another group or in `*`, or a role that was granted after the preview. The app named exactly the roles that stayed live.

@@ -14,4 +14,4 @@
 
 **Cost.** A line that is deleted and then pasted back, or brought back by undo, counts as new.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made up to three random edits in each of 25 texts with CRLF and LF, and no untouched line's end changed. Deleting all that stands between a lone CR and an LF leaves both, which then read as one break. Undo and dragging were not tried.

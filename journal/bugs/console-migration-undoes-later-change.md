@@ -14,4 +14,4 @@
 
 **Cost.** After any other schema change, however unrelated, the edit must be made again in a new dialog.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester sent `based_on` to the API in a retry with one request id, after a restart, and from five callers at once, eight times. The retry got the first answer, and exactly one of each five was saved.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a text must be created again, also if the last column is replaced by one just like it. The check goes by counts, so it missed what [position-escapes-check](position-escapes-check.md) describes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made 13 sound views and triggers, with `*`, compounds and ordinals, while another founder dropped a column. All did as before the fix, and an insert by position failed.

@@ -14,4 +14,4 @@
 
 **Cost.** To explain a barred write reads it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made three policy changes in every order, with two kinds of bar. The founder, and the writer after a restart, blamed the right one each time.

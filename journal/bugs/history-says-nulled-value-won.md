@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester compared the history with the row after each of a series of writes, with a key of two columns, two references to one table, a dropped column, and a parent that was entered again. They agreed.

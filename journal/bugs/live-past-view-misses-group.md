@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester kept three past views open while the device's groups changed five times, also to `*` and back. Their rows always matched a fresh query's.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a transaction must be run again. If the followed groups have changed during a transaction, its commit reads the whole history of each row that it writes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried 16 orders, with a `UNIQUE` value, a parent, a change of key, a grant for `*`, a group that was regained twice, and one that was dropped. No row was overwritten, and an addition to a row that the transaction had read was still saved.

@@ -14,4 +14,4 @@
 
 **Cost.** A revocation's warning can show twice: in its preview, and afterwards.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester made four replacements in the app that each left out a role, and each showed its warning. The console was not tried.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored four devices with random clashes in three groups and the root, and resumed the stream from each of 127 bookmarks. No overwrite was lost.

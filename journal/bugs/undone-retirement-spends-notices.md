@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran 700 revocations with one mistake and 400 with two, and tried 200 with five. The revoked volunteer read nothing new.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester compared 15 inserts with SQLite, with casts, collations, compounds and `WITH`, on tables with a given key, a generated one and a counter. All saved the same values.
