@@ -1303,6 +1303,31 @@ func TestATriggerOutlivesChangesUnderAViewThatCannotMoveItsNames(t *testing.T) {
 }
 
 // The migration may be refused.
+func TestOnlyWhatAStarStandsForLiesUnderIt(t *testing.T) {
+	const (
+		other   = `CREATE TABLE u (uid INT PRIMARY KEY)`
+		trigger = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT count(*) FROM v; END`
+		works   = `INSERT INTO t VALUES (1, 'aa', 'bb')`
+		fails   = works + " => !could not be respelt"
+	)
+	for view, check := range map[string]string{
+		`SELECT t.* FROM t JOIN u ON u.uid = id`:                   works,
+		`SELECT id FROM t WHERE EXISTS (SELECT * FROM u)`:          works,
+		`SELECT * FROM t WHERE id IN (SELECT uid FROM u)`:          works,
+		`SELECT * FROM (SELECT uid FROM u)`:                        works,
+		`SELECT t.*, x.* FROM t JOIN main.u x ON uid = id`:         fails,
+		`SELECT id, * FROM t LEFT JOIN (log, "U") ON 1`:            fails,
+		`SELECT x.* FROM t, (log JOIN u) AS x`:                     fails,
+		`SELECT x.* FROM (SELECT * FROM u) x`:                      fails,
+		`WITH x AS (SELECT u.* FROM u) SELECT x.* FROM x`:          fails,
+		`SELECT * FROM u WHERE uid NOT IN (SELECT uid + 1 FROM u)`: fails,
+	} {
+		t.Run(view, func(t *testing.T) {
+			inEitherOrder(t, twoColumns+"; "+other+"; CREATE VIEW v AS "+view, trigger, "DROP TABLE u\n"+other, check)
+		})
+	}
+}
+
 func TestAMigrationsSecondRenameLetsNoNameInItsOwnTriggerFallToAnOuterQuery(t *testing.T) {
 	db := found(t, `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE banned (id INT PRIMARY KEY, email TEXT, note TEXT); CREATE TABLE sweeps (n INT)`)
 	_, err := db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE banned ADD reason TEXT;

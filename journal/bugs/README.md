@@ -693,6 +693,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
 - [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
+- [stored-rowid-names-other-row](stored-rowid-names-other-row.md): a rowid that a transaction stored, or computed with, named another row once it was saved †
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting
@@ -739,6 +740,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
+- [unstarred-table-fails-new-text](unstarred-table-fails-new-text.md): a sound new trigger failed if a table that no `*` stood for was made anew concurrently †
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export
 - [upgrade-changes-rowids-and-literals](upgrade-changes-rowids-and-literals.md): the documented way to carry rows to a new version changed rowids and literals

@@ -14,4 +14,4 @@
 
 **Cost.** Those statements are refused.
 
-**Attempts to break it.** A tester still got the unsaved rowid from an expression such as `max(rowid)`, and had it saved in another table by `INSERT … SELECT` and by a trigger's `new.rowid`, where it then named another row. Joins to the index and the usual triggers for it still work. A `RETURNING` that names another table's column `oid` is refused needlessly.
+**Attempts to break it.** A tester still got the unsaved rowid from an expression such as `max(rowid)`, and had it saved in another table by `INSERT … SELECT` and by a trigger's `new.rowid`, where it then named another row. Joins to the index and the usual triggers for it still work. A `RETURNING` that names another table's column `oid` is refused needlessly. See [stored-rowid-names-other-row](stored-rowid-names-other-row.md).

@@ -14,4 +14,4 @@
 
 **Cost.** An audit trigger cannot be told from a copy. A transaction that fires one, into a newer table, cannot also drop the audited table. The next transaction can, and so can a migration, as the error says.
 
-**Attempts to break it.** A tester copied by `UPDATE`, and through a staging table, on real processes. The drop was allowed, as before the fix: [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md).
+**Attempts to break it.** A tester copied by `UPDATE`, and through a staging table, on real processes. The drop was allowed, as before the fix: [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md). The only new refusal was the audit trigger's, and the next transaction could drop the table.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a text must be created again even if the new table has the same columns, just as if it had named the old one. The same likeness makes an older text fail, in one of the two orders, if a migration renames the table under the `*` and gives its name to a new one while another founder changes something else that the text uses.
 
-**Attempts to break it.** A tester ran about 370 random pairs of concurrent changes around `*` views on real processes. The replicas always agreed, also after a kill and a later change. The fix does refuse too much: a view with `t.*` or `EXISTS (SELECT * …)` counts every table that it names as under the `*`, so a sound new text over it fails if another of those is made anew concurrently.
+**Attempts to break it.** A tester ran about 370 random pairs of concurrent changes around `*` views on real processes. The replicas always agreed, also after a kill and a later change. The fix does refuse too much: a view with `t.*` or `EXISTS (SELECT * …)` counts every table that it names as under the `*`, so a sound new text over it fails if another of those is made anew concurrently. See [unstarred-table-fails-new-text](unstarred-table-fails-new-text.md).

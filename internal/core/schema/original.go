@@ -43,14 +43,15 @@ func isInDoubt(d dependent, referents []referent, stars starGraph) bool {
 	return !slices.Equal(d.texts(), o.texts) || !slices.Equal(referents, o.referents) || !slices.Equal(stars.under(referents), o.under)
 }
 
-// A starGraph has, by the id of each view that selects *, the tables, views and full-text indexes that it names.
+// A starGraph has, by the id of each view that selects *, the tables, views and full-text indexes whose columns a * may stand for.
 type starGraph map[[16]byte][]referent
 
 func (c *Catalog) starGraph() starGraph {
 	graph := starGraph{}
 	for _, v := range c.Views {
 		if selectsStar(v.Rest) {
-			graph[v.ID] = slices.DeleteFunc(c.viewReferents(v), func(r referent) bool { return r.column != (ColumnID{}) })
+			starred := outline(v.Rest, "").mayBeStarred()
+			graph[v.ID] = slices.DeleteFunc(c.viewReferents(v), func(r referent) bool { return r.column != (ColumnID{}) || !starred[r.name] })
 		}
 	}
 	return graph

@@ -297,6 +297,41 @@ func (o *outlinedText) qualified(i int) (sources []source) {
 	return sources
 }
 
+// mayBeStarred has the folded names in a text, but for those that stand only as qualifiers, or as sources which no * covers.
+// A * directly after EXISTS (SELECT passes nothing on.
+func (o *outlinedText) mayBeStarred() map[string]bool {
+	selectsAll, qualifiers := map[*scope]bool{}, map[string]bool{}
+	for i, t := range o.tokens {
+		switch {
+		case !t.is("*"):
+		case o.at(i-1).is("SELECT") && o.at(i-2).is("(") && o.at(i-3).is("EXISTS"):
+		case o.at(i - 1).is("."):
+			qualifiers[fold(o.at(i-2).text)] = true
+		case o.at(i-1).is("SELECT", "DISTINCT", "ALL", ","):
+			selectsAll[o.scopes[i]] = true
+		}
+	}
+	isSource, isCovered, isSeen := map[int]bool{}, map[int]bool{}, map[*scope]bool{}
+	for _, s := range o.scopes {
+		if isSeen[s] {
+			continue
+		}
+		isSeen[s] = true
+		for _, from := range slices.Concat(s.sources, s.regrouped) {
+			isSource[from.at] = true
+			isCovered[from.at] = isCovered[from.at] || selectsAll[s] || qualifiers[from.qualifier]
+		}
+	}
+	names := map[string]bool{}
+	for i, t := range o.tokens {
+		isQualifier := o.at(i+1).is(".") && !o.at(i+2).is("*")
+		if mayBeName(t) && !isQualifier && (isCovered[i] || !isSource[i]) {
+			names[fold(t.text)] = true
+		}
+	}
+	return names
+}
+
 // A columnSearch finds what one column name should be now, wherever it stands. Its methods give "" if there is no such column.
 type columnSearch struct {
 	respelling

@@ -172,7 +172,7 @@ func (b *Box) QueryInTurn(ctx context.Context, v Version, st Statement) (Result,
 
 // A pool reuses connections.
 type pool struct {
-	box *Box
+	box    *Box
 	store  *pages.Store
 	writes bool
 

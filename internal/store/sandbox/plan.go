@@ -22,10 +22,13 @@ type plan struct {
 	cached bool
 	used   uint64
 
+	// A query or a write in a scratch has these.
+	catalog     *schema.Catalog
+	givesRowIDs []*schema.Table // those whose local rowids it may give out or store
+
 	// A write has these.
 	inserts    bool
 	replaces   bool // it, or a statement in one of its triggers, says REPLACE
-	catalog    *schema.Catalog
 	own        update
 	inTriggers map[string][]update // by the trigger's name, and then by statement
 	copies     [][2]schema.TableID // each table whose values a write may store, and the one that it writes
@@ -93,12 +96,13 @@ func (c *conn) compile(sql string) (*plan, error) {
 	if err := c.screen(sql, p.kind); err != nil {
 		return nil, err
 	}
-	c.within = nil
+	c.within, c.rowIDReads = nil, nil
 	stmt, tail, err := c.db.Prepare(sql)
 	if err != nil {
 		return nil, err
 	}
 	p.stmt = stmt
+	within, rowIDReads := slices.Clip(c.within), slices.Clip(c.rowIDReads)
 	switch {
 	case stmt == nil:
 		err = fmt.Errorf("%w: there is no statement", ErrSyntax)
@@ -108,6 +112,10 @@ func (c *conn) compile(sql string) (*plan, error) {
 		err = cmp.Or(c.checkRowIDs(sql), c.checkNames(sql))
 	case p.kind == Read:
 		err = c.checkOpensNoTable(sql)
+	}
+	if err == nil && c.scratch != nil && (p.kind == Read || p.kind == Write) {
+		p.catalog = c.scratch.catalog
+		err = p.planRowIDs(sql, rowIDReads, within)
 	}
 	if err == nil && p.kind == Write {
 		err = c.planWrite(p, parseWrite(sql))
@@ -125,7 +133,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 // planWrite completes the plan of a write that SQLite has accepted.
 func (c *conn) planWrite(p *plan, w *write) (err error) {
 	p.inserts, p.replaces = w.inserts, w.replaces
-	p.catalog, p.inTriggers = c.scratch.catalog, map[string][]update{}
+	p.inTriggers = map[string][]update{}
 	if err := c.planTriggers(p, w, slices.Clone(c.within)); err != nil {
 		return err
 	}
