@@ -140,7 +140,7 @@ func lastOrdinalIn(tokens []token) (last int) {
 // ordinalOf gives the value of a number, or 0 if that is no integer which could name a column.
 func ordinalOf(number string) int {
 	base := 10
-	digits, isHex := strings.CutPrefix(strings.ToLower(number), "0x")
+	digits, isHex := strings.CutPrefix(fold(number), "0x")
 	if isHex {
 		base = 16
 	}
