@@ -879,3 +879,14 @@ A tester who did not make the change read its diff.
 | files | change | verdict |
 | --- | --- | --- |
 | e2e/openapi/openapi_test.go | Two more calls, to send `based_on` | Only additions. The old test was right, and is as strict. The refusal is tested in e2e/console, not here |
+
+## A lost source, and a founder's early backup
+
+A tester who made neither change read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| bug_lost_source_leaves_members_waiting_test.go | It became `TestMembersWhoseOnlySourceHasLostItsDiskAnswer`, in which the source comes back with an empty disk | The old test was wrong, since no replica can tell a source that never returns from one that is away. The new one asks less in that respect, and more in others: three kinds of source, and a wait until it is back. It does not count the rows, and no test has a whole copy on an absent device that is not the source, where the fix gives a wrong answer |
+| internal/sync/wire/wire_test.go, check/liar/message.go | One more number in `Standing` | They only follow the protocol |
+| catchup_test.go | A lone founder that is restored from an export must count as partly restored, and wait | The old half demanded the bug. The other half is unchanged, and the wait is an addition, though it is watched for only a second |
+| internal/cli/testdata/copy.txtar | A copy with another member warns twice | Only an addition. It shows the warning, and not that `serve` still waits |

@@ -326,7 +326,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cut-cancels-lost-writes](cut-cancels-lost-writes.md): `keep_through` silently cancelled the writes that a restored device's backup had lacked
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
-- [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md): a file from a log that was cut filled a new device with a part of the database †
+- [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md): a file from a log that was cut filled a new device with a part of the database
 - [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
 - [damaged-log-panics-at-start](damaged-log-panics-at-start.md): `serve` panicked at its first start after damage to an old part of its log
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
@@ -361,7 +361,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
 - [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
-- [early-founder-export-unwarned](early-founder-export-unwarned.md): a founder that was restored from a backup older than its first grant wrote with no warning †
+- [early-founder-export-unwarned](early-founder-export-unwarned.md): a founder that was restored from a backup older than its first grant wrote with no warning
 - [early-kill-forgets-filling](early-kill-forgets-filling.md): a folder that was killed just after its first save answered from that part
 - [edited-view-fails-new-trigger](edited-view-fails-new-trigger.md): a new trigger refused its table's writes if a view that it reads was edited concurrently
 - [empty-disk-answers-part](empty-disk-answers-part.md): a replica that came back with an empty disk answered from a part of the history, if its peer paused
@@ -428,7 +428,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
 - [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL
 - [holdings-show-one-grant](holdings-show-one-grant.md): an export for a member of two groups silently left out the second †
-- [hub-repair-ends-without-group](hub-repair-ends-without-group.md): a hub called its log repaired while it lacked much of a group †
+- [hub-repair-ends-without-group](hub-repair-ends-without-group.md): a hub called its log repaired while it lacked much of a group
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
@@ -475,7 +475,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-peers-file-forgets-drop](lost-peers-file-forgets-drop.md): a folder that had lost `peers.json` took a dropped group for an empty one †
 - [lost-peers-file-forgets-filling](lost-peers-file-forgets-filling.md): a half-filled folder that had lost `peers.json` counted as whole
 - [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md): a folder that had lost `peers.json`, or was restored from an export, took a group that it had left out for up to date
-- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group was lost during a download, its members never answered †
+- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group was lost during a download, its members never answered
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md): a device that was revoked in many groups heard of one every two seconds †
@@ -750,7 +750,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [values-cast-changes-integers](values-cast-changes-integers.md): a `CAST` in one row of a `VALUES` converted the rows after it
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
-- [warned-write-ends-copy-wait](warned-write-ends-copy-wait.md): one write by a command ended a copied folder's wait for its peers †
+- [warned-write-ends-copy-wait](warned-write-ends-copy-wait.md): one write by a command ended a copied folder's wait for its peers
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
 - [witness-falls-with-granter](witness-falls-with-granter.md): a revoked volunteer read the root again when its witness's grant fell with its granter's
 - [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait

@@ -14,4 +14,4 @@
 
 **Cost.** Availability: the owner of a database with one device needs `--accept-old-disk` once after a restore from an export.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester restored a lone founder. Each command warned and `serve` waited, and one run with `--accept-old-disk`, during which the file was imported, ended that. A lone copied folder that is served with `--follow` answered at its first start, and waited at its second.

@@ -19,4 +19,4 @@ The test of the open bug had a source that never came back. No replica can tell 
 **Cost.** Protocol: one more number in `Standing`. Folder: two lists in `catching-up.json`.
 A whole copy may still exist on a device that is away, and that no member remembers or is given. The members then answer from less than it has, as they would if both disks had been wiped a moment earlier.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester broke it. A member that had begun a new device's download was restored from its key while the founder, which had every row, was switched off. Both answered with a quarter of the rows as `synced`, and the member forked its key; before the fix both waited. It did not fire for a source that had moved to another group, or in 12 random rounds of cut links and kills.

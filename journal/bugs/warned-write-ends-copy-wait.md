@@ -14,4 +14,4 @@
 
 **Cost.** Such a folder warns before the first write of each command, until `sync` has ended well or `serve` has answered. The warning says how to end that.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester wrote by command in a copied founder that is synced only by files. Its `serve` still waited, and new devices that it enrolled by file answered at once.
