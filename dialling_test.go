@@ -46,7 +46,7 @@ func TestAnAddressAddedWhilePausedCannotKeepAReplicaFromStarting(t *testing.T) {
 func TestAReplicaThatAskedForAnyPortResumesWhenItsLastIsTaken(t *testing.T) {
 	dir := t.TempDir()
 	must(tidewatch.Init(dir, examples.Flood))
-	db := onLoopback(t, dir, tidewatch.Options{NoDiscovery: true})
+	db := onLoopback(t, dir, tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDiscovery: true})
 	for range 2 {
 		last := must(db.Status()).Addrs[0]
 		must(0, db.Pause())

@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
 // A county is a database with the groups north and south, each with a task, and its founder's replica.
@@ -40,7 +41,7 @@ func newCounty(t *testing.T) *county {
 }
 
 func (c *county) open(dir string, o tidewatch.Options) *tidewatch.DB {
-	o.DB, o.Listen, o.NoDiscovery = c.id, []string{"127.0.0.1:0"}, true
+	o.DB, o.Listen, o.AnyPort, o.NoDiscovery = c.id, ports.Listen(), true, true
 	db := must(tidewatch.Open(dir, o))
 	c.t.Cleanup(func() { db.Close() })
 	return db

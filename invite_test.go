@@ -12,11 +12,14 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
 func onLoopback(t *testing.T, dir string, o tidewatch.Options) *tidewatch.DB {
 	t.Helper()
-	o.Listen = []string{"127.0.0.1:0"}
+	if o.Listen == nil {
+		o.Listen, o.AnyPort = ports.Listen(), true
+	}
 	db, err := tidewatch.Open(dir, o)
 	if err != nil {
 		t.Fatal(err)

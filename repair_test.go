@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
 const clerksNotes = `CREATE ROLE clerk GRANTED BY founder;
@@ -22,7 +23,7 @@ const clerksNotes = `CREATE ROLE clerk GRANTED BY founder;
 const decaying = "this decays"
 
 func openOffline(t *testing.T, dir string) *tidewatch.DB {
-	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true}))
+	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true, Listen: ports.Listen(), AnyPort: true, NoDiscovery: true}))
 	t.Cleanup(func() { db.Close() })
 	return db
 }
@@ -300,7 +301,7 @@ func TestAReplicaStartsAfterDamageToItsGenesis(t *testing.T) {
 	decay(dir, "CREATE ROLE")
 
 	must(0, peer.Resume())
-	db, err := tidewatch.Open(dir, tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDiscovery: true, Peers: must(peer.Status()).Addrs})
+	db, err := tidewatch.Open(dir, tidewatch.Options{Listen: ports.Listen(), AnyPort: true, NoDiscovery: true, Peers: must(peer.Status()).Addrs})
 	if err != nil {
 		t.Fatalf("the replica does not start: %v", err)
 	}

@@ -18,6 +18,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
 const testSchema = `
@@ -42,7 +43,8 @@ type host struct {
 }
 
 func startHost(t testing.TB, fs *disktest.FS, c Config) *host {
-	c.Folder, c.Scratch, c.Listen, c.Logger = fs, t.TempDir(), []string{"127.0.0.1:0"}, slog.New(slog.NewTextHandler(t.Output(), nil))
+	c.Folder, c.Scratch, c.Listen, c.Logger = fs, t.TempDir(), ports.Listen(), slog.New(slog.NewTextHandler(t.Output(), nil))
+	c.AnyPort = true
 	h := &host{must(Start(c)), t, fs}
 	t.Cleanup(func() { h.Close() })
 	return h
