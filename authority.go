@@ -73,6 +73,7 @@ type Action struct {
 
 	// BasedOn, if not empty, is the text from [DB.Schema] that Schema was edited from. The action
 	// is refused if that is no longer the schema, since it would undo what has been changed meanwhile.
+	// Set it whenever Schema is an edit of that text. It is optional because a schema may also come from a file.
 	BasedOn string
 
 	After     []ID   // first wait until these are visible

@@ -802,7 +802,7 @@ A reviewer who made none of these changes read their diffs, and ran the ledger's
 
 ## The outside check, file by file, since 7a117e8
 
-The author of this section has not read the engine, and held the changes that its fixers made in `check/` to the documents. **None has made the check less strict.**
+The author of this section has not read the engine, and held the changes that came with its fixes in `check/` to the documents. **None has made the check less strict.**
 
 | file | change | verdict |
 | --- | --- | --- |
@@ -859,7 +859,7 @@ A tester who made neither change read their diffs.
 
 | files | change | verdict |
 | --- | --- | --- |
-| internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | The marked test has a lead's puppets, in place of 520 revocations | The old test was right, and is kept word for word as the first line of `TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers`, where it must pass. The new marked test asserts the same of a harder case. As strict |
+| internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | A second reading of the change above: the marked test has a lead's puppets, in place of 520 revocations | The old test was right, and is kept word for word as the first line of `TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers`, where it must pass. The new marked test asserts the same of a harder case. As strict |
 | internal/cli/apiport_linux_test.go | The marked test becomes ordinary, runs only on Linux, and shortens the wait to 300 ms | The old test was right. The story is the same, and the squatter keeps its connection throughout, so the shorter wait hides nothing. It is stricter about the error, and about taking the port once that is free. It no longer runs on macOS, which takes this path, though nothing in it needs Linux |
 
 ## Barred writes, buried grants and dropped heads
