@@ -655,3 +655,41 @@ func TestAStalePeerDoesNotSyncADroppedGroup(t *testing.T) {
 	eventually(t, "the south is synced", func() bool { return len(tasksOf(t, laptop).UnsyncedGroups) == 0 })
 	must(addTask(t, laptop, "south", "later"))
 }
+
+// The last write uses a grant that was made in the south, and a column is added after the drop. The only peer has neither grant nor write.
+func TestAMissingGrantDoesNotExcuseADroppedHead(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	stale, staleDir := c.enrol("lead", "*")
+	must(0, stale.Close())
+	volunteer, _ := c.enrol("volunteer", "south")
+	write := must(volunteer.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`))
+	await(t, c.hub, write)
+	await(t, laptop, write)
+	key := volunteer.Key()
+	must(0, volunteer.Close())
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	await(t, laptop, must(c.hub.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE shelters ADD remark TEXT`})))
+	must(0, laptop.Close())
+	must(0, c.hub.Pause())
+
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	link(laptop, c.open(staleDir, tidewatch.Options{Offline: true}))
+	var rows tidewatch.Rows
+	eventually(t, "the laptop has caught up with the stale peer", func() bool {
+		rows = tasksOf(t, laptop)
+		return rows.Synced && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
+	})
+	// A final source counts only from a later review, which may be a second away.
+	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if !slices.Contains(tasksOf(t, laptop).UnsyncedGroups, "south") {
+			t.Fatal("the south counts as synced without the volunteer's write")
+		}
+	}
+
+	// The volunteer's revocation comes with the grant, and shows that the write will not.
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: key, KeepNone: true}))
+	link(laptop, c.hub)
+	eventually(t, "the south is synced", func() bool { return len(tasksOf(t, laptop).UnsyncedGroups) == 0 })
+}

@@ -188,7 +188,7 @@ func (n *Node) isOwed(group string, head ledger.DroppedHead) bool {
 		return false // It may be only admitted, but the group is not synced until all that is admitted has been shown.
 	}
 	isWhole := n.peers.fill.saved.Final.Whole.Has(group)
-	return !n.config.AcceptOldDisk && !(isWhole && n.replica.Ledger.MayHaveCancelled(group, head))
+	return !n.config.AcceptOldDisk && !(isWhole && n.replica.Ledger.HasCancelled(group, head))
 }
 
 // setUnfetched replaces that list, and has the replica heed it.

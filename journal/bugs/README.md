@@ -686,6 +686,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
 - [stale-insert-misreported](stale-insert-misreported.md): the history and the change stream treat an insert that the fold has left out as if it counted
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
+- [stale-member-vouches-dropped-group](stale-member-vouches-dropped-group.md): a member who was out of date could vouch for a dropped group, and a stricter policy then cancelled its settled rows †
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
 - [standby-cut-drops-leftover](standby-cut-drops-leftover.md): the default cut silently leaves out a write that a standby grant would bring back

@@ -11,7 +11,7 @@
 **Fix.** It counts so only if the key's standby grants would permit it, were none of them revoked.
 That lost a write whose promotion was still on its way. So since [late-promotion-misses-cut](late-promotion-misses-cut.md) the revoker is asked to choose again, and is told of the policy change, and not of a revocation.
 
-**Test.** `TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows` in internal/core/ledger/excuses_test.go now holds the reason that is given.
+**Test.** `TestAKeyWithTwoScopesAndABarredWriteIsRefusedOnlyForThePolicyChange` in internal/core/ledger/excuses_test.go now holds the reason that is given.
 
 **Cost.** None now.
 

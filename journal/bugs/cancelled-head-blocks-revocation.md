@@ -8,10 +8,10 @@
 
 **Cause.** The fix of [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md) waited for each old head, and no peer offers one that is cancelled.
 
-**Fix.** A drop also records each head's seq and grants, and the schema. A head is not waited for if those show that it may have been cancelled since, and a final source has completed the group (`isOwed` in internal/node/groups.go). A newcomer's word is still not enough. A run with `--accept-old-disk` that syncs the group ends the wait too, for good.
+**Fix.** A drop also records each head's seq and grants. A head is not waited for if the log shows by those that it has been cancelled since, and a final source has completed the group (`isOwed` in internal/node/groups.go). A newcomer's word is still not enough. A run with `--accept-old-disk` that syncs the group ends the wait too, for good.
 
 **Test.** `TestADroppedGroupIsFetchedAgainThoughItsOldHeadIsCancelled` in drop_test.go fails without the fix, since the revocation is always refused.
 
-**Cost.** Folder: `dropped_heads` takes the place of `dropped_at` in `peers.json`. After a change of schema or such a revocation, a final source that is out of date can vouch for the group, as it can for one that was only left out.
+**Cost.** Folder: `dropped_heads` takes the place of `dropped_at` in `peers.json`. A head that a policy change has barred still needs `--accept-old-disk`, once. The first fix excused more, which was [stale-member-vouches-dropped-group](stale-member-vouches-dropped-group.md).
 
 **Attempts to break it.** A tester showed that the fix lets a member who is out of date vouch for a dropped group with no revocation and no change of schema, if the head's grant was made in the group and that member lacks it. A stricter policy then cancelled three settled rows, where the build before refused it. An unrelated `CREATE TABLE` after the drop let `revoke --keep-all` do the same.

@@ -8,10 +8,10 @@
 
 **Cause.** Only the refusal of revocations and policy changes waited for the group's old heads. Whether it was synced, and so whether the device might write there, went by any member's word.
 
-**Fix.** A dropped group is not synced while one of its old heads is owed, and the rest follows from that. A head that may have been cancelled is excused as in [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md).
+**Fix.** A dropped group is not synced while one of its old heads is owed, and the rest follows from that. A head that is shown to be cancelled is excused as in [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md).
 
 **Test.** `TestAStalePeerDoesNotSyncADroppedGroup` in drop_test.go fails without the fix with "the south counts as synced".
 
-**Cost.** If no peer within reach has the old heads, the group stays unsynced, and a device that had written there takes no write there, until one has or it syncs the group with `--accept-old-disk`. An excused head leaves the old gap: after a change of schema, a final source that is out of date is believed.
+**Cost.** If no peer within reach has the old heads, the group stays unsynced, and a device that had written there takes no write there, until one has or it syncs the group with `--accept-old-disk`.
 
 **Attempts to break it.** None yet.

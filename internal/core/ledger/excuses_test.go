@@ -233,6 +233,24 @@ func TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows(t *testing.
 	}
 }
 
+// A second scope gives the key a standby grant, which does not allow the write.
+func TestAKeyWithTwoScopesAndABarredWriteIsRefusedOnlyForThePolicyChange(t *testing.T) {
+	g := newGroup()
+	g.enrol(g.founder, "volunteer", "volunteer", "b")
+	g.add(g.volunteer.Next(report("a", "1", 1)))
+	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
+	r := g.replica(t)
+	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	wantErr(t, err, schema.ErrConstraint)
+	if text := err.Error(); !strings.Contains(text, "policy change") || strings.Contains(text, "earlier revocation") {
+		t.Errorf("the refusal gives the wrong reason: %v", err)
+	}
+	plan, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{Live: true})
+	if err != nil || plan.Warning == "" {
+		t.Errorf("with keep_live, the plan gives %v, and warns %q", err, plan.Warning)
+	}
+}
+
 func TestTheDefaultCutIsRefusedForABarredWriteThatAWithdrawalCouldBringBack(t *testing.T) {
 	p := newPromotion()
 	p.demote()

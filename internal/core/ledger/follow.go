@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A follower is the device whose ledger this is. Nothing about it bears on a verdict.
@@ -109,35 +110,62 @@ func (l *Ledger) checkOwnChain(partition string) error {
 	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first", partition, ErrOwnDropped)
 }
 
-// A DroppedHead is what a device remembers of a head of a group that it has dropped.
+// A DroppedHead is what a device remembers of the last live operation on a branch of a chain, in a group that it has dropped.
 type DroppedHead struct {
-	ID      op.ID         `json:"id"`
-	Seq     uint32        `json:"seq"`
-	Uses    []op.GrantRef `json:"uses"`
-	Catalog op.ID         `json:"catalog"` // the hash of the schema at the time of the drop
+	ID   op.ID         `json:"id"`
+	Seq  uint32        `json:"seq"`
+	Uses []op.GrantRef `json:"uses"`
+	// Makers is the operations in the group that made those grants, or the grants that they use in turn.
+	Makers []DroppedHead `json:"makers,omitempty"`
 }
 
-// HeadsToDrop describes the heads of a group.
+// HeadsToDrop describes each author's last live operations in a group. The group's own heads would not
+// do, since one that is cancelled later says nothing of the live work from which it descends.
 func (l *Ledger) HeadsToDrop(group string) (heads []DroppedHead) {
-	for _, p := range l.HeadsIn(group) {
-		o := l.source.Op(p)
-		head := DroppedHead{ID: l.log.ID(p), Seq: o.Seq, Catalog: l.catalog().Hash()}
-		for _, g := range o.Uses {
-			head.Uses = append(head.Uses, l.ref(g))
+	l.settle()
+	isSkipped := func(p Pos) bool { return l.now.Cancelled.Has(p) || l.log.Entry(p).Kind == op.KindProof }
+	for chain := range oplog.Author(l.log.Authors()) {
+		if l.log.PartitionOf(chain) != group {
+			continue
 		}
-		heads = append(heads, head)
+		for _, tip := range l.tipsBefore(l.log.Tips(chain), isSkipped) {
+			if tip != 0 {
+				heads = append(heads, l.describeDropped(tip, group))
+			}
+		}
 	}
 	return heads
 }
 
-// MayHaveCancelled reports whether a head that is not in the log may have been cancelled since it was dropped:
-// the schema has changed, or a grant that it uses would not leave it live, or has not come back.
-func (l *Ledger) MayHaveCancelled(group string, head DroppedHead) bool {
-	fails := func(ref op.GrantRef) bool {
-		g, isKnown := l.grantByRef(ref)
-		return !isKnown || !l.authority.WouldAllow(g.ID, group, head.Seq)
+func (l *Ledger) describeDropped(tip Pos, group string) DroppedHead {
+	var all []DroppedHead
+	for queue := []Pos{tip}; len(all) < len(queue); {
+		o := l.source.Op(queue[len(all)])
+		next := DroppedHead{ID: l.log.ID(o.Pos), Seq: o.Seq}
+		for _, g := range o.Uses {
+			next.Uses = append(next.Uses, l.ref(g))
+			if l.source.partitionAt(g.Pos()) == group && !slices.Contains(queue, g.Pos()) {
+				queue = append(queue, g.Pos())
+			}
+		}
+		all = append(all, next)
 	}
-	return head.Catalog != l.catalog().Hash() || slices.ContainsFunc(head.Uses, fails)
+	all[0].Makers = all[1:]
+	return all[0]
+}
+
+// HasCancelled reports whether the log shows that a dropped head, which it lacks, is cancelled: a grant would not leave live
+// the head, or one of its makers that is missing too. A grant that has not come back shows nothing, since the source may be out of date.
+func (l *Ledger) HasCancelled(group string, head DroppedHead) bool {
+	fails := func(ref op.GrantRef) bool {
+		if l.find(ref.Op) == 0 {
+			return false
+		}
+		g, isKnown := l.grantByRef(ref)
+		return isKnown && !l.authority.WouldAllow(g.ID, group, head.Seq)
+	}
+	isCancelled := func(maker DroppedHead) bool { return l.HasCancelled(group, maker) }
+	return l.find(head.ID) == 0 && (slices.ContainsFunc(head.Uses, fails) || slices.ContainsFunc(head.Makers, isCancelled))
 }
 
 // Lingering is what Linger was given last.
