@@ -693,3 +693,60 @@ func TestAMissingGrantDoesNotExcuseADroppedHead(t *testing.T) {
 	link(laptop, c.hub)
 	eventually(t, "the south is synced", func() bool { return len(tasksOf(t, laptop).UnsyncedGroups) == 0 })
 }
+
+// While the founder is away, a lead opens the east and writes there. The founder hears of that from the north, and then from the lead.
+func TestANewGroupThatWasNeverFetchedCountsAsUnfollowed(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	lead, _ := c.enrol("lead", "*")
+	must(0, c.hub.Pause())
+	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"}))
+	must(addTask(t, lead, "east", "settled"))
+	carry(t, lead, north)
+	var file bytes.Buffer
+	must(0, lead.Export(t.Context(), &file, tidewatch.Holdings{Key: new(north.Key())}))
+	must(c.hub.Import(t.Context(), &file, 0, nil))
+
+	stricter := tidewatch.Action{Schema: `DROP POLICY manage ON tasks`}
+	_, err := c.hub.Do(t.Context(), stricter)
+	wantCode(t, tidewatch.ErrForbidden, err)
+	_, err = c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: lead.Key(), Partial: true})
+	wantCode(t, tidewatch.ErrForbidden, err)
+	must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: lead.Key(), KeepLive: true, Partial: true}}))
+
+	// The west is empty, and the lead's file says so.
+	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "west"}))
+	carry(t, lead, c.hub)
+	must(c.hub.Do(t.Context(), stricter))
+}
+
+// A lead's first file is the north's, and its second the founder's. It then opens a group.
+func TestAHubThatFilesHaveFilledIsNotHeldUpByItsOwnEmptyGroup(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
+	await(t, north, must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+	lead := c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, north, lead)
+	carry(t, c.hub, lead)
+	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"}))
+	must(lead.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key()}))
+}
+
+// A lead's first file is from a device that has left the south out, and its second from one that has not.
+func TestAFileBringsAGroupThatTheFirstFilesWriterHadLeftOut(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
+	laptop, laptopDir := c.enrol("lead", "*")
+	laptop = c.onlyNorth(laptop, laptopDir, c.hub)
+	lead := c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, laptop, lead)
+	revocation := tidewatch.Revocation{Key: north.Key()}
+	_, err := lead.Revoke(t.Context(), revocation)
+	wantCode(t, tidewatch.ErrForbidden, err)
+	carry(t, c.hub, lead)
+	must(lead.Revoke(t.Context(), revocation))
+}

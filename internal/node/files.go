@@ -109,6 +109,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
 		file := newImportedFile()
+		file.knownBefore = n.following.Load().groups
 		start, err := locked(n, n.importStart)
 		if err != nil {
 			return replica.ImportReport{}, err
@@ -148,14 +149,18 @@ func (n *Node) importStart() (importStart, error) {
 
 // An importedFile sums up what an import has read.
 type importedFile struct {
-	founds     bool // it has the genesis
-	covers     bool // its writer had all that the log has, and the log now has all that its writer could give
-	isFirst    bool // it has the genesis, none of it was refused, and it began in no half-filled folder
-	partitions map[string]bool
-	notes      opfile.Notes
+	founds      bool     // it has the genesis
+	covers      bool     // its writer had all that the log has, and the log now has all that its writer could give
+	isFirst     bool     // it has the genesis, none of it was refused, and it began in no half-filled folder
+	knownBefore []string // the groups that were followed when the import began
+	partitions  map[string]bool
+	opens       map[string]bool // the scopes of its grants in the root
+	notes       opfile.Notes
 }
 
-func newImportedFile() *importedFile { return &importedFile{partitions: map[string]bool{}} }
+func newImportedFile() *importedFile {
+	return &importedFile{partitions: map[string]bool{}, opens: map[string]bool{}}
+}
 
 func (f *importedFile) has(partition string) bool { return f.partitions[partition] }
 
@@ -234,6 +239,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 			}
 		}
 		c.AddPartitions(file.partitions)
+		c.AddOpened(file.opens)
 		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type fill struct {
 	// Met is the groups of which the device has had word from others, by a link (see noteMet) or by a file.
 	// It also has those that existed when Final or Imported came to cover every group.
 	Met wire.Scope `json:"met,omitzero"`
+	// Old is the groups that came first from a file whose writer lacked them, ascending. They are unfetched until a peer or another's file brings them.
+	Old []string `json:"old,omitempty"`
 	// Narrowing is the groups to which the last run was narrowed, if the log holds a part of another.
 	Narrowing []string `json:"narrowing,omitempty"`
 
@@ -115,7 +117,7 @@ func (f fill) hasBegunAny() bool { return len(f.Final.Begun)+len(f.Provisional.B
 func (f fill) coversLaterGroups() bool { return f.Final.Whole.All || f.Imported.All }
 
 func (f fill) equal(other fill) bool {
-	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) && f.Met.Equal(other.Met) &&
+	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) && f.Met.Equal(other.Met) && slices.Equal(f.Old, other.Old) &&
 		f.IsImporting == other.IsImporting && f.Imported.Equal(other.Imported) && slices.Equal(f.Narrowing, other.Narrowing) &&
 		slices.Equal(f.RootSources, other.RootSources) && slices.Equal(f.GroupSources, other.GroupSources)
 }
@@ -218,7 +220,7 @@ func (n *Node) noteImported(file *importedFile) {
 		isPart := finalParts.Has(group) || provisionalParts.Has(group)
 		return (file.has(group) || file.covers) && n.holds(group) && !hadBefore && !isPart
 	})
-	w.unsaid = n.setUnfetched(append(old, w.unfetched...)) || w.unsaid
+	next.Old = wire.Scope{Groups: next.Old}.Union(wire.Scope{Groups: old}).Groups
 
 	hasEndedWell := file.isFirst || file.founds && file.covers
 	isFirst := next.IsImporting && hasEndedWell || file.founds && w.wasEmpty && n.config.AcceptOldDisk
@@ -226,11 +228,22 @@ func (n *Node) noteImported(file *importedFile) {
 	brought := only(following.groups, func(group string) bool {
 		return (file.has(group) || isRest) && n.holds(group) && !finalParts.Has(group) && !provisionalParts.Has(group)
 	})
-	next.Met = next.Met.Union(wire.Scope{Groups: slices.DeleteFunc(slices.Clone(brought), lacked.Has)})
+	fetched := wire.Scope{Groups: slices.DeleteFunc(slices.Clone(brought), lacked.Has)}
+	if file.notes.BackupOf != string(n.key[:]) {
+		next.Old = slices.DeleteFunc(slices.Clone(next.Old), fetched.Has)
+	}
+	// A writer that knew of a group, did not lack it, and gave nothing of it, says that it is empty.
+	// A file for another's holdings may only have left it out, so it counts only for a group that it has made known.
+	empty := wire.Scope{Groups: only(following.groups, func(group string) bool {
+		isTold := file.opens[group] && (file.founds || !wire.Scope{Groups: file.knownBefore}.Has(group))
+		return isTold && !file.has(group) && !lacked.Has(group) && !next.IsImporting && !slices.Contains(file.notes.FinalParts, schema.Root)
+	})}
+	next.Met, next.Imported = next.Met.Union(fetched).Union(empty), next.Imported.Union(empty)
 	hasFilled := (isFirst || isRest) && !slices.Contains(file.notes.FinalParts, schema.Root)
 	if !hasFilled {
 		next.Provisional = next.Provisional.completed(only(brought, func(group string) bool { return !next.IsImporting && !next.hasBegun(group) }))
 		n.setFill(next)
+		n.noteHasHadAll()
 		return
 	}
 	next.Final, next.IsImporting = next.Final.completed(brought), false
@@ -248,6 +261,16 @@ func (n *Node) noteImported(file *importedFile) {
 		w.filling = false
 	} else if !w.restored {
 		w.noteVouched(narrowing)
+	}
+}
+
+// noteHasHadAll treats a hub that several files have brought every group as one that its first file had.
+func (n *Node) noteHasHadAll() {
+	n.heedUnfetched()
+	next := n.peers.fill.fill
+	if n.following.Load().All && !n.config.AcceptOldDisk && !n.peers.filling && len(n.groups.heeded) == 0 && !next.coversLaterGroups() {
+		next.Imported = wire.Everything
+		n.setFill(next)
 	}
 }
 

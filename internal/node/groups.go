@@ -178,6 +178,10 @@ func (n *Node) reviewUnfetched() {
 		maps.DeleteFunc(w.droppedAt, func(group string, _ []ledger.DroppedHead) bool { return !slices.Contains(w.unfetched, group) })
 		w.unsaid = true
 	}
+	if next := w.fill.fill; slices.ContainsFunc(next.Old, isDone) {
+		next.Old = slices.DeleteFunc(slices.Clone(next.Old), isDone)
+		n.setFill(next)
+	}
 	n.heedUnfetched()
 }
 
@@ -203,15 +207,15 @@ func (n *Node) setUnfetched(groups []string) (changed bool) {
 // heedUnfetched has the replica heed that list, and with it the followed groups that it has never fetched, as after a
 // wider grant. It does not if its owner has said to go on.
 //
-// A group that was opened after the replica had had them all is only unmet. Anyone above a
-// group can open one that nobody serves, so those bear only on what partial overcomes.
+// A group that was opened after the replica had had them all is only unmet. Anyone above a group
+// can open one that nobody serves, so those bear on no write of rows, and not at all if the device has opened them.
 func (n *Node) heedUnfetched() {
 	n.noteMet()
 	if n.config.AcceptOldDisk {
 		return
 	}
 	f, met := n.peers.fill.saved, n.peers.fill.Met
-	groups := slices.Concat(n.peers.unfetched, n.cutGroups())
+	groups := slices.Concat(n.peers.unfetched, n.peers.fill.Old, n.cutGroups())
 	var unmet []string
 	for _, group := range n.following.Load().groups {
 		hasHad := f.Final.Whole.Has(group) || n.groups.everSynced[group] || f.Imported.Has(group) && !n.isPart(group)

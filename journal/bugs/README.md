@@ -433,6 +433,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
 - [imported-folder-vouches-for-part](imported-folder-vouches-for-part.md): an import made a folder count as whole in groups that it had not brought, and even if it failed
+- [imported-founder-blocked-by-empty-group](imported-founder-blocked-by-empty-group.md): a device whose first file had lacked a group was held up by every later empty group, even its own †
 - [imported-group-lets-liar-in](imported-group-lets-liar-in.md): a device that had imported one operation of another group took that whole group from a liar
 - [imported-hub-cancels-unseen-group](imported-hub-cancels-unseen-group.md): a device that got its first copy in a file from one group took every other group for empty
 - [init-then-full-disk-fails](init-then-full-disk-fails.md): `serve` did not start if the disk had filled straight after `init`
@@ -511,6 +512,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [netting-still-differs](netting-still-differs.md): a REPLACE before a cascade means something else in one transaction than in several
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column
 - [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up
+- [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md): a stricter policy or a default cut cancelled the settled rows of a new group that the device had never fetched †
 - [new-role-credentials-dropped](new-role-credentials-dropped.md): the holder of a new role stayed refused by a device that had not heard of the role when they linked †
 - [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md): a member who lacked a dropped group's rows had it count as synced, and the device then forked its key †
 - [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north'
@@ -538,6 +540,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
+- [own-write-keeps-group-unmet](own-write-keeps-group-unmet.md): on a network of files, a founder who had written first in another's group was refused revocations for good, and passed that on †
 - [own-write-passes-for-fetch](own-write-passes-for-fetch.md): a device's own write in a group that it had never fetched counted as a fetch †
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good

@@ -12,6 +12,6 @@
 
 **Test.** `TestAFirstFileDoesNotFetchAGroupThatItsWriterLacked` in drop_test.go fails without the fix, since the revocation succeeds.
 
-**Cost.** Format: a fifth kind of note in an export. A lacked group that is really empty counts as fetched only after a link to one of its followers, or with `--accept-old-disk`.
+**Cost.** Format: a fifth kind of note in an export. A lacked group that is really empty counts as fetched only after a link to one of its followers, a file from one that has its opening, or with `--accept-old-disk`.
 
 **Attempts to break it.** A tester found that a second file does end the refusals, and that a first file from a founder with empty groups brings none. But after a first file that lacked a group, each later empty group blocks revocations and stricter policies, even one that the device opens itself. This fix caused that.

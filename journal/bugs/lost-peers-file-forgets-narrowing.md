@@ -12,6 +12,6 @@
 
 **Test.** `TestAGroupThatWasLeftOutStaysSoWithoutTheListOfPeers` in drop_test.go fails without the fix in both cases, since the revocation succeeds.
 
-**Cost.** Folder: `unfetched` in `catching-up.json`. As for any group that was left out, only a link or `--accept-old-disk` ends the refusals, and no file does.
+**Cost.** Folder: `unfetched` in `catching-up.json`. After a restore, the refusals last until a link, or another device's file, brings the group.
 
 **Attempts to break it.** A tester killed a narrowed founder and removed each of the two files in turn. The revocation was refused, and was allowed after a sync and another kill. But on a network of files, a group that an export wrongly calls lacked keeps its importer from tightening a policy for good.

@@ -26,6 +26,8 @@ type follower struct {
 	unfetched []string
 	// unmet is the groups that were opened after it had had them all, and that it has never fetched.
 	unmet []string
+	// isUnmetSifted is set once the groups that it has opened itself have been taken out of those.
+	isUnmetSifted bool
 	// granted is the scopes of the grants to its key, live or not, in the saved operations up to grantedUpTo.
 	granted     map[string]bool
 	grantedUpTo Pos
@@ -197,16 +199,22 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 func (l *Ledger) SetUnfetched(groups []string) { l.follower.unfetched = slices.Clone(groups) }
 
 // SetUnmet names the groups that were opened after the device had had them all, and that it has never fetched.
-func (l *Ledger) SetUnmet(groups []string) { l.follower.unmet = groups }
+func (l *Ledger) SetUnmet(groups []string) {
+	l.follower.unmet, l.follower.isUnmetSifted = slices.Clone(groups), false
+}
 
 // groupsUnmet is those groups, but for any whose opening the device has signed, and which it so has known from the beginning.
 func (l *Ledger) groupsUnmet() []string {
 	if l.follower == nil || len(l.follower.unmet) == 0 {
 		return nil
 	}
-	openers := l.authority.Openers()
-	isOwn := func(group string) bool { return openers[group] != 0 && l.hasSigned(l.follower.key, openers[group]) }
-	return slices.DeleteFunc(slices.Clone(l.follower.unmet), isOwn)
+	f := l.follower
+	if !f.isUnmetSifted {
+		openers := l.authority.Openers()
+		isOwn := func(group string) bool { return openers[group] != 0 && l.hasSigned(f.key, openers[group]) }
+		f.unmet, f.isUnmetSifted = slices.DeleteFunc(f.unmet, isOwn), true
+	}
+	return f.unmet
 }
 
 // hasSigned reports whether a key has written the operation at p, or approved it as a founder.
@@ -243,10 +251,10 @@ func (l *Ledger) GroupsLacked() []string {
 }
 
 // followsAllOf reports whether the device follows every group that exists and that a scope covers,
-// and has caught up with each since it last left it out.
+// and has caught up with each since it last left it out, or first heard of it.
 func (l *Ledger) followsAllOf(scope string) bool {
 	isCovered := func(group string) bool { return scope == schema.EveryScope || scope == group }
-	if l.follower != nil && slices.ContainsFunc(l.follower.unfetched, isCovered) {
+	if l.follower != nil && slices.ContainsFunc(l.follower.unfetched, isCovered) || slices.ContainsFunc(l.groupsUnmet(), isCovered) {
 		return false
 	}
 	groups, all := l.Followed()

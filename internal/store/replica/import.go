@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -85,6 +86,17 @@ func (c Checked) SignedBy(k op.Key) (ids []op.ID) {
 func (c Checked) AddPartitions(set map[string]bool) {
 	for _, o := range c.ops {
 		set[o.Partition] = true
+	}
+}
+
+// AddOpened adds the scopes of the batch's grants in the root to a set.
+func (c Checked) AddOpened(set map[string]bool) {
+	for _, o := range c.ops {
+		if grants, isGrant := o.Body.(op.Grants); isGrant && o.Partition == "" {
+			for _, g := range grants {
+				set[strings.Clone(g.Scope)] = true
+			}
+		}
 	}
 }
 
