@@ -646,3 +646,59 @@ func TestAFirstJoinByFileNeedsNoPeerUntilTheKeyHasBeenUsed(t *testing.T) {
 	must(0, c.importInto(dir, file))
 	wantNoAnswer(t, c.open(dir, tidewatch.Options{}), time.Second)
 }
+
+// The key is put in an empty folder, whose download is cut off. The file that finishes it is older than the device's write.
+func TestAFileThatFinishesTheDownloadOfAUsedKeyIsARestore(t *testing.T) {
+	for name, follow := range map[string][]string{"all its groups": nil, "narrowed": {"north"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newHub(t, clerksTasks)
+			dir := c.newClerk("north", "south")
+			c.addNorthernBulk()
+			file := exportOf(t, c.hub)
+			restored := keyOnly(t, dir)
+			must(0, c.halfFill(restored).Close())
+			phone := c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+			wantAnswer(t, phone)
+			await(t, c.hub, must(phone.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -1, 'own')`)))
+			must(0, phone.Close())
+
+			options := tidewatch.Options{Follow: follow}
+			phone = c.open(restored, options)
+			must(phone.Import(t.Context(), bytes.NewReader(file), 0, nil))
+			wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+			must(0, phone.Close())
+			phone = c.open(restored, options)
+			wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+			link(phone, c.hub)
+			wantAnswer(t, phone)
+			wantRows(t, `[["north" 201]]`, tasksOf(t, phone))
+		})
+	}
+}
+
+// The device trades only by files. After its restore has been accepted, one brings back its later write.
+func TestADeviceWithNoPeerHasToAcceptItsRestoreOnlyOnce(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	dir := c.newClerk("*")
+	must(0, c.importInto(dir, exportOf(t, c.hub)))
+	phone := c.open(dir, tidewatch.Options{Offline: true})
+	backup := exportOf(t, phone)
+	must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'later')`))
+	carry(t, phone, c.hub)
+
+	dir = keyOnly(t, dir)
+	must(0, c.importInto(dir, backup))
+	phone = c.open(dir, tidewatch.Options{AcceptOldDisk: true})
+	wantAnswer(t, phone)
+	must(0, phone.Close())
+	must(0, c.importInto(dir, exportOf(t, c.hub)))
+	phone = c.open(dir, tidewatch.Options{})
+	wantAnswer(t, phone)
+	if phone.IsPartlyRestored() {
+		t.Error("its commands would warn")
+	}
+	must(0, phone.Close())
+
+	// A peer that it is given may have more of its writes.
+	wantNoAnswer(t, c.open(dir, tidewatch.Options{Peers: []string{"127.0.0.1:1"}}), limit.CatchUpPatience+2*time.Second)
+}

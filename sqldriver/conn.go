@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"fmt"
 	"strings"
 
 	"tidewatch.example/tidewatch"
@@ -33,7 +34,7 @@ var _ interface {
 	driver.Validator
 } = (*conn)(nil)
 
-func (c *conn) Ping(ctx context.Context) error     { return c.db.Ready(ctx) }
+func (c *conn) Ping(ctx context.Context) error     { return c.ready(ctx) }
 func (c *conn) ResetSession(context.Context) error { return nil }
 
 // IsValid is called when the connection goes back to the pool. A transaction must not go
@@ -83,6 +84,18 @@ func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) 
 	return result, nil
 }
 
+// ready waits for the replica. If the context ends first, the error says what the replica was waiting for.
+func (c *conn) ready(ctx context.Context) error {
+	err := c.db.Ready(ctx)
+	if err == nil || ctx.Err() == nil {
+		return err
+	}
+	if status, _ := c.db.Status(); status.Reason != "" {
+		return fmt.Errorf("%w: %s", err, status.Reason)
+	}
+	return err
+}
+
 // runWhenReady repeats a statement that the replica was not ready for. Such a statement
 // has saved nothing.
 func (c *conn) runWhenReady(ctx context.Context, text string, args []any) (tidewatch.StatementResult, error) {
@@ -91,7 +104,7 @@ func (c *conn) runWhenReady(ctx context.Context, text string, args []any) (tidew
 		if !repeatable || !errors.Is(err, tidewatch.ErrCatchingUp) {
 			return result, err
 		}
-		if err := c.db.Ready(ctx); err != nil {
+		if err := c.ready(ctx); err != nil {
 			return result, err
 		}
 	}

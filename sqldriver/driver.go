@@ -5,7 +5,7 @@
 //	db, err := sql.Open("tidewatch", "path/to/folder?listen=:7400&peer=10.0.0.2:7400")
 //
 // The options after the folder are db, listen, peer (both may be repeated),
-// discovery=off and offline=on, as in [tidewatch.Options].
+// discovery=off, offline=on and accept_old_disk=on, as in [tidewatch.Options].
 //
 // Parameters are ?, ?NNN, :name, @name and $name. The replica's errors are
 // [*tidewatch.Error]s. Rather than fail with [tidewatch.ErrCatchingUp], a call
@@ -106,8 +106,12 @@ func parseSource(source string) (dir string, o tidewatch.Options, err error) {
 		// journal/catching-up-and-repair.md.
 		case name == "offline" && (last == "on" || last == "off"):
 			o.Offline = last == "on"
+		// tidewatch.Options.AcceptOldDisk says what this gains, why it is off and when to turn it on. See
+		// journal/bugs/old-disk-answers-when-cut-off.md.
+		case name == "accept_old_disk" && (last == "on" || last == "off"):
+			o.AcceptOldDisk = last == "on"
 		default:
-			return "", o, badRequest("%s=%s is not an option: use db, listen, peer, discovery=off or offline=on", name, last)
+			return "", o, badRequest("%s=%s is not an option: use db, listen, peer, discovery=off, offline=on or accept_old_disk=on", name, last)
 		}
 	}
 	return dir, o, nil

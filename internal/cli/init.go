@@ -69,9 +69,13 @@ func idCommand(g *globals) *cobra.Command {
 		Example: "  tidewatch id --dir phone",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
+			isNew := g.needKey() != nil
 			key, err := tidewatch.DeviceKey(g.dir)
 			if err != nil {
 				return err
+			}
+			if isNew {
+				client.MarkOrigin(g.dir)
 			}
 			return g.showf(map[string]any{"key": key}, "%s\n", key)
 		},

@@ -263,7 +263,7 @@ func (n *Node) noteRestore(own []op.ID, isOwnBackup bool) error {
 	w := &n.peers
 	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
 	isEmpty := n.history.Len() == 0
-	mayHaveWritten := !w.hasNewKey || len(n.config.enrolments) > 0
+	mayHaveWritten := !n.hasUnusedKey() || len(n.config.enrolments) > 0
 	hasLostAll := isEmpty && mayHaveWritten || isOwnBackup && (isEmpty || w.awaitsImport())
 	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && (hasLostAll || slices.ContainsFunc(own, isLacking))
 	if isNews {

@@ -26,6 +26,8 @@ type fill struct {
 
 	// IsImporting is set from when an import begins to fill an empty folder, until that or a peer has filled it.
 	IsImporting bool `json:"importing,omitempty"`
+	// IsFirstJoin is set if the key had never been used when the folder began to be filled.
+	IsFirstJoin bool `json:"first_join,omitempty"`
 	// Imported is the groups that were followed when an import filled the folder, but for those that its writer lacked. One of which
 	// the file had nothing may be empty, or may have been left out by holdings. So it is not whole, but is not unfetched either.
 	Imported wire.Scope `json:"imported,omitzero"`
@@ -119,7 +121,8 @@ func (f fill) coversLaterGroups() bool { return f.Final.Whole.All || f.Imported.
 func (f fill) equal(other fill) bool {
 	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) && f.Met.Equal(other.Met) && slices.Equal(f.Old, other.Old) &&
 		f.IsImporting == other.IsImporting && f.Imported.Equal(other.Imported) && slices.Equal(f.Narrowing, other.Narrowing) &&
-		slices.Equal(f.RootSources, other.RootSources) && slices.Equal(f.GroupSources, other.GroupSources)
+		slices.Equal(f.RootSources, other.RootSources) && slices.Equal(f.GroupSources, other.GroupSources) &&
+		f.IsFirstJoin == other.IsFirstJoin
 }
 
 // only returns those of some groups that meet a condition.
@@ -246,6 +249,7 @@ func (n *Node) noteImported(file *importedFile) {
 		n.noteHasHadAll()
 		return
 	}
+	n.noteFilledByFile(file)
 	next.Final, next.IsImporting = next.Final.completed(brought), false
 	next.Imported = next.Imported.Union(wire.Scope{Groups: slices.DeleteFunc(slices.Clone(following.groups), lacked.Has)})
 	if following.All && len(lacked.Groups) == 0 {

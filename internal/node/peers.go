@@ -69,6 +69,9 @@ type peerWatch struct {
 	hasNewKey bool
 	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
 	restored bool
+	// accepted is set once the owner has gone on from this folder though it was old. Files
+	// that then bring back its later writes are no reason to wait for peers of which it knows none.
+	accepted bool
 	// vouched is the groups in which it has caught up while it was restored or filling, in runs that followed only those.
 	vouched []string
 	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until they have filled all its groups.
@@ -149,6 +152,7 @@ func (n *Node) watchPeers(damaged bool) {
 		n.logger.Warn("cannot read whether the folder is complete; waiting for a peer", "error", err)
 	}
 	n.peers.written, n.peers.filling = last, last.Filling && !n.peers.wasEmpty
+	n.peers.accepted = last.Accepted && !n.peers.wasEmpty && !n.config.Copied
 	isCopy := n.recallRestore(last)
 	n.recallFill(last.Fill, saved.Dropped)
 	// An empty folder has yet to meet whoever has the database.
@@ -156,7 +160,7 @@ func (n *Node) watchPeers(damaged bool) {
 	isPart := n.peers.filling && (len(last.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
 	// An export names no peers, and may be older than the first grant. A copied folder
 	// may be older than its first link, so any other member in its log counts as a peer.
-	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && (last.Restored || n.hasFellows())
+	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && !n.peers.accepted && (last.Restored || n.hasFellows())
 	alone := !mayHavePeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
 	patience := limit.CatchUpPatience

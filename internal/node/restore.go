@@ -64,6 +64,24 @@ func (n *Node) noteRegained() {
 	n.readiness.update(func(s *readyState) { s.copied = true })
 }
 
+// hasUnusedKey reports whether the device cannot have written anywhere. A copy of a new folder says nothing of the original.
+func (n *Node) hasUnusedKey() bool { return n.peers.hasNewKey && !n.config.Copied }
+
+// noteFilledByFile makes a restore of a first download that a file is about to end, if the key may have been used
+// before. A peer would have brought the device's own writes, and the file may be older than those.
+func (n *Node) noteFilledByFile(file *importedFile) {
+	w, only := &n.peers, n.replica.Ledger.Narrowed()
+	isSettled := !w.filling || len(only) > 0 && w.hasVouched(only)
+	if isSettled || w.fill.IsFirstJoin && file.notes.BackupOf != string(n.key[:]) {
+		return
+	}
+	w.restored = true
+	if s := n.readiness.get(); s.wary && !s.waited && !s.copied {
+		w.doubt.level = wire.MaxDoubt // It may have become sure by the rules for an ordinary replica.
+		n.readiness.update(func(s *readyState) { s.copied = true })
+	}
+}
+
 // noteKeyInUse has the folder stop saying that its key is new, once the log shows a grant to it.
 // The caller holds the mutex writing, and not the step's lock.
 func (n *Node) noteKeyInUse() error {
@@ -94,7 +112,7 @@ func (n *Node) beginFilling(byImport bool) error {
 	if isFirst && (n.readiness.get().wary || byImport && !n.config.AcceptOldDisk) {
 		w.filling, w.isFilling = true, true
 		next := w.fill.fill
-		next.IsImporting = next.IsImporting || byImport
+		next.IsImporting, next.IsFirstJoin = next.IsImporting || byImport, n.hasUnusedKey()
 		n.setFill(next)
 	}
 	n.mu.Unlock()
@@ -144,6 +162,7 @@ func (n *Node) reviewRestore(s readyState) {
 		return
 	}
 	w.isFilling = false
+	w.accepted = w.accepted || n.config.AcceptOldDisk && (w.restored || n.config.Copied)
 	hasMadeUp := w.restored && s.caughtUp || !w.restored && s.wary || n.config.AcceptOldDisk
 	if !w.restored && !w.filling || !hasMadeUp {
 		return
@@ -183,15 +202,16 @@ type restoreState struct {
 	Fill     fill     `json:"fill"`
 	// Unfetched is in the list of peers too, so that the loss of either file does not lose it.
 	Unfetched []string `json:"unfetched,omitempty"`
+	Accepted  bool     `json:"accepted,omitempty"`
 }
 
 func (w *peerWatch) restoreState() restoreState {
-	return restoreState{w.restored, w.filling, w.vouched, w.fill.saved, w.unfetched}
+	return restoreState{w.restored, w.filling, w.vouched, w.fill.saved, w.unfetched, w.accepted}
 }
 
 func (s restoreState) equal(other restoreState) bool {
 	return s.Restored == other.Restored && s.Filling == other.Filling && slices.Equal(s.Vouched, other.Vouched) &&
-		s.Fill.equal(other.Fill) && slices.Equal(s.Unfetched, other.Unfetched)
+		s.Fill.equal(other.Fill) && slices.Equal(s.Unfetched, other.Unfetched) && s.Accepted == other.Accepted
 }
 
 // readRestoreState takes a folder with no such file for the founder's, and one that cannot be read for half filled.
@@ -292,7 +312,7 @@ func (n *Node) IsPartlyRestored() bool {
 	hasProof := w.gate != nil && len(w.gate.proofs) > 0
 	s := n.readiness.get()
 	isUncheckedCopy := n.config.Copied && !n.config.AcceptOldDisk && !(s.waited && s.caughtUp) && (w.knewPeers || n.hasFellows())
-	mayLackOwn := w.filling || w.restored || isUncheckedCopy || len(w.vouched) > 0 || hasProof
+	mayLackOwn := w.filling || w.restored && (w.knewPeers || !w.accepted) || isUncheckedCopy || len(w.vouched) > 0 || hasProof
 	return mayLackOwn && !n.isRevoked(n.key)
 }
 

@@ -15,6 +15,6 @@ An import into an empty folder is a restore unless that file names the folder's 
 **Test.** `TestADeviceWithNoTicketWaitsAfterAnothersExport` in catchup_test.go fails without the fix with "it answers with". `TestAFirstJoinByFileNeedsNoPeerUntilTheKeyHasBeenUsed` holds the other side.
 
 **Cost.** Folder: one more file. Availability: a key that was made elsewhere and put in the folder counts as used. After a first join by file it waits for a peer or `--accept-old-disk`, unless whoever put it there also writes `new-key`, as the outside check does.
-A copy of the whole folder from before it held a database has that file too, and so still passes for a new device.
+A copy of the whole folder from before it held a database has that file too: see [early-copy-passes-for-new](early-copy-passes-for-new.md).
 
 **Attempts to break it.** A tester joined by file in eight ways: before the grant, during `serve`, after a cut file, with a staged folder, and with `new-key` written by hand, among others. None waited. The bug remained in a folder that a peer had begun to fill before the import, and in a copy of the folder from before it held a database.

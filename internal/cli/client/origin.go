@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // originFile says where a folder was last in use. A copy of a folder may be older than
@@ -52,6 +53,22 @@ func NoteRestore(dir string) {
 	isLogPutBack := lastPart != "" && wasPutBack(filepath.Join(dir, lastPart), filepath.Join(dir, stampFile))
 	if isLogPutBack || isPulseRewritten(dir) {
 		_ = os.Chmod(filepath.Join(dir, stampFile), 0o600) // This changes its identity, even on a full disk.
+	}
+	// A copy from before the folder was first opened has only a key, which the original may have used since.
+	if lastPart == "" && IsCopy(dir) {
+		forgetNewKey(dir)
+	}
+}
+
+// forgetNewKey makes a folder that says its key is new like one in which a key has been put.
+func forgetNewKey(dir string) {
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return
+	}
+	signer, err := replica.ReadKey(folder)
+	if err == nil && replica.IsNewKey(folder, signer.Key()) && replica.ForgetNewKey(folder) == nil {
+		MarkOrigin(dir)
 	}
 }
 
