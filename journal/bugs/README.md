@@ -700,8 +700,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
 - [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
-- [stored-rowid-names-other-row](stored-rowid-names-other-row.md): a rowid that a transaction stored, or computed with, named another row once it was saved †
 - [stick-restore-waits-again](stick-restore-waits-again.md): a restored device with no peers waited again once a file had brought back its later writes †
+- [stored-rowid-names-other-row](stored-rowid-names-other-row.md): a rowid that a transaction stored, or computed with, named another row once it was saved †
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting
