@@ -354,7 +354,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [drop-lets-thief-lure](drop-lets-thief-lure.md): after a group was dropped and fetched again, a thief's longer branch took over the owner's next write
 - [drop-trusts-a-liar](drop-trusts-a-liar.md): a peer that lied in its confirmation could have a device delete the only copy of its own write
 - [dropped-column-shifts-values](dropped-column-shifts-values.md): a new trigger wrote values to the wrong columns if a column of its table was replaced concurrently
-- [dropped-group-back-before-saved](dropped-group-back-before-saved.md): a policy change went ahead before a dropped group's work was saved again †
+- [dropped-group-back-before-saved](dropped-group-back-before-saved.md): a policy change went ahead before a dropped group's work was saved again
 - [dropped-group-forks-key](dropped-group-forks-key.md): a device that followed a dropped group again, and wrote there before it had synced, forked its own key
 - [dropped-key-revives-stale-count](dropped-key-revives-stale-count.md): dropping a foreign key changes the count of a row that shows
 - [dropped-name-changes-hands](dropped-name-changes-hands.md): a view silently read another column, after a concurrent drop and addition
@@ -412,7 +412,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later
 - [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning
 - [full-disk-forgets-copy](full-disk-forgets-copy.md): a copy that first caught up on a full disk forgot that it was one †
-- [full-disk-unmarks-folder](full-disk-unmarks-folder.md): a folder that was stopped on a full disk lost its mark, so that its copy was not known for one †
+- [full-disk-unmarks-folder](full-disk-unmarks-folder.md): a folder that was stopped on a full disk lost its mark, so that its copy was not known for one
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0
 - [gone-row-adopts-new-parent](gone-row-adopts-new-parent.md): a row that outlasts a cascade points at a parent that was never saved, and the next row with that key inherits it
@@ -476,7 +476,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [loosened-check-still-unseen](loosened-check-still-unseen.md): what followed a loosened CHECK in one transaction missed the rows that returned, and could delete their children
 - [loss-record-decays](loss-record-decays.md): a bad bit in `salvage.json` made a repair forget what it had lost, or wait for what never was
 - [lost-address-keeps-link](lost-address-keeps-link.md): a device that lost its address kept its dead links for 40 seconds
-- [lost-peers-file-forgets-drop](lost-peers-file-forgets-drop.md): a folder that had lost `peers.json` took a dropped group for an empty one †
+- [lost-peers-file-forgets-drop](lost-peers-file-forgets-drop.md): a folder that had lost `peers.json` took a dropped group for an empty one
 - [lost-peers-file-forgets-filling](lost-peers-file-forgets-filling.md): a half-filled folder that had lost `peers.json` counted as whole
 - [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md): a folder that had lost `peers.json`, or was restored from an export, took a group that it had left out for up to date
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group was lost during a download, its members never answered
@@ -550,6 +550,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [pages-drop-warnings](pages-drop-warnings.md): the console and the volunteers' app dropped the warnings of saved writes
 - [partial-revocation-refused](partial-revocation-refused.md): a partial revocation is refused if the device still holds a grant from a group that it has left out
 - [passing-hub-unsyncs-group](passing-hub-unsyncs-group.md): a hub that ran for a moment left a group unsynced, and its new devices waiting, until it was back
+- [paused-test-loses-port](paused-test-loses-port.md): a test failed now and then when another took its paused replica's port †
 - [peerless-copy-answers-at-once](peerless-copy-answers-at-once.md): a copy that was made before its first link answered at once, and forked its key
 - [peerless-restore-answers-at-once](peerless-restore-answers-at-once.md): a folder that was restored from an export, and was given no peer, answered at once without its own later writes
 - [pending-key-splits](pending-key-splits.md): a foreign key whose parent came concurrently escaped the rules of SET NULL, and split replicas

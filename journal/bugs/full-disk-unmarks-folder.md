@@ -14,4 +14,4 @@
 
 **Cost.** One more small file is synced at each marking.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** It held when a tester stopped the folder with no blocks or no inodes left. A copy that was first served on a full disk gave [full-disk-forgets-copy](full-disk-forgets-copy.md).

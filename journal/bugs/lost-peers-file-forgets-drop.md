@@ -14,4 +14,4 @@
 
 **Cost.** After the loss, groups that really are empty count as unfollowed too, until they have been synced. A device that has lost `dropped.*.ops` as well can still fork its key.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** It held when a tester removed or emptied the file after a drop. After `--follow` alone, that gave [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md).
