@@ -890,3 +890,13 @@ A tester who made neither change read their diffs.
 | internal/sync/wire/wire_test.go, check/liar/message.go | One more number in `Standing` | They only follow the protocol |
 | catchup_test.go | A lone founder that is restored from an export must count as partly restored, and wait | The old half demanded the bug. The other half is unchanged, and the wait is an addition, though it is watched for only a second |
 | internal/cli/testdata/copy.txtar | A copy with another member warns twice | Only an addition. It shows the warning, and not that `serve` still waits |
+
+## A speculation's error, tests' ports, and a newcomer's word
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/testing/scenario/speculation_test.go | A speculation that fails on `NOT NULL` is given up, if its operation lacks a parent and has another catalog | The old test was wrong: `ApplyAhead` is for a valid operation, a node passes it only one that the ledger has checked, and it gives the speculation up on any error. The new one is as strict for all that a node can pass. Every other error still fails, and the tables are compared as before. Seed 4101561 passed nine times of nine |
+| groups_test.go, invite_test.go, repair_test.go, dialling_test.go, internal/node/fault_test.go | Replicas listen on ports that the system does not hand out | The old helpers were wrong to assume that a paused replica's port stays free. No limit, seed or assertion changed. Port 0 already implied `AnyPort` after a pause, so that hides nothing new, and the test of port 0 still asks for it. groups_random_test.go still pauses and restarts replicas on ports that the system chose |
+| drop_test.go, internal/node/groups_synced_test.go | A newcomer must leave a dropped group unsynced | The old tests waited for the bug. Their later assertions are unchanged. The new wait can end before the newcomer has vouched, so by itself it is weaker, but groups_synced_test.go and the new test of a stale peer also demand that the group is unsynced |

@@ -372,7 +372,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md): two replicas with empty disks ended each other's wait, and answered from a part of the history as `synced`
 - [empty-except-exports-all](empty-except-exports-all.md): `export --except ""` wrote every group
 - [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md): a dropped group counted as fetched again when it was not, and a migration cancelled its settled rows
-- [empty-refusal-never-renewed](empty-refusal-never-renewed.md): two groups' devices that linked while one was empty refused each other for good †
+- [empty-refusal-never-renewed](empty-refusal-never-renewed.md): two groups' devices that linked while one was empty refused each other for good
 - [ending-unforeseen](ending-unforeseen.md): a small operation makes the fold visit any number of children while writes wait
 - [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md): a device is not told that a change of key has lost its additions, if its total is 0 or equals the other's
 - [exempt-loans-stall](exempt-loans-stall.md): a valid operation with more than 256 exempt branches behind it never crossed a lone link
@@ -411,7 +411,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [former-member-keeps-slots](former-member-keeps-slots.md): a former member at an unknown member's own address could keep it from showing its grant
 - [forward-view-hides-own-rename](forward-view-hides-own-rename.md): a migration's second RENAME silently changes the meaning of its own trigger, if that reads a view which is created later
 - [founder-restore-writes-unwarned](founder-restore-writes-unwarned.md): a founder that was restored from an export wrote with no warning
-- [full-disk-forgets-copy](full-disk-forgets-copy.md): a copy that first caught up on a full disk forgot that it was one †
+- [full-disk-forgets-copy](full-disk-forgets-copy.md): a copy that first caught up on a full disk forgot that it was one
 - [full-disk-unmarks-folder](full-disk-unmarks-folder.md): a folder that was stopped on a full disk lost its mark, so that its copy was not known for one
 - [given-up-peer-vouches](given-up-peer-vouches.md): a peer that had given up on its own peers ended the wait of a copy
 - [go-tx-last-insert-rowid-is-zero](go-tx-last-insert-rowid-is-zero.md): in a Go or a phone's transaction, `last_insert_rowid()` of an earlier request was 0
@@ -430,13 +430,13 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [hidden-or-loses-rows](hidden-or-loses-rows.md): a query of `tidewatch_hidden` with an `OR` of two tables, or a `RIGHT JOIN`, can miss rows
 - [hidden-spares](hidden-spares.md): a proposed policy could exempt writes that its drafter had signed in advance
 - [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL
-- [holdings-show-one-grant](holdings-show-one-grant.md): an export for a member of two groups silently left out the second †
+- [holdings-show-one-grant](holdings-show-one-grant.md): an export for a member of two groups silently left out the second
 - [hub-repair-ends-without-group](hub-repair-ends-without-group.md): a hub called its log repaired while it lacked much of a group
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
 - [imported-folder-vouches-for-part](imported-folder-vouches-for-part.md): an import made a folder count as whole in groups that it had not brought, and even if it failed
-- [imported-founder-blocked-by-empty-group](imported-founder-blocked-by-empty-group.md): a device whose first file had lacked a group was held up by every later empty group, even its own †
+- [imported-founder-blocked-by-empty-group](imported-founder-blocked-by-empty-group.md): a device whose first file had lacked a group was held up by every later empty group, even its own
 - [imported-group-lets-liar-in](imported-group-lets-liar-in.md): a device that had imported one operation of another group took that whole group from a liar
 - [imported-hub-cancels-unseen-group](imported-hub-cancels-unseen-group.md): a device that got its first copy in a file from one group took every other group for empty
 - [init-then-full-disk-fails](init-then-full-disk-fails.md): `serve` did not start if the disk had filled straight after `init`
@@ -482,7 +482,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group was lost during a download, its members never answered
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
-- [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md): a device that was revoked in many groups heard of one every two seconds †
+- [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md): a device that was revoked in many groups heard of one every two seconds
 - [many-groups-not-traded](many-groups-not-traded.md): two members of dozens of groups, who knew of none of each other's grants there, traded only some of them
 - [many-groups-slow-on-phones](many-groups-slow-on-phones.md): on phones' lines, two members of 600 groups who know none of each other's grants take over a minute to converge
 - [many-groups-still-slow](many-groups-still-slow.md): two members of 600 groups, who knew none of each other's grants, took over 30 s to converge
@@ -515,9 +515,9 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [netting-still-differs](netting-still-differs.md): a REPLACE before a cascade means something else in one transaction than in several
 - [new-column-reset-untold](new-column-reset-untold.md): a writer was not told when an insert from an older schema reset its value in a new column
 - [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md): two new devices of one group that start together never answer, while no other carrier of it is up
-- [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md): a stricter policy or a default cut cancelled the settled rows of a new group that the device had never fetched †
-- [new-role-credentials-dropped](new-role-credentials-dropped.md): the holder of a new role stayed refused by a device that had not heard of the role when they linked †
-- [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md): a member who lacked a dropped group's rows had it count as synced, and the device then forked its key †
+- [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md): a stricter policy or a default cut cancelled the settled rows of a new group that the device had never fetched
+- [new-role-credentials-dropped](new-role-credentials-dropped.md): the holder of a new role stayed refused by a device that had not heard of the role when they linked
+- [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md): a member who lacked a dropped group's rows had it count as synced, and the device then forked its key
 - [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north'
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief
@@ -543,8 +543,8 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
 - [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md): a row that one transaction cascades over and enters again loses its old counts and children, though a thief had put it there
-- [own-write-keeps-group-unmet](own-write-keeps-group-unmet.md): on a network of files, a founder who had written first in another's group was refused revocations for good, and passed that on †
-- [own-write-passes-for-fetch](own-write-passes-for-fetch.md): a device's own write in a group that it had never fetched counted as a fetch †
+- [own-write-keeps-group-unmet](own-write-keeps-group-unmet.md): on a network of files, a founder who had written first in another's group was refused revocations for good, and passed that on
+- [own-write-passes-for-fetch](own-write-passes-for-fetch.md): a device's own write in a group that it had never fetched counted as a fetch
 - [paced-ancestors](paced-ancestors.md): a paced thief that was first to deliver an honest write held it up on every link
 - [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md): a thief's padded cause makes an honest insert end counts for good
 - [pages-drop-warnings](pages-drop-warnings.md): the console and the volunteers' app dropped the warnings of saved writes
@@ -693,7 +693,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
 - [stale-insert-misreported](stale-insert-misreported.md): the history and the change stream treat an insert that the fold has left out as if it counted
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
-- [stale-member-vouches-dropped-group](stale-member-vouches-dropped-group.md): a member who was out of date could vouch for a dropped group, and a stricter policy then cancelled its settled rows †
+- [stale-member-vouches-dropped-group](stale-member-vouches-dropped-group.md): a member who was out of date could vouch for a dropped group, and a stricter policy then cancelled its settled rows
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing
 - [standby-cut-drops-leftover](standby-cut-drops-leftover.md): the default cut silently leaves out a write that a standby grant would bring back

@@ -14,4 +14,4 @@
 
 **Cost.** One more request for a list, on each link that an empty replica had to a key that its first operations do not name.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester linked two empty devices to each other, to three devices of other groups and to a stranger, and filled one from a file. Both had a root write within a second, and the stranger got nothing.

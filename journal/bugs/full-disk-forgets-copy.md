@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a copy that is stopped while its disk is still full waits as a copy at its next start too. So does one whose invites.json cannot be read, until that is deleted as the log advises. An app that sets `Copied` itself has to call `SaveCopied`, which `mobile` does not offer.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried five more ways on a full disk: `sync` with and without `serve`, room made while it ran, and kills, with and without `--follow`. The used ticket stayed void, and the narrowed copy still waited.

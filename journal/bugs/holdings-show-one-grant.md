@@ -14,4 +14,4 @@
 
 **Cost.** Holdings are larger, and show their reader the operations that made those grants, as a link shows a member. They may have 4,096 credentials, where it was 256. Grants beyond 256 KiB are still not shown, so that holdings fit in a request. An exporter that has not heard of such a grant leaves its group out.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave a device 300 groups, one grant at a time. Its holdings took 206 KB, and an exporter that had heard of none of them gave it the last group's row. A member of another group gave it nothing of that group.

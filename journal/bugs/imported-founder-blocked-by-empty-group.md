@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran the first case again, and it held. An empty group that another device has opened can still hold up a network of files: see [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md).

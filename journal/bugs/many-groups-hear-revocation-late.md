@@ -14,4 +14,4 @@
 
 **Cost.** None that is known. The sender charges for each opening as before.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester revoked a device in 30 groups and granted them again, three times on one link. It heard of all each time, in 2, 12 and 15 s. A lying sender was not tried.

@@ -14,4 +14,4 @@
 
 **Cost.** Memory: a link, even a stranger's, may hold another 64 operations and 1 MiB.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester let in the holder of a new role that another new role had granted, and then revoked it. It held. Thirty strangers then each showed 64 junk credentials to a hub that made 250 grants in a minute. They were told of no operation, and a join took half a second. The hub peaked at 155 MB and used 9 s of processor time, against 73 MB and 3 s before the fix.

@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `old` in `catching-up.json`. An old file counts, as a peer that is out of date does.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Both first cases now hold. But a tester found that a file counts as bringing a group even if all that it has of the group is refused. After such a failed import, `revoke --keep-all` cancelled four settled rows that the device had never held. This fix caused that.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a device is refused those changes until it has met the group, even if nobody else has written there. A member who has just joined, and holds nothing yet, still counts as a follower.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester had the device enrol a member or a hub in the unfetched group, and import that one's writes. The revocation was still refused. A coordinator that gained an empty group by a file could revoke there.

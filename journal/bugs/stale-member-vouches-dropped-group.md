@@ -14,4 +14,4 @@
 
 **Cost.** `peers.json` has an entry for each author of a dropped group. If a policy change has barred one of those writes since, which the device cannot tell without it, the group stays unsynced until a run with `--accept-old-disk` syncs it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Both first cases now hold. But a tester revoked the author of four dropped writes, keeping three. The fourth was excused, and the three with it. A member who was out of date then vouched for the group, and a stricter policy cancelled them.
