@@ -785,54 +785,21 @@ func TestAnExportHasEveryGroupThatTheHoldingsShowAGrantIn(t *testing.T) {
 	wantRows(t, `[["south" 1]]`, tasksOf(t, phone))
 }
 
-// The only whole copy is lost during a first download, and its key comes back with an empty disk. So the three devices hold all that there still is.
-func TestMembersWhoseOnlySourceHasLostItsDiskAnswer(t *testing.T) {
-	for name, prepare := range map[string]func(t *testing.T) (c *county, halfDir, newDir string){
-		"without groups": func(t *testing.T) (c *county, halfDir, newDir string) {
-			c = newHub(t, clerksNotes)
-			halfDir, newDir = c.newClerk("*"), c.newClerk("*")
-			c.addBulk()
-			return c, halfDir, newDir
-		},
-		"a final source": func(t *testing.T) (c *county, halfDir, newDir string) {
-			c = newHub(t, clerksTasks)
-			halfDir, newDir = c.newClerk("north"), c.newClerk("north")
-			c.addNorthernBulk()
-			return c, halfDir, newDir
-		},
-		"a provisional source": func(t *testing.T) (c *county, halfDir, newDir string) {
-			c = newHub(t, clerksTasks)
-			halfDir, newDir = c.newClerk("north"), c.newClerk("north")
-			dir := c.newClerk("north")
-			outsider, _ := c.enrol("clerk", "south")
-			must(0, c.hub.Close())
-			c.dir, c.hub = dir, c.open(dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
-			wantAnswer(t, c.hub)
-			c.addNorthernBulk()
-			must(0, outsider.Close())
-			return c, halfDir, newDir
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, halfDir, newDir := prepare(t)
-			source := c.hub.Key()
-			must(0, errors.Join(c.halfFill(halfDir).Close(), c.hub.Close()))
-			half := c.open(halfDir, tidewatch.Options{})
-			peers := tidewatch.Options{Peers: must(half.Status()).Addrs}
-			newcomer := c.open(newDir, peers)
-			// The newcomer has had all that its only source has, but that one misses its own.
-			wantNoAnswer(t, newcomer, 3*limit.CatchUpPatience)
-			wantWaiting(t, half, time.Second, source.Short())
+// A member that had begun a download comes back with an empty disk, and fetches the part. The founder has the rest, and is away.
+func TestASourceThatHasLostItsDiskCompletesNoDownload(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	halfDir := c.newClerk("north")
+	member, dir := c.enrol("clerk", "north")
+	c.addNorthernBulk()
+	await(t, member, must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', -1, '')`)))
+	must(0, c.hub.Close())
+	c.hub = member
+	must(0, errors.Join(c.halfFill(halfDir).Close(), member.Close()))
 
-			wiped := c.open(keyOnly(t, c.dir), peers)
-			for _, db := range []*tidewatch.DB{half, newcomer, wiped} {
-				wantAnswer(t, db)
-			}
-			for _, db := range []*tidewatch.DB{half, newcomer, wiped} {
-				eventually(t, "it is synced", func() bool { return must(db.Status()).Synced })
-			}
-		})
-	}
+	half := c.open(halfDir, tidewatch.Options{})
+	wiped := c.open(keyOnly(t, dir), tidewatch.Options{Peers: must(half.Status()).Addrs})
+	wantNoAnswer(t, half, 5*limit.CatchUpPatience)
+	wantNoAnswer(t, wiped, time.Second)
 }
 
 // The folder's part came from a file, so nothing says who has the rest.

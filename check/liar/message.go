@@ -110,7 +110,7 @@ var layouts = map[byte]string{
 	tagProbe:         "u",
 	tagHeard:         "[88]",
 	tagNotice:        "iiub88u1[88][88]ii",
-	tagStanding:      "uuuusssss",
+	tagStanding:      "uuusssss",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",
 	tagNarrowed:      "s",

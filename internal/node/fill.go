@@ -19,7 +19,7 @@ import (
 //   - A provisional one has something of the group that is no part of a download. It has written there without
 //     meeting a final source, or has had all that a provisional one had, or would be final but is waiting or has left the group.
 //
-// What the log has of a group that is begun and not whole is a part. If every source has lost the rest, an exhaustion completes it.
+// What the log has of a group that is begun and not whole is a part.
 type fill struct {
 	Final       download `json:"final"`
 	Provisional download `json:"provisional"` // names no group that is finally whole
@@ -38,10 +38,6 @@ type fill struct {
 	Old []string `json:"old,omitempty"`
 	// Narrowing is the groups to which the last run was narrowed, if the log holds a part of another.
 	Narrowing []string `json:"narrowing,omitempty"`
-
-	// RootSources have brought something of the root while the folder was being filled, and GroupSources have offered a group that is begun.
-	RootSources  sourceList `json:"root_sources,omitempty"`
-	GroupSources sourceList `json:"group_sources,omitempty"`
 }
 
 var foundersFill = fill{Final: download{Whole: wire.Everything}}
@@ -121,7 +117,6 @@ func (f fill) coversLaterGroups() bool { return f.Final.Whole.All || f.Imported.
 func (f fill) equal(other fill) bool {
 	return f.Final.equal(other.Final) && f.Provisional.equal(other.Provisional) && f.Met.Equal(other.Met) && slices.Equal(f.Old, other.Old) &&
 		f.IsImporting == other.IsImporting && f.Imported.Equal(other.Imported) && slices.Equal(f.Narrowing, other.Narrowing) &&
-		slices.Equal(f.RootSources, other.RootSources) && slices.Equal(f.GroupSources, other.GroupSources) &&
 		f.IsFirstJoin == other.IsFirstJoin
 }
 
@@ -153,13 +148,6 @@ func (n *Node) recallFill(f fill, dropped []string) {
 		f.Final = f.Final.completed(f.Final.Begun)
 		f.Provisional = f.Provisional.completed(f.Provisional.Begun)
 		f.IsImporting = false
-	}
-	// A crash may have come before the first source was saved.
-	if n.peers.filling && len(f.RootSources) == 0 {
-		f.RootSources = sourceList{unknownSource}
-	}
-	if f.hasBegunAny() && len(f.GroupSources) == 0 {
-		f.GroupSources = sourceList{unknownSource}
 	}
 	n.peers.fill = fillWatch{fill: f, saved: f}
 	n.reviewFill(nil)
@@ -212,9 +200,6 @@ func (n *Node) noteImported(file *importedFile) {
 	finalParts, provisionalParts := n.heldOf(file.notes.FinalParts), n.heldOf(file.notes.ProvisionalParts)
 	next.Final = next.Final.begun(only(finalParts.Groups, file.has))
 	next.Provisional = next.Provisional.begun(only(provisionalParts.Groups, file.has))
-	if slices.ContainsFunc(finalParts.Union(provisionalParts).Groups, file.has) {
-		next.GroupSources = next.GroupSources.with(unknownSource)
-	}
 
 	// What a writer has kept of a group that it has left out is old. To hold that is not to have fetched the group.
 	lacked := n.lackedIn(file)
@@ -285,7 +270,7 @@ func (n *Node) reviewFill(peers []engine.PeerStatus) {
 	next := w.fill.fill
 	next.IsImporting = next.IsImporting && w.filling
 	if !following.Partitioned || w.fill.saved.Final.Whole.All {
-		n.setFill(n.noteSources(next, nil))
+		n.setFill(next)
 		return
 	}
 	var final, provisional []supply
@@ -306,7 +291,7 @@ func (n *Node) reviewFill(peers []engine.PeerStatus) {
 	if following.All && n.synced() && !slices.ContainsFunc(following.groups, isUnfilled) {
 		next.Final = foundersFill.Final
 	}
-	n.setFill(n.noteSources(next, peers))
+	n.setFill(next)
 }
 
 // ownSupply is what the device does for its own fill. An import that has not ended begins the groups that it has

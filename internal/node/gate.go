@@ -46,8 +46,6 @@ type gate struct {
 	// holds is the followed groups of which such a disk holds something, and fill says how far each has come.
 	holds []string
 	fill  fill
-	// exhausted is the partitions whose sources have all been found to have no more.
-	exhausted []string
 
 	// proofs has, by the member who has shown it, an operation of this device's that the replica lacks. That shows
 	// the disk to be old, whatever becomes of the link. So if isWary is set, the gate stays shut while there is one.
@@ -249,7 +247,7 @@ func (g *gate) holdsOnlyPart() bool {
 
 // hasHadAllOf reports whether some peer has filled a partition. Any will do for a group of which no source is known.
 func (g *gate) hasHadAllOf(partition string) bool {
-	isLevel := slices.Contains(g.exhausted, partition) || g.isFilledBy(func(filled wire.Scope) bool { return filled.Has(partition) })
+	isLevel := g.isFilledBy(func(filled wire.Scope) bool { return filled.Has(partition) })
 	if partition == schema.Root {
 		return isLevel
 	}

@@ -78,8 +78,7 @@ type peerWatch struct {
 	// A run that isFilling has to see to that before its gate opens, for the groups that it follows.
 	filling, wasEmpty, isFilling bool
 	// fill has how far the first download of each group has come. It outlasts the filling.
-	fill       fillWatch
-	exhaustion exhaustion
+	fill fillWatch
 	// written is what the folder has of all that, in its restoreFile. The mutex writing guards it.
 	written restoreState
 	join    join
@@ -180,7 +179,6 @@ func (n *Node) watchPeers(damaged bool) {
 	})
 	n.engine.SetRounds(n.peers.gate.rounds)
 	n.engine.SetDoubt(n.peers.doubt.level)
-	n.engine.SetPending(wire.MaxPending)
 	n.stateFill(false)
 	n.peers.dropped = saved.Dropped
 	n.engine.SetDropped(now, saved.Dropped)
@@ -283,7 +281,6 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		again = n.reviewGate(now, peers, &next)
 	}
 	again = earlier(again, w.doubt.due)
-	again = earlier(again, n.reviewExhaustion(now, peers, next.waited))
 	hasNewFill := n.stateFill(next.waited || w.gate == nil || w.gate.canComplete())
 	if hasNewDoubt || hasNewFill {
 		again = now
@@ -394,11 +391,7 @@ func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
 	case g.isInDoubt && len(peers) == 0 && !g.holdsOnlyPart():
 		return "it knows of no peer; name one with --peer"
 	case g.holdsOnlyPart() && len(g.delivering(now)) == 0:
-		absent := ""
-		if keys := slices.DeleteFunc(slices.Clone(n.peers.exhaustion.missing), func(k op.Key) bool { return k == unknownSource }); len(keys) > 0 {
-			absent = ", which may be with " + list(keys)
-		}
-		return "it has only a part of the database, and no peer is bringing the rest" + absent + "; to go on with that, start with --accept-old-disk"
+		return "it has only a part of the database, and no peer is bringing the rest; to go on with that, start with --accept-old-disk"
 	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
 		return list(g.delivering(now)) + " is still delivering; if that is not to be trusted, start with --accept-old-disk"
 	case g.isOld && g.synced && len(g.unfed(peers)) > 0:

@@ -23,6 +23,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
+- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
@@ -479,7 +480,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [lost-peers-file-forgets-drop](lost-peers-file-forgets-drop.md): a folder that had lost `peers.json` took a dropped group for an empty one
 - [lost-peers-file-forgets-filling](lost-peers-file-forgets-filling.md): a half-filled folder that had lost `peers.json` counted as whole
 - [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md): a folder that had lost `peers.json`, or was restored from an export, took a group that it had left out for up to date
-- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group was lost during a download, its members never answered
 - [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md): after a repair, revoking by a time still cancelled an honest write whose own frame had been damaged
 - [many-causes-refused](many-causes-refused.md): a transaction is refused if it enters rows again that over 896 different operations had hidden
 - [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md): a device that was revoked in many groups heard of one every two seconds
@@ -760,6 +760,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [view-hides-counter-intent](view-hides-counter-intent.md): through a view, an addition was saved as a recount, and a recount as nothing
 - [view-reads-twin-table](view-reads-twin-table.md): after two founders made tables of one name, the views of both read one of them
 - [warned-write-ends-copy-wait](warned-write-ends-copy-wait.md): one write by a command ended a copied folder's wait for its peers
+- [wiped-source-ends-wait-for-part](wiped-source-ends-wait-for-part.md): two members answered from a part of a group as `synced`, while a whole copy was merely away †
 - [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md): a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
 - [witness-falls-with-granter](witness-falls-with-granter.md): a revoked volunteer read the root again when its witness's grant fell with its granter's
 - [witness-list-stalls-revoker](witness-list-stalls-revoker.md): a thief's many revocations make its own take over a minute, while the revoker's writes wait

@@ -8,7 +8,7 @@
 
 **Cause.** A folder records the grade of the source that began a download, and not how much that source had. The stale member fetches the half, and then looks like one who has it all. The answer is one that any device could give that has been offline.
 
-**What was tried.** A folder now records who began its download, for [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md). Two rules were built on that, and neither was kept.
+**What was tried.** An attempt on [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md) had a folder record who began its download. Two rules were built on that, and neither was kept.
 
 - *Nobody completes a download while one of its sources is absent.* The test then passes. But a member who has everything can no longer stand in for a hub that has gone, so a new device waits without end beside it. `TestTwoHalfFilledDisksCompleteEachOther` and `TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome` fail.
 - *While a source is absent, only a member that has brought something completes it.* The test passes, and so do those two. But the answer is back as soon as the stale member has one offline write of its own, which a test showed. And a device that has had every operation, and lost its source before word of that came, would wait beside a whole member.

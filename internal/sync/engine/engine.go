@@ -108,7 +108,6 @@ type Engine struct {
 	strained  bool   // as the owner has said
 	rounds    uint64 // see SetRounds
 	doubt     uint64 // see SetDoubt
-	pending   uint64 // see SetPending
 
 	final, provisional wire.Fill // see SetFill
 	probes             uint64    // the number of the latest Probe

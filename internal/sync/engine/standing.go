@@ -65,14 +65,6 @@ func (e *Engine) SetDoubt(doubt int) (changed bool) {
 	return changed
 }
 
-// SetPending says whether this replica may get more of a first download, from wire.MaxPending down
-// to zero, which is how an Engine starts. It reports whether that is a change, which the next Flush sends.
-func (e *Engine) SetPending(pending int) (changed bool) {
-	changed = e.pending != uint64(pending)
-	e.pending = uint64(pending)
-	return changed
-}
-
 // SetFill says in which groups this replica's first download has begun, and in which of those it has been
 // completed. An Engine starts with none. It reports whether that is a change, which the next Flush sends.
 func (e *Engine) SetFill(final, provisional wire.Fill) (changed bool) {
@@ -93,11 +85,10 @@ func (l *link) warn() {
 	e := l.engine
 	final, provisional := l.begun(e.final), l.begun(e.provisional)
 	hasBegunOthers := !final.Equal(l.stated.Final.Begun) || !provisional.Equal(l.stated.Provisional.Begun)
-	if e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt || e.pending > l.stated.Pending || hasBegunOthers {
+	if e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt || hasBegunOthers {
 		l.stated.Final.Begun, l.stated.Provisional.Begun = final, provisional
 		l.stated.Rounds = max(l.stated.Rounds, e.rounds)
 		l.stated.Doubt = max(l.stated.Doubt, e.doubt)
-		l.stated.Pending = max(l.stated.Pending, e.pending)
 		l.out.add(new(l.stated))
 	}
 }
@@ -117,10 +108,7 @@ func (l *link) standing() wire.Standing {
 	told := func(f wire.Fill) wire.Fill {
 		return wire.Fill{Begun: l.begun(f), Whole: bounded(readable.Intersect(f.Whole))}
 	}
-	return wire.Standing{
-		Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Pending: e.pending,
-		Final: told(e.final), Provisional: told(e.provisional), Handed: l.handed,
-	}
+	return wire.Standing{Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Final: told(e.final), Provisional: told(e.provisional), Handed: l.handed}
 }
 
 // credible cuts what the peer says of its fill down to the groups of which it is a member. Its grant may come after
@@ -177,7 +165,6 @@ func (l *link) onStanding(m *wire.Standing) error {
 	l.claimed, l.claimedAfter = *m, l.list.End()
 	l.believed.Rounds = max(l.believed.Rounds, m.Rounds)
 	l.believed.Doubt = max(l.believed.Doubt, m.Doubt)
-	l.believed.Pending = max(l.believed.Pending, m.Pending)
 	l.believed.Final.Begun, l.believed.Provisional.Begun = m.Final.Begun, m.Provisional.Begun
 	l.engine.news = true
 	return nil

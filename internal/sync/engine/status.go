@@ -33,8 +33,6 @@ type PeerStatus struct {
 	Rounds int
 	// Doubt is zero if by then it missed no peer that may have had more. See SetDoubt.
 	Doubt int
-	// Pending is zero if by then it expected no more of any first download. See SetPending.
-	Pending int
 	// Probed is the latest Probe for which we hold all that it had then.
 	Probed uint64
 
@@ -83,7 +81,7 @@ func (l *link) status() PeerStatus {
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
 		Handed: l.permit.scope.Intersect(l.believed.Handed), Matched: l.permit.scope.Intersect(l.matched),
-		Final: l.credible(l.believed.Final), Provisional: l.credible(l.believed.Provisional), Pending: int(l.believed.Pending),
+		Final: l.credible(l.believed.Final), Provisional: l.credible(l.believed.Provisional),
 	}
 	if l.permit.member {
 		status.Reads = l.permit.scope.Intersect(l.wants)

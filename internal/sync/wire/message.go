@@ -26,7 +26,6 @@ const (
 	MaxGranted         = 16                     // Granted messages on one link, and likewise Credentials that are empty or precede any Start
 	MaxRounds          = 8                      // in a Standing
 	MaxDoubt           = 16                     // in a Standing
-	MaxPending         = 16                     // in a Standing
 	MaxRuns            = 4096                   // in a Pull
 	MaxEntries         = 1024                   // in an Entries, an Identify or an IDs
 	MaxWanted          = 1024                   // operations named in a WantAncestors, a WantLost or a Confirm
@@ -474,9 +473,6 @@ type Standing struct {
 	Rounds uint64 // zero if it has caught up, and otherwise how far it is from that
 	Doubt  uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
 
-	// Pending is zero if it expects no more of any first download, and otherwise the greater the nearer a source is that may have more.
-	Pending uint64
-
 	Final       Fill  // goes by the founder's folder
 	Provisional Fill  // goes by any folder that has something of a group
 	Handed      Scope // the groups that it has left, and in which the reader has saved all that it holds
@@ -497,14 +493,13 @@ func readFill(r *codec.Reader) Fill { return Fill{Begun: readScope(r), Whole: re
 
 // Equal reports whether the two say the same.
 func (m Standing) Equal(other Standing) bool {
-	return m.Probe == other.Probe && m.Rounds == other.Rounds && m.Doubt == other.Doubt && m.Pending == other.Pending &&
+	return m.Probe == other.Probe && m.Rounds == other.Rounds && m.Doubt == other.Doubt &&
 		m.Final.Equal(other.Final) && m.Provisional.Equal(other.Provisional) && m.Handed.Equal(other.Handed)
 }
 
 func (m *Standing) Append(b []byte) []byte {
 	b = codec.AppendInt(append(b, tagStanding), m.Probe)
 	b = codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
-	b = codec.AppendInt(b, m.Pending)
 	return m.Handed.append(m.Provisional.append(m.Final.append(b)))
 }
 
@@ -512,7 +507,6 @@ func (m *Standing) read(r *codec.Reader) {
 	m.Probe = readNumber(r)
 	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
 	m.Doubt = r.AtMost(MaxDoubt, "a doubt")
-	m.Pending = r.AtMost(MaxPending, "what is pending")
 	m.Final = readFill(r)
 	m.Provisional = readFill(r)
 	m.Handed = readScope(r)
