@@ -900,3 +900,11 @@ A tester who made none of these changes read their diffs.
 | internal/testing/scenario/speculation_test.go | A speculation that fails on `NOT NULL` is given up, if its operation lacks a parent and has another catalog | The old test was wrong: `ApplyAhead` is for a valid operation, a node passes it only one that the ledger has checked, and it gives the speculation up on any error. The new one is as strict for all that a node can pass. Every other error still fails, and the tables are compared as before. Seed 4101561 passed nine times of nine |
 | groups_test.go, invite_test.go, repair_test.go, dialling_test.go, internal/node/fault_test.go | Replicas listen on ports that the system does not hand out | The old helpers were wrong to assume that a paused replica's port stays free. No limit, seed or assertion changed. Port 0 already implied `AnyPort` after a pause, so that hides nothing new, and the test of port 0 still asks for it. groups_random_test.go still pauses and restarts replicas on ports that the system chose |
 | drop_test.go, internal/node/groups_synced_test.go | A newcomer must leave a dropped group unsynced | The old tests waited for the bug. Their later assertions are unchanged. The new wait can end before the newcomer has vouched, so by itself it is weaker, but groups_synced_test.go and the new test of a stale peer also demand that the group is unsynced |
+
+## Columns by position
+
+A tester who did not make the change read its diff.
+
+| files | change | verdict |
+| --- | --- | --- |
+| bug_position_escapes_check_test.go | The marked test moves to migration_test.go | The old test was right, and its body is unchanged. It accepts any error from the view, but the new test beside it demands the right one |

@@ -12,6 +12,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [closed-group-not-named-unsynced](closed-group-not-named-unsynced.md): once the grant that opened a group is cancelled, a hub that lacks the group does not name it as unsynced
+- [copy-check-misreads-names](copy-check-misreads-names.md): the check for a copied table takes a column's name for a table's, and misses a table in single quotes
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
@@ -37,6 +38,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
+- [rowid-join-refused](rowid-join-refused.md): a write that only joins or picks rows by a full-text index's rowid can be refused
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
@@ -50,6 +52,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [ticket-readmits-unused-key](ticket-readmits-unused-key.md): another group's ticket lets a revoked key back in, from a folder that never heard of its grant
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
+- [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md): some unusual queries still give a rowid that names another row once it is saved
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
 
 ## Fixed: saved writes, repair and backups
@@ -317,7 +320,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cookie-says-revoked](cookie-says-revoked.md): a forged cookie made the volunteers' app say that a live phone was revoked
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
 - [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger
-- [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md): a table could be dropped by the transaction that had copied it by `UPDATE`, or through a staging table †
+- [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md): a table could be dropped by the transaction that had copied it by `UPDATE`, or through a staging table
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
@@ -558,7 +561,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [planted-grant-before-the-founders](planted-grant-before-the-founders.md): a new steward wrote under a lead's planted grant that had reached it before the founders'
 - [planted-grant-of-another-scope](planted-grant-of-another-scope.md): a planted grant of another role or scope was still used before a top-up
 - [policy-change-stalls](policy-change-stalls.md): writes wait while the ledger reads the rows that a policy change bars
-- [position-escapes-check](position-escapes-check.md): a new text could take another column by position after a concurrent change, if it does not depend on the count of columns †
+- [position-escapes-check](position-escapes-check.md): a new text could take another column by position after a concurrent change, if it does not depend on the count of columns
 - [pragma-ignores-trailing-text](pragma-ignores-trailing-text.md): a statement after a pragma with no semicolon was dropped
 - [pragma-swallows-later-statements](pragma-swallows-later-statements.md): what followed a `PRAGMA` in one statement's text was dropped, and the write answered as a success
 - [probed-port-is-taken](probed-port-is-taken.md): `sync` could fail with "address already in use" on a port that it had chosen itself
@@ -702,7 +705,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
 - [stick-restore-waits-again](stick-restore-waits-again.md): a restored device with no peers waited again once a file had brought back its later writes †
-- [stored-rowid-names-other-row](stored-rowid-names-other-row.md): a rowid that a transaction stored, or computed with, named another row once it was saved †
+- [stored-rowid-names-other-row](stored-rowid-names-other-row.md): a rowid that a transaction stored, or computed with, named another row once it was saved
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances
 - [submitted-check-hides-own-write](submitted-check-hides-own-write.md): submitting a proposal hid a row that had been written since its drafting

@@ -14,4 +14,4 @@
 
 **Cost.** A transaction that sets a newer table's column from a table cannot also drop that one. The next transaction can, and so can a migration. As before, only a newer table is taken for a copy, so rows may be moved into an older one and their table dropped.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester copied by `UPDATE` after a rename and through a view, and the drops were refused. A backfill from a temporary table still works. The check goes by words, which gave [copy-check-misreads-names](copy-check-misreads-names.md).

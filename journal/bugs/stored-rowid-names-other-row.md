@@ -14,4 +14,4 @@
 
 **Cost.** A trigger that stores this rowid refuses its table's writes, until it is made to store the key. The check goes by words, so once the table is written it also refuses a result that only tests the rowid, or that has the name of the rowid or its alias in a query that joins by it. A rowid that was saved earlier can still be stored, and means nothing on another device, as docs/schema.md says.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 35 statements beside the usual triggers of an index. Plain joins, upserts and the removal of duplicates work. The fix caused [rowid-join-refused](rowid-join-refused.md), and left [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md).

@@ -14,4 +14,4 @@
 
 **Cost.** The scopes of each view with a `*` are worked out at each schema change. Another subquery's `*` still counts, even if its columns go no further.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester put a table under a `*` in 25 ways, with quoted names, aliases, parentheses, compounds and windows, and made it anew without a column that a new trigger named. The trigger failed clearly each time, in both orders.

@@ -1,0 +1,14 @@
+# copy-check-misreads-names: the check for a copied table takes a column's name for a table's, and misses a table in single quotes
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md), on real processes. That fix caused the needless refusal after an `UPDATE`. The rest is older.
+
+**How it showed.** `posts` is newer than the table `tags`, and has a column `tags`. A transaction runs `UPDATE posts SET tags = lower(tags)`, and its `DROP TABLE tags` is refused, as "posts seems to be a copy of tags".
+The next transaction can drop it. The other way round, a table that was copied with `FROM 'tags'` can be dropped, against P76.
+
+**Cause.** `addCopies` in internal/store/sandbox/plan.go takes every name among a write's sources for a table's, and no string.
+
+**What was tried.** Nothing was built. SQLite reports which tables a statement reads, and the names could be held against that.
+
+**Test.** `TestBugOnlyATableThatIsReadCountsAsCopied` in bug_copy_check_misreads_names_test.go, which is expected to fail.
