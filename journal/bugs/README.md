@@ -752,7 +752,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
 - [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md): in the TypeScript client, a subscription that cannot be sent ends those that are opened with it
 - [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md): a narrowed device's own groups wait behind a left group's backlog while its write there is unacknowledged
-- [unstarred-table-fails-new-text](unstarred-table-fails-new-text.md): a sound new trigger failed if a table that no `*` stood for was made anew concurrently †
+- [unstarred-table-fails-new-text](unstarred-table-fails-new-text.md): a sound new trigger failed if a table that no `*` stood for was made anew concurrently
 - [unsynced-recruit-locked-out](unsynced-recruit-locked-out.md): other groups' devices refuse a live volunteer whose coordinator was retired in the group while it was away
 - [upgrade-by-old-export-converts-any](upgrade-by-old-export-converts-any.md): the procedure for an upgrade changed text in `ANY` columns, since it runs the old build's export
 - [upgrade-changes-rowids-and-literals](upgrade-changes-rowids-and-literals.md): the documented way to carry rows to a new version changed rowids and literals
