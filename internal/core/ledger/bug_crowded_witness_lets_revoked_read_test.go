@@ -14,7 +14,7 @@ func TestBugALeadsPuppetsSilenceAWitness(t *testing.T) {
 	o := newOutsider(t)
 	thief := in("north", o.enrol(o.founder, "thief", "lead", "north"))
 	witness := o.follower(t, o.founder)
-	for i := range 16 {
+	for i := range 24 {
 		puppet, planted := thief.Enrol(signer(fmt.Sprint("puppet", i)), "coordinator", "north")
 		puppet.Partition = "north"
 		victim, enrolment := puppet.Enrol(signer(fmt.Sprint("victim", i)), "observer", "north")

@@ -1,0 +1,14 @@
+# schema-transaction-arrives-in-parts: another device can show a part of a transaction that changes the schema
+
+**Status:** open.
+
+**Found by.** The reader who listed the promises, as the third of the documents' contradictions. A later reader of the documents saw that it had only been explained, and not fixed.
+
+**How it showed.** A sole founder takes 10 from one row, adds a column, and gives 10 to another row, in one transaction. A device that has received only its first operations shows a total of 0, against P42. It is right once the rest arrive.
+
+**Cause.** An operation has either rows or a schema change, and its rows are judged under the catalog of its past. So such a transaction is several operations, and nothing marks them as one.
+
+**What was tried.** Nothing was built. To refuse such transactions would take back P72, which ORMs' migrations rely on. To hold the first operations back until the last arrives needs a new field,
+and a rule that no operation may build on a part, which is a change of validity in the ledger, the sync protocol and every model.
+
+**Test.** `TestBugATransactionThatChangesTheSchemaArrivesInParts` in bug_schema_transaction_in_parts_test.go, which is expected to fail.
