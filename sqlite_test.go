@@ -154,6 +154,16 @@ func TestAMissingRowIDDoesNotFallToAnOuterQuery(t *testing.T) {
 		SELECT count(*) FROM msgs WHERE user IN (SELECT user FROM msgs INTERSECT SELECT rowid FROM users) => [[2]]`)
 }
 
+func TestAMissingRowIDIsNoticedBesideASystemTableOrAnAlias(t *testing.T) {
+	play(t, found(t, `CREATE TABLE users (id INTEGER PRIMARY KEY); CREATE TABLE msgs (id TEXT PRIMARY KEY, user INT); CREATE TABLE orders (id TEXT PRIMARY KEY, oid INT)`), `
+		INSERT INTO msgs VALUES ('a', 2)
+		SELECT (SELECT count(*) FROM msgs t WHERE t.rowid > 1) FROM users t WHERE EXISTS (SELECT 1 FROM tidewatch_grants) => !msgs has no rowid
+		SELECT id, user AS oid FROM msgs WHERE oid = 2 => !msgs has no rowid
+		SELECT user AS oid FROM msgs ORDER BY oid => [[2]]
+		SELECT count(oid) FROM orders JOIN tidewatch_grants ON key = oid => [[0]]
+		SELECT name FROM sqlite_master WHERE name = 'tidewatch_grants' => []`)
+}
+
 func TestAnInsertFromSeveralArmsKeepsEachArmsValues(t *testing.T) {
 	play(t, found(t, `
 		CREATE TABLE gauges (level REAL, total INTEGER);

@@ -14,4 +14,4 @@
 
 **Cost.** None known. A text still fails if both founders drop and add again a column that it names.
 
-**Attempts to break it.** A tester ran 14 races of remade tables and views. The replicas agreed, also after a restart, and no value went to a wrong column. The trigger still fails, as it did before, if the founder whose table lost the name then remakes it again or alone renames a column of it, or if the other renames its table.
+**Attempts to break it.** A tester ran 14 races of remade tables and views. The replicas agreed, also after a restart, and no value went to a wrong column. The trigger still fails, as it did before, if the founder whose table lost the name then remakes it again or alone renames a column of it, or if the other renames its table. See [second-migration-fails-text](second-migration-fails-text.md).

@@ -316,12 +316,7 @@ func requireSoundUnique(t *Table, ix *Index, at int) {
 	if t.partitioned {
 		scopes = append(scopes, t.Columns[t.PartitionColumn()].ID)
 	}
-	for _, p := range t.Policies {
-		for _, d := range p.definitions {
-			scopes = slices.Concat(scopes, d.using.scopes(), d.check.scopes())
-		}
-	}
-	for _, id := range scopes {
+	for _, id := range append(scopes, t.scopes()...) {
 		isHeld := func(p indexPart) bool { return p.plain() == id && p.root.collation == binaryCollation }
 		if name := t.anyColumnByID(id).Name; !slices.ContainsFunc(ix.parts, isHeld) {
 			refuse(at, "add "+name+" to the UNIQUE's columns",
@@ -330,18 +325,38 @@ func requireSoundUnique(t *Table, ix *Index, at int) {
 	}
 }
 
-// scopes lists the key's columns by which a rule decides who may write a row.
-func (r rule) scopes() (ids []ColumnID) {
-	if r.expr == nil {
+// scopes lists the key's columns by which the policies decide who may write a row.
+func (t *Table) scopes() (ids []ColumnID) {
+	for _, p := range t.Policies {
+		for _, d := range p.definitions {
+			for _, r := range []rule{d.using, d.check} {
+				if r.expr != nil {
+					ids = append(ids, r.scopes(r.root, len(t.Policies) == 1)...)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// scopes lists the key's columns that a part of a rule reads. It leaves out a condition that binds every writer alike.
+// That is one which asks nothing about the author, and which the table's only policy joins to the rest with AND.
+func (r rule) scopes(part *node, isOnlyPolicy bool) (ids []ColumnID) {
+	if part.op == opAnd {
+		for _, arg := range part.args {
+			ids = append(ids, r.scopes(arg, isOnlyPolicy)...)
+		}
+		return ids
+	}
+	bindsAll := isOnlyPolicy
+	part.walk(func(n *node) {
+		bindsAll = bindsAll && n.op != opIsAuthor && n.op != opHasRole
+		if n.op == opColumn && r.places[n.slot].key >= 0 {
+			ids = append(ids, r.columns[n.slot])
+		}
+	})
+	if bindsAll {
 		return nil
 	}
-	r.root.walk(func(test *node) {
-		test.walk(func(n *node) {
-			isIdentity := test.op == opIsAuthor || test.op == opHasRole
-			if isIdentity && n.op == opColumn && r.places[n.slot].key >= 0 {
-				ids = append(ids, r.columns[n.slot])
-			}
-		})
-	})
 	return ids
 }

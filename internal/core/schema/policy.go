@@ -76,6 +76,7 @@ func (c *compiler) policies(drops []policyName, decls []policyDecl) {
 	for _, d := range decls {
 		t := c.catalog.Table(d.table.text)
 		t.checkCost(d.name.at)
+		requireExactScopes(t, d.name.at)
 		for _, ix := range t.Indexes {
 			if ix.unique {
 				requireSoundUnique(t, &ix, d.name.at)
@@ -137,7 +138,6 @@ func (c *compiler) definition(t *Table, d policyDecl) func(*Table) definition {
 	unbound.ofIDs = t.ids(updatableColumns(t, d.of))
 	define := unbound.boundTo
 	refuseTraps(t, define(t), d.name.at)
-	requireExactScopes(t, define(t), d.name.at)
 	return define
 }
 
@@ -209,8 +209,11 @@ func refuseTraps(t *Table, d definition, at int) {
 }
 
 // requireExactScopes is requireSoundUnique for the Unique of a collated key. No later version can change a key or a collation.
-func requireExactScopes(t *Table, d definition, at int) {
-	for _, id := range slices.Concat(d.using.scopes(), d.check.scopes()) {
+func requireExactScopes(t *Table, at int) {
+	if t.catalog.lenient {
+		return
+	}
+	for _, id := range t.scopes() {
 		if col := t.anyColumnByID(id); col.collation != binaryCollation {
 			refuse(at, "declare "+col.Name+" without COLLATE",
 				"the key of %s compares %s by %s, and that column decides who may write a row: anyone could hide another's row by spelling its key differently",

@@ -37,3 +37,26 @@ func TestAPolicyCannotDecideWhoWritesByACollatedColumnOfTheKey(t *testing.T) {
 		}
 	}
 }
+
+// A member could hide a reserved row by taking its unique value, or by spelling its key differently.
+func TestAKeyThatAPolicyReservesDecidesWhoWrites(t *testing.T) {
+	const (
+		roles  = `CREATE ROLE member GRANTED BY founder;`
+		admins = `CREATE POLICY admins ON t USING (has_role('founder'));`
+		others = `CREATE POLICY others ON t USING (has_role('member') AND k NOT GLOB 'sys.*');`
+		joint  = `CREATE POLICY joint ON t USING (has_role('founder') OR has_role('member') AND substr(k, 1, 4) <> 'sys.');`
+	)
+	for columns, mayClash := range map[string]bool{
+		`k TEXT COLLATE NOCASE PRIMARY KEY, v TEXT`: true,
+		`k TEXT PRIMARY KEY, v TEXT UNIQUE`:         true,
+		`k TEXT PRIMARY KEY, v TEXT, UNIQUE (k, v)`: false,
+	} {
+		for policies, reserves := range map[string]bool{joint: true, admins + others: true, others + admins: true, others: false} {
+			err := schema.Check(roles + "CREATE TABLE t (" + columns + ");" + policies)
+			isRefused := err != nil && strings.Contains(err.Error(), "anyone could hide another's row")
+			if isSound := !mayClash || !reserves; isSound && err != nil || !isSound && !isRefused {
+				t.Errorf("%s under %s gives %v", columns, policies, err)
+			}
+		}
+	}
+}

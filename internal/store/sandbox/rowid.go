@@ -10,7 +10,7 @@ import (
 )
 
 // checkRowIDs refuses a statement that has just been compiled if it, or a view or a trigger that it uses, has a subquery
-// that names the rowid of a table which has none here. SQLite would take that name for the rowid of an outer query.
+// that names the rowid of a table which has none here. SQLite would take that name for the rowid of an outer query, or for an alias.
 // The outline has the rowids that the app declared, so SQLite is asked what the names mean there.
 func (c *conn) checkRowIDs(sql string) error {
 	texts := []string{sql}
@@ -35,10 +35,11 @@ func (c *conn) checkRowIDs(sql string) error {
 		}
 		defer func() { o.conn.onRead = nil }()
 		return o.conn.guardedOwn(c.stop.Context, func() error {
-			if o.conn.compiles(sql) || !isBare {
-				return nil
+			compiles, err := o.compilesWithEngineTables(sql)
+			if err != nil || compiles || !isBare {
+				return err
 			}
-			// The outline lacks the system's tables, so any table that is named may be the one.
+			// SQLite has not told, so any table that is named may be the one.
 			for t := range tokens(strings.Join(texts, "\n")) {
 				if table := c.catalog.Table(t.name()); table != nil && !table.HasRowID() {
 					lacking = table
@@ -53,16 +54,32 @@ func (c *conn) checkRowIDs(sql string) error {
 	return fmt.Errorf("%w: no such column: %s has no rowid, since its key is not generated; if you mean another table's, put that table's name before it", ErrSyntax, lacking.Name)
 }
 
-// nestedRowIDs reports whether one of the rowid's names stands in parentheses, and whether any does so with no table's name before it.
+// compilesWithEngineTables reports whether SQLite accepts a statement in the outline, to which it adds the engine's tables if need be.
+func (o *outline) compilesWithEngineTables(sql string) (bool, error) {
+	if o.conn.compiles(sql) {
+		return true, nil
+	}
+	o.conn.swollen = true // so that it is not kept
+	if err := o.conn.db.Exec(strings.ReplaceAll(engineTables, "CREATE TABLE", "CREATE TABLE IF NOT EXISTS")); err != nil {
+		return false, err
+	}
+	return o.conn.compiles(sql), nil
+}
+
+// nestedRowIDs reports whether one of the rowid's names could mean something else: it stands in parentheses, or is repeated, as an alias is.
+// It also reports whether any stands in parentheses with no table's name before it.
 func nestedRowIDs(texts []string) (named, isBare bool) {
 	for _, text := range texts {
 		if !containsFold(text, "oid") && !containsFold(text, "rowid") {
 			continue
 		}
 		var last token
+		isRepeated := false
 		for t := range tokens(text) {
-			if t.depth > 0 && slices.Contains(schema.RowIDNames, strings.ToLower(t.name())) {
-				named, isBare = true, isBare || t.isName() && !last.is(".")
+			if slices.Contains(schema.RowIDNames, strings.ToLower(t.name())) {
+				named = named || t.depth > 0 || isRepeated
+				isBare = isBare || t.depth > 0 && t.isName() && !last.is(".")
+				isRepeated = true
 			}
 			last = t
 		}
