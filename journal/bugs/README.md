@@ -43,6 +43,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
+- [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md): a member can hide a row that the table's only policy leaves to founders
 - [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
 - [split-row-shared-stopover-loses-counts](split-row-shared-stopover-loses-counts.md): the halves of a split row are taken for one if both pass through the same key
 - [split-row-two-routes-add-up](split-row-two-routes-add-up.md): half of a split row is counted twice if two devices bring it to one key by different routes
@@ -523,7 +524,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md): a stricter policy or a default cut cancelled the settled rows of a new group that the device had never fetched
 - [new-role-credentials-dropped](new-role-credentials-dropped.md): the holder of a new role stayed refused by a device that had not heard of the role when they linked
 - [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md): a member who lacked a dropped group's rows had it count as synced, and the device then forked its key
-- [nocase-key-crosses-patterns](nocase-key-crosses-patterns.md): a member could hide a row that a policy reserved by its key †
+- [nocase-key-crosses-patterns](nocase-key-crosses-patterns.md): a member could hide a row that a policy reserved by its key
 - [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md): with `COLLATE NOCASE` on a key's scope column, a member of 'NORTH' hid the rows of 'north'
 - [notice-lapses-with-issuer](notice-lapses-with-issuer.md): a revoked key could read the root again for a time when the device that gave notice of it was revoked
 - [notice-rounds-run-out](notice-rounds-run-out.md): a thief could make an honest device's notice final, so that it outlasted the thief
@@ -719,7 +720,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [sync-ignores-salvage](sync-ignores-salvage.md): `tidewatch sync` ended well while the only copies of the device's writes waited in `salvage`
 - [sync-never-gives-up](sync-never-gives-up.md): the command sync never ended on a link that kept breaking
 - [sync-trusts-stale-ack](sync-trusts-stale-ack.md): `tidewatch sync` ended well though its peer had lost the device's writes
-- [system-table-hides-missing-rowid](system-table-hides-missing-rowid.md): a missing `rowid` still meant something else beside a system table, or an alias †
+- [system-table-hides-missing-rowid](system-table-hides-missing-rowid.md): a missing `rowid` still meant something else beside a system table, or an alias
 - [table-named-pragma](table-named-pragma.md): a table called pragma_table_info could be created, and then neither read nor written
 - [table-under-star-view-hides-edit](table-under-star-view-hides-edit.md): a name in a new trigger falls to an outer query if a table concurrently replaces the view under a `SELECT *` view
 - [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md): a thief with a copy of a key could move the owner's device onto the thief's branch

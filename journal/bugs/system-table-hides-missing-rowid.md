@@ -14,4 +14,4 @@
 
 **Cost.** The outline is made again after each first compile of such a statement. An alias called `oid` cannot be used in the `WHERE` of a table with no rowid.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester ran 30 statements on this build and the one before, with real columns called `oid`, `UPDATE … FROM`, cascades, upserts and schema changes in the same transaction. The only new refusal was of `GROUP BY` an alias called `oid`, which SQLite takes for the rowid.
