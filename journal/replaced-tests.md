@@ -908,3 +908,14 @@ A tester who did not make the change read its diff.
 | files | change | verdict |
 | --- | --- | --- |
 | bug_position_escapes_check_test.go | The marked test moves to migration_test.go | The old test was right, and its body is unchanged. It accepts any error from the view, but the new test beside it demands the right one |
+
+## An undone completion, accepted restores, and more puppets
+
+A tester who made none of these changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| bug_lost_source_leaves_members_waiting_test.go, filling_test.go, internal/sync/wire/wire_test.go, check/liar/message.go | The marked test is back, and `TestMembersWhoseOnlySourceHasLostItsDiskAnswer` is gone | The removed test demanded an answer that is wrong if an absent device has the rest, and a new test demands the wait in that case. The other three files are byte for byte as before the fix. The marked test keeps the fault that is noted above: its source never returns, so no sound fix could pass it |
+| catchup_test.go, internal/cli/testdata/copy.txtar, sqldriver/restore_test.go | Cases for files that finish a download, accepted restores, early copies and the driver | Only additions. The early copy's case reads `catching-up.json`, and does not show the wait itself |
+| internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | 24 puppets in place of 16 | The bug is still open, and a later fix had left 16 too few to show it. The assertion is the same, and the test fails at it. More puppets ask more of a fix |
+| drop_test.go, internal/node/groups_synced_test.go | A second reading: a newcomer must leave a dropped group unsynced | The same verdict as above. The old tests demanded the bug, and no later assertion changed |

@@ -48,6 +48,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [split-row-shared-stopover-loses-counts](split-row-shared-stopover-loses-counts.md): the halves of a split row are taken for one if both pass through the same key
 - [split-row-two-routes-add-up](split-row-two-routes-add-up.md): half of a split row is counted twice if two devices bring it to one key by different routes
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
+- [staged-folder-loses-new-key](staged-folder-loses-new-key.md): a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
@@ -331,7 +332,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [csv-refusal-saves-part](csv-refusal-saves-part.md): an import that had saved rows was answered with a 4xx
 - [csv-upgrade-changes-values](csv-upgrade-changes-values.md): the documented way across a change of format silently changed values
 - [cut-cancels-lost-writes](cut-cancels-lost-writes.md): `keep_through` silently cancelled the writes that a restored device's backup had lacked
-- [cut-download-then-export-answers](cut-download-then-export-answers.md): a file that finished a restored key's download let it answer without its own writes †
+- [cut-download-then-export-answers](cut-download-then-export-answers.md): a file that finished a restored key's download let it answer without its own writes
 - [cut-forgets-request-ids](cut-forgets-request-ids.md): after a power cut and a repair, a retry wrote a second time
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
 - [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md): a file from a log that was cut filled a new device with a part of the database
@@ -354,7 +355,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [destroyed-record-loses-results](destroyed-record-loses-results.md): the retry of a write whose own record had been destroyed had no `results`
 - [destroyed-time-cuts-early](destroyed-time-cuts-early.md): if damage has destroyed the time at which a write was received, revoking by a later time cancels it
 - [destroyed-write-forgets-request-id](destroyed-write-forgets-request-id.md): after a power cut and damage to a write's own record, its retry wrote again
-- [driver-restore-waits-for-ever](driver-restore-waits-for-ever.md): an app on `database/sql` could not go on from a restored folder, and was not told why †
+- [driver-restore-waits-for-ever](driver-restore-waits-for-ever.md): an app on `database/sql` could not go on from a restored folder, and was not told why
 - [driver-withresult-gives-others-op](driver-withresult-gives-others-op.md): a read replaced the result of `WithResult` with another caller's operation
 - [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md): a drop deleted the last copy of an acknowledged write that was cancelled for the time being
 - [drop-forgets-receipt-times](drop-forgets-receipt-times.md): after a group was dropped and fetched again, revoking by time cancelled work that had been received long before
@@ -368,7 +369,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [dropped-retry-lacks-results](dropped-retry-lacks-results.md): the retry of a write in a group that had been dropped had no `results`
 - [dropped-table-false-overwrite](dropped-table-false-overwrite.md): after a table was dropped, a replay named a delete that had overwritten nothing
 - [dropped-table-keeps-ending](dropped-table-keeps-ending.md): a past view of a dropped table leaves out counts that nothing ends
-- [early-copy-passes-for-new](early-copy-passes-for-new.md): a copy of a folder that was made just after its key passed for a new device †
+- [early-copy-passes-for-new](early-copy-passes-for-new.md): a copy of a folder that was made just after its key passed for a new device
 - [early-export-restore-answers](early-export-restore-answers.md): a device that was restored from an export older than its first write answered when cut off
 - [early-export-without-ticket](early-export-without-ticket.md): a device that was enrolled with `grant`, and is restored from an export older than its first write, answers when cut off
 - [early-founder-export-unwarned](early-founder-export-unwarned.md): a founder that was restored from a backup older than its first grant wrote with no warning
@@ -708,7 +709,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [standing-revocations-stall-revoker](standing-revocations-stall-revoker.md): many large revocations that stand make the revocation of a key with many grants hold up the revoker's writes
 - [star-view-hides-edit](star-view-hides-edit.md): a name in a new trigger falls to an outer query if a view under a `SELECT *` view is edited concurrently
 - [stayed-child-lost-to-twin](stayed-child-lost-to-twin.md): a child under a deferred key is hidden if its parent is put back while another device inserts that parent
-- [stick-restore-waits-again](stick-restore-waits-again.md): a restored device with no peers waited again once a file had brought back its later writes †
+- [stick-restore-waits-again](stick-restore-waits-again.md): a restored device with no peers waited again once a file had brought back its later writes
 - [stored-rowid-names-other-row](stored-rowid-names-other-row.md): a rowid that a transaction stored, or computed with, named another row once it was saved
 - [stray-proofs-fetched-again](stray-proofs-fetched-again.md): a replica fetched every stray proof again whenever it fell quiet
 - [stray-proofs-unbounded](stray-proofs-unbounded.md): two stolen keys for every group could store proofs outside their allowances

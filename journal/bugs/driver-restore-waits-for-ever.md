@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case as a separate program. It answered with `accept_old_disk=on`, and in later runs without it.

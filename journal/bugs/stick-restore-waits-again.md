@@ -14,4 +14,4 @@
 
 **Cost.** Folder: a field in `catching-up.json`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester killed the accepted run and then brought the later write, and the device answered. A copy of that folder waited, also after a kill, and so did its key with only `catching-up.json`.

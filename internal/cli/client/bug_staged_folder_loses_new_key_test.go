@@ -1,0 +1,33 @@
+package client
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+// The folder is made as by the command id, and copied to its device. Its owner then says there that the key is new.
+func TestBugACopiedFolderLosesANewKeyFileThatWasWrittenByHand(t *testing.T) {
+	knownbug.Expect(t, "staged-folder-loses-new-key")
+	staging, dir := t.TempDir(), t.TempDir()
+	key, err := tidewatch.DeviceKey(staging)
+	if err != nil {
+		t.Fatal(err)
+	}
+	MarkOrigin(staging)
+	if err := os.CopyFS(dir, os.DirFS(staging)); err != nil {
+		t.Fatal(err)
+	}
+	note := filepath.Join(dir, "new-key")
+	if err := os.WriteFile(note, fmt.Appendln(nil, key), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	NoteRestore(dir)
+	if _, err := os.Stat(note); err != nil {
+		t.Errorf("the owner's word is gone: %v", err)
+	}
+}

@@ -1,0 +1,14 @@
+# staged-folder-loses-new-key: a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
+
+**Status:** open. The fix of [early-copy-passes-for-new](early-copy-passes-for-new.md) caused it. It is milder than that bug, since nothing is lost.
+
+**Found by.** A tester who attacked the fixes to restores, on real processes.
+
+**How it showed.** A key was made by `tidewatch id`, its folder was copied to the device, and `new-key` was written there as [operating.md](../../docs/operating.md#backup-and-restore) says. The first command removed that file, and said nothing.
+A coordinator then refused the device's ticket, since another group had had a revocation. After a first join by file, `serve` answered `catching_up` without end. Both work if only `key` is copied.
+
+**Cause.** `NoteRestore` in internal/cli/client/origin.go cannot tell a `new-key` that came with the copy from one that was written afterwards.
+
+**What was tried.** No fix was built, for lack of time. The owner's word could have another form than the note that `id` writes, and then be kept.
+
+**Test.** `TestBugACopiedFolderLosesANewKeyFileThatWasWrittenByHand` in internal/cli/client/bug_staged_folder_loses_new_key_test.go is expected to fail.
