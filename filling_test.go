@@ -867,3 +867,18 @@ func TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost(t *testing.T) {
 	wantRows(t, `[["south" 3]]`, tasksOf(t, newcomer))
 	eventually(t, "the hub is synced", func() bool { return must(c.hub.Status()).Synced })
 }
+
+// Nobody vouches for a former member, and it would fork its key if it answered and were then reinstated.
+func TestARevokedDeviceThatIsRestoredSaysWhyItWaits(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	await(t, c.hub, must(addTask(t, phone, "south", "own")))
+	key := phone.Key()
+	must(0, phone.Close())
+	revocation := *must(c.hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key}})).Op
+
+	phone = c.open(keyOnly(t, dir), tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Copied: true})
+	eventually(t, "it says that it is revoked", func() bool { return strings.Contains(must(phone.Status()).Reason, "its key has been revoked") })
+	must(c.hub.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	wantAnswer(t, phone)
+}

@@ -381,6 +381,8 @@ func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
 	case g.lacksProvedWrite():
 		return fmt.Sprintf("%s has shown a write of this device that this folder lacks; to go on without it, and so fork the key, "+
 			"start with --accept-old-disk", list(slices.Collect(maps.Keys(g.proofs))))
+	case g.isOld && n.isRevoked(n.key):
+		return "its key has been revoked, so no peer will bring it up to date unless that is withdrawn"
 	case g.isInDoubt && len(missing) > 0:
 		return "it has yet to catch up with " + list(missing)
 	case g.isInDoubt && n.unreached() > 0:

@@ -654,6 +654,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited
 - [revoke-misses-dropped-group](revoke-misses-dropped-group.md): a revoker who had left out a group was not told that the key's grant there lived on
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
+- [revoked-empty-disk-waits](revoked-empty-disk-waits.md): a revoked device that was restored blamed its peers for its wait †
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
 - [revoked-key-completes-part](revoked-key-completes-part.md): a key that was known to be revoked could complete a download
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
