@@ -838,20 +838,81 @@ func TestTheFileOfACutLogFillsNoFolder(t *testing.T) {
 	wantRows(t, `[["north" 3]]`, tasksOf(t, phone))
 }
 
+// A second hub gets its first tasks of the north from a cut log. It also has some of the south, which no northern file covers.
+func TestAFileWithTheRestCompletesAGroupThatACutLogBegan(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	hubDir, memberDir, newDir := c.newClerk("*"), c.newClerk("north"), c.newClerk("north")
+	offline := tidewatch.Options{Offline: true}
+	stick := func(from *tidewatch.DB, except tidewatch.Holdings) []byte {
+		var file bytes.Buffer
+		must(0, from.Export(t.Context(), &file, except))
+		return file.Bytes()
+	}
+	c.newClerk("south")
+	must(c.hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1, 'other')`))
+	must(0, c.importInto(hubDir, exportOf(t, c.hub)))
+	must(0, c.importInto(memberDir, stick(c.hub, tidewatch.Holdings{Key: new(must(tidewatch.DeviceKey(memberDir)))})))
+	member := c.open(memberDir, offline)
+	var backups [][]byte
+	for id, body := range []string{"first", "before", decaying, "after"} {
+		must(member.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, id, body))
+		backups = append(backups, exportOf(t, member))
+	}
+	must(0, member.Close())
+	decay(memberDir, decaying)
+	must(0, os.Remove(filepath.Join(memberDir, "tables.db"))) // so that the start reads the whole log
+	hubKey, newKey := must(tidewatch.DeviceKey(hubDir)), must(tidewatch.DeviceKey(newDir))
+	must(0, c.importInto(hubDir, stick(c.open(memberDir, offline), tidewatch.Holdings{Key: &hubKey})))
+
+	passOn := func(backup []byte) {
+		hub := c.open(hubDir, offline)
+		must(hub.Import(t.Context(), bytes.NewReader(backup), 0, nil))
+		must(0, c.importInto(newDir, stick(hub, tidewatch.Holdings{Key: &newKey})))
+		must(0, hub.Close())
+	}
+	passOn(backups[0]) // It is older than the part.
+	c.wantPartRefused(newDir)
+
+	passOn(backups[3])
+	phone := c.open(newDir, tidewatch.Options{})
+	wantAnswer(t, phone)
+	wantRows(t, `[["north" 4]]`, tasksOf(t, phone))
+}
+
 // The south trades by files, and the hub's log is damaged among its rows. The hub's only peer is of the north.
 func TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost(t *testing.T) {
+	wantRepairToAwaitSouth(t, false, "before", decaying, "after")
+}
+
+// No salvaged operation lacks a parent then.
+func TestAHubsRepairDoesNotEndWithoutTheLastOperationsOfAGroup(t *testing.T) {
+	wantRepairToAwaitSouth(t, false, "first", "before", decaying)
+}
+
+// No index names what is lost, as after a crash, and new work of the north gives the log its old length.
+func TestAHubsRepairDoesNotTakeNewOperationsForLostOnes(t *testing.T) {
+	wantRepairToAwaitSouth(t, true, "first", "before", decaying)
+}
+
+func wantRepairToAwaitSouth(t *testing.T, isUnindexed bool, tasks ...string) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := c.newClerk("south"), c.newClerk("south")
 	north, _ := c.enrol("clerk", "north")
 	must(0, c.importInto(southDir, exportOf(t, c.hub)))
 	south := c.open(southDir, tidewatch.Options{Offline: true})
-	for id, body := range []string{"before", decaying, "after"} {
+	for id, body := range tasks {
 		must(south.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', ?, ?)`, id, body))
 		carry(t, south, c.hub)
 	}
 	must(0, c.hub.Close())
 	decay(c.dir, decaying)
 	must(0, os.Remove(filepath.Join(c.dir, "tables.db"))) // so that the start reads the whole log
+	if isUnindexed {
+		must(0, os.Remove(filepath.Join(c.dir, "ops.checkpoint")))
+		for id := range tasks {
+			must(north.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, 'new')`, id))
+		}
+	}
 
 	c.hub = c.open(c.dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
 	wantAnswer(t, c.hub)

@@ -110,7 +110,10 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 		im.MayBeBackup = true
 		file := newImportedFile()
 		file.knownBefore = n.following.Load().groups
-		start, err := locked(n, n.importStart)
+		start, err := locked(n, func() (importStart, error) {
+			file.unnamed = n.headsOfProvisionalParts()
+			return n.importStart()
+		})
 		if err != nil {
 			return replica.ImportReport{}, err
 		}
@@ -125,6 +128,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 			isWhole := file.founds && report.Known >= others
 			file.covers = report.Refused == 0 && (isRest || isWhole)
 			file.isFirst = report.Refused == 0 && file.founds && start.ops == 0
+			file.isTaken = report.Refused == 0
 			n.noteImported(file)
 		}
 		n.saveIfChanged(before)
@@ -156,6 +160,10 @@ type importedFile struct {
 	partitions  map[string]bool
 	opens       map[string]bool // the scopes of its grants in the root
 	notes       opfile.Notes
+
+	isTaken bool // none of it was refused
+	// unnamed has the heads that each provisional part had when the import began, but for those that the file has or names as parents.
+	unnamed map[string]map[op.ID]bool
 }
 
 func newImportedFile() *importedFile {
@@ -163,6 +171,12 @@ func newImportedFile() *importedFile {
 }
 
 func (f *importedFile) has(partition string) bool { return f.partitions[partition] }
+
+// coversPart reports whether the file's writer had all that the log had of a provisional part.
+func (f *importedFile) coversPart(group string) bool {
+	heads, wasPart := f.unnamed[group]
+	return f.isTaken && wasPart && len(heads) == 0
+}
 
 // A chunk is a batch of a file, and what ended the file if anything did.
 type chunk struct {
@@ -240,6 +254,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 		}
 		c.AddPartitions(file.partitions)
 		c.AddOpened(file.opens)
+		c.RemoveNamed(file.unnamed)
 		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -194,6 +195,7 @@ func (n *Node) lackedIn(file *importedFile) wire.Scope {
 
 // noteImported takes in a file that has been imported to its end. It begins the groups that it has brought and calls parts.
 // If it has filled the folder, it is a final source of the other groups that it has. Any other is a provisional source of those that are not begun.
+// In a folder that is filled it also completes a provisional part, if its writer had all of that part.
 func (n *Node) noteImported(file *importedFile) {
 	w, following := &n.peers, n.following.Load()
 	next := w.fill.fill
@@ -229,7 +231,11 @@ func (n *Node) noteImported(file *importedFile) {
 	next.Met, next.Imported = next.Met.Union(fetched).Union(empty), next.Imported.Union(empty)
 	hasFilled := (isFirst || isRest) && !slices.Contains(file.notes.FinalParts, schema.Root)
 	if !hasFilled {
-		next.Provisional = next.Provisional.completed(only(brought, func(group string) bool { return !next.IsImporting && !next.hasBegun(group) }))
+		isCompleted := func(group string) bool {
+			hasRest := !w.filling && file.coversPart(group) && !lacked.Has(group) && !next.Final.hasBegun(group)
+			return !next.IsImporting && (!next.hasBegun(group) || hasRest)
+		}
+		next.Provisional = next.Provisional.completed(only(brought, isCompleted))
 		n.setFill(next)
 		n.noteHasHadAll()
 		return
@@ -261,6 +267,18 @@ func (n *Node) noteHasHadAll() {
 		next.Imported = wire.Everything
 		n.setFill(next)
 	}
+}
+
+// headsOfProvisionalParts lists the heads of each group that a provisional source has begun.
+func (n *Node) headsOfProvisionalParts() map[string]map[op.ID]bool {
+	heads := map[string]map[op.ID]bool{}
+	for _, group := range only(n.peers.fill.Provisional.Begun, n.holds) {
+		heads[group] = map[op.ID]bool{}
+		for _, p := range n.replica.Ledger.HeadsIn(group) {
+			heads[group][n.replica.Log.ID(p)] = true
+		}
+	}
+	return heads
 }
 
 // reviewFill takes in what the peers have done for the fill. The gate remembers those whose

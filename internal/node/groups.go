@@ -45,7 +45,9 @@ type groupWatch struct {
 
 	heeded []string // the groups that the replica was last told are unfetched
 
-	stranded []string // the groups in which salvaged operations wait for a parent
+	stranded  []string   // the groups in which salvaged operations wait for a parent
+	lost      wire.Scope // see noteLostGroups
+	refetched wire.Scope // see noteRefetched
 }
 
 // noteGroups lists the followed groups again, if the grants have changed or a save has brought

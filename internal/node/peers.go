@@ -277,6 +277,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)
 	hasNewDoubt := n.reviewDoubt(now, peers, was)
 	n.reviewFill(peers)
+	n.noteRefetched(peers)
 	if w.gate != nil {
 		again = n.reviewGate(now, peers, &next)
 	}

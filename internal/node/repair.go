@@ -106,6 +106,7 @@ func (r *repair) run() {
 		r.awaitRoom(damage.Needs)
 		return
 	}
+	r.noteLostGroups(false)
 	for pause := repairGap; r.life.Err() == nil; pause = min(2*pause, time.Minute) {
 		before := r.outlook()
 		done, err := r.round(before)
@@ -159,14 +160,30 @@ func (r *repair) outlook() outlook {
 	return outlook{s.waited, s.inTouch, s.waited && s.caughtUp && (f.All || len(f.unsynced) == 0), r.countCutGroups(), r.shown.position()}
 }
 
-// cutGroups is the groups in which a hub is known to have lost operations, and for which no member has vouched.
+// cutGroups is the groups in which a hub has or may have lost operations, and for which no member that has them whole has vouched.
 // A hub does not wait for groups whose members are away, so it must not pass for one that has these. The caller holds the step's lock.
 func (n *Node) cutGroups() []string {
 	f := n.following.Load()
 	if !f.All || n.config.AcceptOldDisk || !n.readiness.get().damaged {
 		return nil
 	}
-	return only(f.unsynced, func(group string) bool { return slices.Contains(n.groups.stranded, group) })
+	w := &n.groups
+	cut := wire.Scope{Groups: only(f.groups, func(group string) bool { return w.lost.All || slices.Contains(w.stranded, group) })}
+	cut = cut.Union(wire.Scope{Groups: w.lost.Groups}) // A group that was lost whole is not among the followed ones.
+	return only(cut.Groups, func(group string) bool { return !f.isSynced(group) || !w.refetched.Has(group) })
+}
+
+// noteRefetched records the groups in which a damaged replica has caught up with a peer that has them whole.
+// To be level with a newcomer, which has only what this replica gave it, mends nothing.
+func (n *Node) noteRefetched(peers []engine.PeerStatus) {
+	if !n.readiness.get().damaged {
+		return
+	}
+	for _, p := range peers {
+		s := sourceOf(p)
+		whole := s.final.completes.Union(s.provisional.completes)
+		n.groups.refetched = n.groups.refetched.Union(wire.Scope{Groups: only(n.following.Load().groups, whole.Has)})
+	}
 }
 
 func (r *repair) countCutGroups() int {
@@ -207,7 +224,9 @@ func (r *repair) round(o outlook) (done bool, err error) {
 	lacksOwn := r.stranded.Own+len(r.ownLost) > 0 || r.isSpoilt
 	isAllBack := r.stranded.Count == 0 && !lacksOwn
 	r.readiness.update(func(s *readyState) { s.lacksOwn, s.strandedOwn = lacksOwn, r.stranded.Own })
-	if isWhole := !r.readiness.get().damaged || isAllBack && r.hasRegained(); !isWhole {
+	hasRegained := r.hasRegained()
+	r.noteLostGroups(hasRegained && len(r.ownLost) == 0)
+	if isWhole := !r.readiness.get().damaged || isAllBack && hasRegained; !isWhole {
 		if !o.level || r.countCutGroups() > 0 {
 			return false, nil
 		}
@@ -221,6 +240,17 @@ func (r *repair) round(o outlook) (done bool, err error) {
 		}
 	}
 	return r.end(isAllBack)
+}
+
+// noteLostGroups says in which groups the log may lack operations that could not be salvaged. Nothing is stranded by a group's last ones.
+func (r *repair) noteLostGroups(areBack bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.groups.lost = wire.Scope{}
+	if !areBack {
+		r.groups.lost = wire.Scope{All: !r.knowsLoss || r.loss.HasUnplaced, Groups: slices.Sorted(slices.Values(r.loss.Groups))}
+	}
+	r.inbox.wake()
 }
 
 // end takes the log for whole, and removes the salvage file if all of that is back.
@@ -257,7 +287,7 @@ func (r *repair) keepStranded(lacksOwn bool) error {
 func (r *repair) hasRegained() bool {
 	regained, err := locked(r.Node, func() (bool, error) {
 		log, l := r.replica.Log, r.replica.Ledger
-		if !r.knowsLoss || log.Len() < r.loss.Had || len(r.absent(r.loss.Others)) > 0 {
+		if !r.knowsLoss || log.Len() < r.loss.Had || len(r.absent(r.loss.Others)) > 0 || r.loss.LacksPrefixed(log) {
 			return false, nil
 		}
 		length := log.Len()

@@ -15,4 +15,4 @@ A copy that is waiting needs no such note. It holds a state from which its devic
 
 **Cost.** Availability: an empty folder that imports such a file waits for a peer, a file with the rest, or `--accept-old-disk`.
 
-**Attempts to break it.** A tester found a further cost. A hub that is already filled, and gets its first rows of a group from such a file, holds that group as a part although later files bring the rest. The devices that it then enrols there wait without end. The founder, which had the group whole, was not affected.
+**Attempts to break it.** A tester found a further cost. A hub that is already filled, and gets its first rows of a group from such a file, holds that group as a part although later files bring the rest. The devices that it then enrols there wait without end. The founder, which had the group whole, was not affected. See [cut-log-stick-leaves-part-for-good](cut-log-stick-leaves-part-for-good.md).

@@ -14,6 +14,6 @@ It showed 107 rows with no `reason`, and passed `verify`. A new member of the so
 **Test.** `TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost` in filling_test.go fails without the fix with "it answers with".
 
 **Cost.** Availability: the hub stays unsynced and gives no backup, and new members of that group wait, until a member or a file brings the rest, `salvage` is moved away, or it is started with `--accept-old-disk`.
-If the damage took only a group's last operations, nothing of it is stranded, and nothing names the group. The repair then ends as before.
+If the damage took only a group's last operations, nothing of it is stranded, and nothing names the group. That was left to [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md).
 
 **Attempts to break it.** A tester ended such a repair with a member, a file, the hub's backup and `--accept-old-disk`, and each worked. With the last 4 KiB of the log spoilt, the whole bug remained: a new member answered 107 of 150 rows as synced, and an unwarned revocation cancelled the rest.

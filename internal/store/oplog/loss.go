@@ -2,6 +2,7 @@ package oplog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"slices"
@@ -16,8 +17,11 @@ import (
 // If the disk has no room for that, it is just one lossCopy.
 const lossFile = SalvageFile + ".json"
 
-// mostLost bounds each list of a Loss.
-const mostLost = 4096
+// mostLost bounds each list of operations in a Loss, and mostLostGroups its list of groups.
+const (
+	mostLost       = 4096
+	mostLostGroups = 256
+)
 
 // A Loss says what has to come back after a cut, besides the operations in SalvageFile.
 type Loss struct {
@@ -28,6 +32,12 @@ type Loss struct {
 	// latestFile named them. Own has the device's own. Each list has the latest, if there are many.
 	Own    []op.ID `json:"own,omitempty"`
 	Others []op.ID `json:"others,omitempty"`
+	// Prefixes has the beginnings of the ids that only timesFile named. Those operations can only come back after the position Since.
+	Prefixes []uint64 `json:"prefixes,omitempty"`
+	Since    Pos      `json:"since,omitempty"`
+	// Groups is the groups in which operations could not be salvaged. HasUnplaced is set if it may leave some out.
+	Groups      []string `json:"groups,omitempty"`
+	HasUnplaced bool     `json:"unplaced,omitempty"`
 	// Submitted is the salvaged operations that began on this device under another key.
 	Submitted []op.ID `json:"submitted,omitempty"`
 	// Branch is the operations of the device's key that were cut, salvaged or not, but for those known to be a copy's.
@@ -96,7 +106,41 @@ func (l Loss) addTo(folder disk.FS) error {
 	l.Had = max(l.Had, earlier.Had)
 	l.Own, l.Others = latest(earlier.Own, l.Own), latest(earlier.Others, l.Others)
 	l.Submitted, l.Branch = latest(earlier.Submitted, l.Submitted), latest(earlier.Branch, l.Branch)
+	if len(earlier.Prefixes) > 0 {
+		l.Prefixes, l.Since = latest(earlier.Prefixes, l.Prefixes), min(earlier.Since, l.Kept)
+	}
+	l.HasUnplaced = l.HasUnplaced || earlier.HasUnplaced
+	for _, group := range earlier.Groups {
+		l.addGroup(group)
+	}
 	return l.Save(folder)
+}
+
+// LacksPrefixed reports whether a log lacks one of the operations that Prefixes names.
+func (l Loss) LacksPrefixed(log *Log) bool {
+	if len(l.Prefixes) == 0 {
+		return false
+	}
+	lacked := map[uint64]bool{}
+	for _, prefix := range l.Prefixes {
+		lacked[prefix] = true
+	}
+	for p := l.Since + 1; p <= log.Len() && len(lacked) > 0; p++ {
+		id := log.ID(p)
+		delete(lacked, binary.BigEndian.Uint64(id[:]))
+	}
+	return len(lacked) > 0
+}
+
+// addGroup notes the partition of a lost operation, unless that is the root.
+func (l *Loss) addGroup(partition string) {
+	switch {
+	case partition == "" || slices.Contains(l.Groups, partition):
+	case len(l.Groups) < mostLostGroups:
+		l.Groups = append(l.Groups, partition)
+	default:
+		l.HasUnplaced = true
+	}
 }
 
 // Save replaces a folder's record of its loss.
@@ -117,7 +161,7 @@ func (l Loss) Save(folder disk.FS) error {
 }
 
 // latest adds to a list the ids that it lacks, and keeps the last mostLost.
-func latest(list, more []op.ID) []op.ID {
+func latest[T comparable](list, more []T) []T {
 	earlier := list
 	for _, id := range more {
 		if !slices.Contains(earlier, id) {

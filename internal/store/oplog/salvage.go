@@ -2,6 +2,7 @@ package oplog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -206,6 +207,7 @@ func (s *salvager) noteLost(end Pos, received int64) {
 	isGapNoted := false
 	for ; s.next < min(end, s.loss.Had+1); s.next++ {
 		e, tip := s.indexed(s.next), s.lostTip(s.next)
+		s.noteGroup(e)
 		if !s.noteTime(e, received) && !isGapNoted {
 			s.times.addGap(s.lastTime, cmp.Or(received, s.openedAt()))
 			isGapNoted = true
@@ -216,6 +218,9 @@ func (s *salvager) noteLost(end Pos, received int64) {
 			continue
 		}
 		if e.ID == (op.ID{}) {
+			if record, isCopied := s.copiedTime(s.next); isCopied && s.idFile != nil {
+				s.loss.Prefixes, s.loss.Since = appendLatest(s.loss.Prefixes, binary.BigEndian.Uint64(record[4:])), s.loss.Kept
+			}
 			continue
 		}
 		switch {
@@ -225,6 +230,19 @@ func (s *salvager) noteLost(end Pos, received int64) {
 		case s.idFile != nil: // Otherwise the disk has no room for a long list.
 			s.loss.Others = appendLatest(s.loss.Others, e.ID)
 		}
+	}
+}
+
+// noteGroup records the group of a lost operation, as far as the old index and checkpoint tell it.
+func (s *salvager) noteGroup(e Entry) {
+	isIndexed := e.ID != op.ID{}
+	switch {
+	case isIndexed && s.KeyOf(e.Author) != op.Key{}:
+		s.loss.addGroup(s.PartitionOf(e.Author))
+	case isIndexed && s.old != nil && uint64(e.Author) < uint64(s.old.keys.Len()):
+		s.loss.addGroup(s.contextOf(s.old.keys.Get(int(e.Author)).partition).partition)
+	default:
+		s.loss.HasUnplaced = true
 	}
 }
 
@@ -257,7 +275,7 @@ func (s *salvager) noteBranch(id op.ID, mark Mark) {
 	}
 }
 
-func appendLatest(list []op.ID, id op.ID) []op.ID {
+func appendLatest[T any](list []T, id T) []T {
 	return append(list[max(len(list)+1-mostLost, 0):], id)
 }
 

@@ -100,6 +100,18 @@ func (c Checked) AddOpened(set map[string]bool) {
 	}
 }
 
+// RemoveNamed removes the batch's operations and their parents from some sets, of which each is of one partition.
+func (c Checked) RemoveNamed(sets map[string]map[op.ID]bool) {
+	for _, o := range c.ops {
+		if set := sets[o.Partition]; len(set) > 0 {
+			delete(set, o.ID)
+			for _, parent := range o.Parents {
+				delete(set, parent)
+			}
+		}
+	}
+}
+
 // Founds is the id of the batch's first genesis, or zero.
 func (c Checked) Founds() op.ID {
 	for _, o := range c.ops {
