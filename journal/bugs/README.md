@@ -337,6 +337,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
 - [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md): a file from a log that was cut filled a new device with a part of the database
 - [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
+- [cut-log-stick-leaves-part-for-good](cut-log-stick-leaves-part-for-good.md): no file could complete a group that the file of a cut log had begun †
 - [damaged-log-panics-at-start](damaged-log-panics-at-start.md): `serve` panicked at its first start after damage to an old part of its log
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
@@ -440,6 +441,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [history-says-nulled-value-won](history-says-nulled-value-won.md): a row's history marked as the column's value a reference that reads NULL
 - [holdings-show-one-grant](holdings-show-one-grant.md): an export for a member of two groups silently left out the second
 - [hub-repair-ends-without-group](hub-repair-ends-without-group.md): a hub called its log repaired while it lacked much of a group
+- [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md): a hub called its log repaired while it lacked the last operations of a group
 - [hub-ticket-works-twice](hub-ticket-works-twice.md): a restored inviter that follows every group let a ticket work twice
 - [idle-last-sync-still-stale](idle-last-sync-still-stale.md): an idle replica never saved the time of its last sync
 - [imitation-passes-for-own-write](imitation-passes-for-own-write.md): a crafted value in a torn write passed for a write that had begun on the device
