@@ -750,3 +750,85 @@ func TestAFileBringsAGroupThatTheFirstFilesWriterHadLeftOut(t *testing.T) {
 	carry(t, c.hub, lead)
 	must(lead.Revoke(t.Context(), revocation))
 }
+
+// A lead has an old south from a writer that had left it out. It then imports a file that was made for the founder's holdings.
+func TestAFileWhoseOperationsAreRefusedFetchesNoGroup(t *testing.T) {
+	c := newCounty(t)
+	south, _ := c.enrol("coordinator", "south")
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
+	laptop, laptopDir := c.enrol("lead", "*")
+	laptop = c.onlyNorth(laptop, laptopDir)
+	await(t, c.hub, must(addTask(t, south, "south", "settled")))
+	must(0, c.hub.Pause())
+	lead := c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, laptop, lead)
+
+	must(addTask(t, south, "south", "last"))
+	var file bytes.Buffer
+	must(0, south.Export(t.Context(), &file, must(c.hub.Holdings())))
+	if report, _ := lead.Import(t.Context(), &file, 0, nil); report.Refused == 0 {
+		t.Fatalf("the import refused nothing: %+v", report)
+	}
+	revocation := tidewatch.Revocation{Key: south.Key()}
+	_, err := lead.Revoke(t.Context(), revocation)
+	wantCode(t, tidewatch.ErrForbidden, err)
+	carry(t, c.hub, lead)
+	must(lead.Revoke(t.Context(), revocation))
+}
+
+// A revocation cancels the last of a member's dropped writes and keeps the first. The only peer has the revocation and neither write.
+func TestARevokedHeadDoesNotExcuseTheWritesThatAreKept(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	writer, _ := c.enrol("coordinator", "south")
+	stale, staleDir := c.enrol("lead", "*")
+	must(0, stale.Close())
+	kept := must(addTask(t, writer, "south", "kept"))
+	last := must(addTask(t, writer, "south", "cancelled"))
+	await(t, c.hub, last)
+	await(t, laptop, last)
+	key := writer.Key()
+	must(0, writer.Close())
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: key, KeepThrough: []tidewatch.ID{*kept.Op}}))
+	await(t, laptop, must(addTask(t, c.hub, "north", "after")))
+	must(0, laptop.Close())
+	must(0, c.hub.Pause())
+
+	laptop = c.open(dir, tidewatch.Options{Offline: true})
+	link(laptop, c.open(staleDir, tidewatch.Options{Offline: true}))
+	eventually(t, "the laptop has caught up with the stale peer", func() bool {
+		rows := tasksOf(t, laptop)
+		return rows.Synced && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
+	})
+	// A final source counts only from a later review, which may be a second away.
+	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if !slices.Contains(tasksOf(t, laptop).UnsyncedGroups, "south") {
+			t.Fatal("the south counts as synced without the write that was kept")
+		}
+	}
+	link(laptop, c.hub)
+	eventually(t, "the south is synced", func() bool { return len(tasksOf(t, laptop).UnsyncedGroups) == 0 })
+}
+
+// A lead has only heard of the east, and runs with AcceptOldDisk when it exports for the founder.
+func TestAcceptOldDiskDoesNotChangeWhatAnExportSaysItLacks(t *testing.T) {
+	c := newCounty(t)
+	north, _ := c.enrol("coordinator", "north")
+	lead, _ := c.enrol("lead", "*")
+	other, otherDir := c.enrol("lead", "*")
+	must(0, other.Close())
+	must(0, c.hub.Pause())
+	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"}))
+	must(addTask(t, lead, "east", "settled"))
+	var file bytes.Buffer
+	must(0, lead.Export(t.Context(), &file, tidewatch.Holdings{Key: new(north.Key())}))
+	other = c.open(otherDir, tidewatch.Options{Offline: true, AcceptOldDisk: true})
+	must(other.Import(t.Context(), &file, 0, nil))
+
+	carry(t, other, c.hub)
+	_, err := c.hub.Do(t.Context(), tidewatch.Action{Schema: `DROP POLICY manage ON tasks`})
+	wantCode(t, tidewatch.ErrForbidden, err)
+}

@@ -180,6 +180,10 @@ func (n *Node) lackedBy(e *replica.Export) []string {
 	l := n.replica.Ledger
 	withheld := only(l.Groups(), func(group string) bool { return !e.MayRead(group) })
 	lacked := wire.Scope{Groups: l.GroupsLacked()}.Union(wire.Scope{Groups: withheld}).Groups
+	if n.config.AcceptOldDisk { // The ledger has not been told, but the owner's word binds no other device.
+		unfetched, unmet := n.groupsUnfetched()
+		lacked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(lacked, unfetched, l.OpenedByOthers(unmet)))))
+	}
 	if len(lacked) > mostLackedNotes {
 		return []string{schema.EveryScope}
 	}
@@ -218,7 +222,9 @@ func (n *Node) noteImported(file *importedFile) {
 	brought := only(following.groups, func(group string) bool {
 		return (file.has(group) || isRest) && n.holds(group) && !finalParts.Has(group) && !provisionalParts.Has(group)
 	})
-	fetched := wire.Scope{Groups: slices.DeleteFunc(slices.Clone(brought), lacked.Has)}
+	// An operation that was refused may stand for any amount of work that the log lacks.
+	isVouched := func(group string) bool { return file.isTaken && !lacked.Has(group) }
+	fetched := wire.Scope{Groups: only(brought, isVouched)}
 	if file.notes.BackupOf != string(n.key[:]) {
 		next.Old = slices.DeleteFunc(slices.Clone(next.Old), fetched.Has)
 	}
@@ -226,7 +232,7 @@ func (n *Node) noteImported(file *importedFile) {
 	// A file for another's holdings may only have left it out, so it counts only for a group that it has made known.
 	empty := wire.Scope{Groups: only(following.groups, func(group string) bool {
 		isTold := file.opens[group] && (file.founds || !wire.Scope{Groups: file.knownBefore}.Has(group))
-		return isTold && !file.has(group) && !lacked.Has(group) && !next.IsImporting && !slices.Contains(file.notes.FinalParts, schema.Root)
+		return isTold && !file.has(group) && isVouched(group) && !next.IsImporting && !slices.Contains(file.notes.FinalParts, schema.Root)
 	})}
 	next.Met, next.Imported = next.Met.Union(fetched).Union(empty), next.Imported.Union(empty)
 	hasFilled := (isFirst || isRest) && !slices.Contains(file.notes.FinalParts, schema.Root)

@@ -216,9 +216,18 @@ func (n *Node) heedUnfetched() {
 	if n.config.AcceptOldDisk {
 		return
 	}
+	groups, unmet := n.groupsUnfetched()
+	n.replica.Ledger.SetUnmet(unmet)
+	if !slices.Equal(groups, n.groups.heeded) {
+		n.groups.heeded = groups
+		n.replica.SetUnfetched(groups)
+	}
+}
+
+// groupsUnfetched is the groups that are unfetched and those that are unmet, whatever the owner has said.
+func (n *Node) groupsUnfetched() (groups, unmet []string) {
 	f, met := n.peers.fill.saved, n.peers.fill.Met
-	groups := slices.Concat(n.peers.unfetched, n.peers.fill.Old, n.cutGroups())
-	var unmet []string
+	groups = slices.Concat(n.peers.unfetched, n.peers.fill.Old, n.cutGroups())
 	for _, group := range n.following.Load().groups {
 		hasHad := f.Final.Whole.Has(group) || n.groups.everSynced[group] || f.Imported.Has(group) && !n.isPart(group)
 		holdsOthersWork := met.Has(group) && n.holds(group) && !n.isPart(group)
@@ -228,11 +237,7 @@ func (n *Node) heedUnfetched() {
 			unmet = append(unmet, group)
 		}
 	}
-	n.replica.Ledger.SetUnmet(unmet)
-	if !slices.Equal(groups, n.groups.heeded) {
-		n.groups.heeded = groups
-		n.replica.SetUnfetched(groups)
-	}
+	return groups, unmet
 }
 
 // noteMet records the groups in which a follower has brought the replica up to date, or from which

@@ -278,6 +278,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: found after the review
 
+- [accepted-disk-export-vouches-group](accepted-disk-export-vouches-group.md): an export that was made under `--accept-old-disk` called a group empty that its writer had never fetched †
 - [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md): an alias hid a missing `rowid` from its check
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s
@@ -592,6 +593,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
 - [refusal-precedes-its-cause](refusal-precedes-its-cause.md): a client was told that a key was taken, and its next read had no such row
+- [refused-file-fetches-old-group](refused-file-fetches-old-group.md): an import that refused a group's operations counted as fetching that group †
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name
@@ -659,6 +661,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revoked-empty-disk-waits](revoked-empty-disk-waits.md): a revoked device that was restored blamed its peers for its wait †
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
 - [revoked-key-completes-part](revoked-key-completes-part.md): a key that was known to be revoked could complete a download
+- [revoked-tail-excuses-kept-writes](revoked-tail-excuses-kept-writes.md): a revocation of an author's last dropped write excused the earlier ones that it kept †
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [root-key-change-hides-other-groups](root-key-change-hides-other-groups.md): a change of a root row's key removes its children in the groups that the writer does not follow

@@ -112,31 +112,52 @@ func (l *Ledger) checkOwnChain(partition string) error {
 	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first", partition, ErrOwnDropped)
 }
 
-// A DroppedHead is what a device remembers of the last live operation on a branch of a chain, in a group that it has dropped.
+// A DroppedHead is what a device remembers of the last live operation on a branch of a chain that uses certain grants, in a group that it has dropped.
 type DroppedHead struct {
 	ID   op.ID         `json:"id"`
 	Seq  uint32        `json:"seq"`
 	Uses []op.GrantRef `json:"uses"`
+	// Author is zero if the chain had forked, so that its length says nothing of which operations are back.
+	Author op.Key `json:"author,omitzero"`
 	// Makers is the operations in the group that made those grants, or the grants that they use in turn.
 	Makers []DroppedHead `json:"makers,omitempty"`
 }
 
-// HeadsToDrop describes each author's last live operations in a group. The group's own heads would not
-// do, since one that is cancelled later says nothing of the live work from which it descends.
+// HeadsToDrop describes each author's last live operations in a group, under each set of grants that it has used. The group's
+// own heads would not do, since one that is cancelled later says nothing of the live work from which it descends.
 func (l *Ledger) HeadsToDrop(group string) (heads []DroppedHead) {
 	l.settle()
-	isSkipped := func(p Pos) bool { return l.now.Cancelled.Has(p) || l.log.Entry(p).Kind == op.KindProof }
 	for chain := range oplog.Author(l.log.Authors()) {
 		if l.log.PartitionOf(chain) != group {
 			continue
 		}
-		for _, tip := range l.tipsBefore(l.log.Tips(chain), isSkipped) {
-			if tip != 0 {
-				heads = append(heads, l.describeDropped(tip, group))
+		tips := l.log.Tips(chain)
+		for _, p := range l.lastUnderEachGrant(tips) {
+			head := l.describeDropped(p, group)
+			if len(tips) == 1 {
+				head.Author = l.log.KeyOf(chain)
 			}
+			heads = append(heads, head)
 		}
 	}
 	return heads
+}
+
+// lastUnderEachGrant is the last live operation before each of a chain's tips that uses each set of grants.
+func (l *Ledger) lastUnderEachGrant(tips []Pos) (last []Pos) {
+	passed := map[Pos]bool{}
+	for _, at := range tips {
+		var seen [][]authority.GrantID
+		for ; at != 0 && !passed[at]; at = l.log.Entry(at).Prev {
+			passed[at] = true
+			o := l.source.Op(at)
+			isSeen := slices.ContainsFunc(seen, func(uses []authority.GrantID) bool { return slices.Equal(uses, o.Uses) })
+			if !isSeen && !l.now.Cancelled.Has(at) && o.Kind != op.KindProof {
+				seen, last = append(seen, o.Uses), append(last, at)
+			}
+		}
+	}
+	return last
 }
 
 func (l *Ledger) describeDropped(tip Pos, group string) DroppedHead {
@@ -156,18 +177,29 @@ func (l *Ledger) describeDropped(tip Pos, group string) DroppedHead {
 	return all[0]
 }
 
-// HasCancelled reports whether the log shows that a dropped head, which it lacks, is cancelled: a grant would not leave live
-// the head, or one of its makers that is missing too. A grant that has not come back shows nothing, since the source may be out of date.
+// HasCancelled reports whether the log shows that a dropped head is cancelled, and with it every earlier operation of its author
+// that uses the same grants and is missing too. A cut may keep some of those, so it is the first missing seq that has to fail.
 func (l *Ledger) HasCancelled(group string, head DroppedHead) bool {
-	fails := func(ref op.GrantRef) bool {
+	firstMissing := uint32(1)
+	if chain, found := l.log.AuthorIn(head.Author, group); found && l.log.Top(chain) < head.Seq {
+		firstMissing = l.log.Top(chain) + 1
+	}
+	isCancelled := func(maker DroppedHead) bool {
+		return l.find(maker.ID) == 0 && l.anyGrantFails(group, maker.Uses, maker.Seq)
+	}
+	return l.find(head.ID) == 0 && (l.anyGrantFails(group, head.Uses, firstMissing) || slices.ContainsFunc(head.Makers, isCancelled))
+}
+
+// anyGrantFails reports whether one of some grants would not leave live a missing operation with that seq.
+// A grant that has not come back shows nothing, since the source may be out of date.
+func (l *Ledger) anyGrantFails(group string, uses []op.GrantRef, seq uint32) bool {
+	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {
 		if l.find(ref.Op) == 0 {
 			return false
 		}
 		g, isKnown := l.grantByRef(ref)
-		return isKnown && !l.authority.WouldAllow(g.ID, group, head.Seq)
-	}
-	isCancelled := func(maker DroppedHead) bool { return l.HasCancelled(group, maker) }
-	return l.find(head.ID) == 0 && (slices.ContainsFunc(head.Uses, fails) || slices.ContainsFunc(head.Makers, isCancelled))
+		return isKnown && !l.authority.WouldAllow(g.ID, group, seq)
+	})
 }
 
 // Lingering is what Linger was given last.
@@ -210,11 +242,16 @@ func (l *Ledger) groupsUnmet() []string {
 	}
 	f := l.follower
 	if !f.isUnmetSifted {
-		openers := l.authority.Openers()
-		isOwn := func(group string) bool { return openers[group] != 0 && l.hasSigned(f.key, openers[group]) }
-		f.unmet, f.isUnmetSifted = slices.DeleteFunc(f.unmet, isOwn), true
+		f.unmet, f.isUnmetSifted = l.OpenedByOthers(f.unmet), true
 	}
 	return f.unmet
+}
+
+// OpenedByOthers is those of some groups whose opening the device has not signed.
+func (l *Ledger) OpenedByOthers(groups []string) []string {
+	openers := l.authority.Openers()
+	isOwn := func(group string) bool { return openers[group] != 0 && l.hasSigned(l.follower.key, openers[group]) }
+	return slices.DeleteFunc(slices.Clone(groups), isOwn)
 }
 
 // hasSigned reports whether a key has written the operation at p, or approved it as a founder.
