@@ -154,7 +154,7 @@ func (p *planner) standbyChains(g authority.Grant) []oplog.Author {
 // cut is for someone who is leaving, and so is refused. Any other is a person's choice, and only warns.
 func (p *planner) checkUnfollowed() {
 	reason := fmt.Sprintf("this device does not follow every group in which key %s could write, and keeps none of its work in those; "+
-		"to keep that, revoke it from a device that follows them", p.target.Short())
+		"to keep that, revoke it from a device that follows them and has fetched them, by a sync or a whole export", p.target.Short())
 	isChosen := p.keep.Live || p.keep.SinceMs != nil || len(p.keep.Through) > 0
 	if isChosen {
 		p.warn("%s", reason)

@@ -109,7 +109,7 @@ func (l *Ledger) checkOwnChain(partition string) error {
 	if chain, found := l.log.AuthorIn(l.follower.key, partition); found && l.log.Top(chain) >= l.follower.dropped[partition] {
 		return nil
 	}
-	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first", partition, ErrOwnDropped)
+	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first, and if they have been cancelled since, import the folder's dropped.*.ops", partition, ErrOwnDropped)
 }
 
 // A DroppedHead is what a device remembers of the last live operation on a branch of a chain that uses certain grants, in a group that it has dropped.

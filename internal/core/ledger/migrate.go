@@ -37,9 +37,9 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 	case change.Marks != nil || !mayBar(v) && !v.RaisesAllowance():
 		return d, nil
 	case !mayBar(v) && !l.followsAllOf(schema.EveryScope):
-		return d, fmt.Errorf("%w: this device does not follow every group, so the raise would miss the grants in the others; use one that does, and has synced them all since it last left one out", schema.ErrForbidden)
+		return d, fmt.Errorf("%w: this device does not follow every group, so the raise would miss the grants in the others; use one that does, and has synced them all since it last left one out. A whole export from a follower counts for a new group", schema.ErrForbidden)
 	case !l.followsAllOf(schema.EveryScope):
-		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does, and has synced them all since it last left one out", schema.ErrForbidden)
+		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does, and has synced them all since it last left one out. A whole export from a follower counts for a new group", schema.ErrForbidden)
 	}
 	var room markRoom
 	var spared, raised bitmap.Set

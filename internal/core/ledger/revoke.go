@@ -157,7 +157,7 @@ func (p *planner) checkUnseenGrants(unwritable []string) {
 	if p.keep.Partial {
 		p.warn("%s; revoke it also from a device that follows them", reason)
 	} else if p.refusal == nil {
-		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Sync them, or revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Sync them (a whole export from a follower counts for a new group), or revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
 			schema.ErrForbidden, reason)
 	}
 }

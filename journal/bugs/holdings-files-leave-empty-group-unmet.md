@@ -1,0 +1,13 @@
+# holdings-files-leave-empty-group-unmet: files that are made for a device's holdings never tell it that a new group is empty
+
+**Status:** open.
+
+**Found by.** A tester of earlier fixes, on real processes.
+
+**How it showed.** On a network of sticks, a hub opened the east, which stayed empty. The founder heard of it from a northerner, and then traded `--except` files with the hub. It still needed `partial` for every revocation, and could tighten no policy. Nothing is lost.
+
+**Cause.** `noteImported` in internal/node/fill.go takes a group for empty only from a whole file, or from the one that makes the group known, since a file for another's holdings may only have left its work out. The fix of [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md) made that matter for policies, and the bug that it cured was worse.
+
+**What was tried.** Only reasoned. A file whose `RestOf` matches the device's holdings could count, but only while those holdings have not changed, and each earlier widening of what a file vouches for has cancelled settled rows ([refused-file-fetches-old-group](refused-file-fetches-old-group.md)). A whole export from a follower of the group ends the refusals, and they now say so.
+
+**Test.** `TestBugAFileForHoldingsLeavesAnEmptyGroupUnfetched` in bug_group_stays_unfetched_test.go.
