@@ -1618,3 +1618,27 @@ func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATableThatIsReadCountsAsCopied(t *testing.T) {
+	const (
+		tables = `CREATE TABLE tags (name TEXT PRIMARY KEY); CREATE TABLE posts (id INTEGER PRIMARY KEY, tags TEXT)`
+		fails  = " => !seems to be a copy"
+	)
+	for write, outcome := range map[string]string{
+		`UPDATE posts SET tags = lower(tags)`:                                              "",
+		`UPDATE posts SET tags = 'tags' IS DISTINCT FROM tags`:                             "",
+		`UPDATE posts SET tags = (SELECT value FROM json_each(tags))`:                      "",
+		`INSERT INTO posts (tags) SELECT tags FROM posts ORDER BY id, tags`:                "",
+		`UPDATE posts SET tags = (SELECT name FROM 'tags')`:                                fails,
+		`UPDATE posts SET tags = name FROM tags`:                                           fails,
+		`UPDATE posts SET tags = name FROM (SELECT 1 WHERE 1), tags`:                       fails,
+		`UPDATE posts SET tags = tags IN tags`:                                             fails,
+		`UPDATE posts SET (tags) = (SELECT name FROM tags)`:                                fails,
+		`WITH c AS (SELECT name FROM tags) UPDATE posts SET tags = (SELECT * FROM c)`:      fails,
+		`INSERT INTO posts (tags) SELECT name FROM main.'tags'`:                            fails,
+		`INSERT INTO posts (tags) SELECT name FROM ((tags), posts)`:                        fails,
+		`INSERT INTO posts (tags) SELECT name FROM posts p JOIN posts q ON 1 IN (1), tags`: fails,
+	} {
+		t.Run(write, func(t *testing.T) { play(t, found(t, tables), "BEGIN\n"+write+"\nDROP TABLE tags"+outcome) })
+	}
+}

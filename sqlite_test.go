@@ -741,3 +741,21 @@ func TestARecountFromAQueryOfATriggersRowIsNoAddition(t *testing.T) {
 		INSERT INTO counts VALUES ('monday', 40)
 		SELECT qty FROM stock => [[40]]`)
 }
+
+const indexedPosts = `CREATE TABLE posts (slug TEXT PRIMARY KEY, body TEXT); CREATE VIRTUAL TABLE search USING fts5(body, content = 'posts')`
+
+func TestADeleteMayPickRowsByTheRowIDOfAnIndex(t *testing.T) {
+	play(t, found(t, indexedPosts), `INSERT INTO posts VALUES ('z', 'z'), ('y', 'y'), ('x', 'x'), ('w', 'w')
+		WITH h (id) AS (SELECT rowid FROM search('x')) DELETE FROM posts WHERE rowid IN h
+		WITH h AS (SELECT rowid id FROM search('y')) DELETE FROM posts WHERE rowid IN h
+		WITH h AS (SELECT rowid FROM search('x') UNION SELECT rowid FROM search('z')) DELETE FROM posts WHERE rowid IN h
+		SELECT slug FROM posts => [["w"]]
+		WITH h (id) AS (SELECT rowid FROM posts) DELETE FROM posts RETURNING (SELECT id FROM h) => !name rows by their key`)
+}
+
+func TestASeriesGivesNoUnsavedRowID(t *testing.T) {
+	play(t, found(t, indexedPosts), `BEGIN
+		INSERT INTO posts VALUES ('zebra', 'z'), ('apple', 'a')
+		SELECT count(*) FROM posts JOIN search ON search.rowid = posts.rowid, generate_series(1, 2) => [[4]]
+		SELECT value, slug FROM posts, generate_series(posts.rowid, posts.rowid) => !name rows by their key`)
+}

@@ -13,7 +13,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [barred-head-keeps-group-unsynced](barred-head-keeps-group-unsynced.md): a dropped group stays unsynced once a policy change has cancelled one of its last writes
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [closed-group-not-named-unsynced](closed-group-not-named-unsynced.md): once the grant that opened a group is cancelled, a hub that lacks the group does not name it as unsynced
-- [copy-check-misreads-names](copy-check-misreads-names.md): the check for a copied table takes a column's name for a table's, and misses a table in single quotes
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
@@ -32,6 +31,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
+- [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
@@ -328,6 +328,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
 - [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger
 - [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md): a table could be dropped by the transaction that had copied it by `UPDATE`, or through a staging table
+- [copy-check-misreads-names](copy-check-misreads-names.md): the check for a copied table takes a column's name for a table's, and misses a table in single quotes †
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one

@@ -1,6 +1,6 @@
 # copy-check-misreads-names: the check for a copied table takes a column's name for a table's, and misses a table in single quotes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md), on real processes. That fix caused the needless refusal after an `UPDATE`. The rest is older.
 
@@ -9,6 +9,10 @@ The next transaction can drop it. The other way round, a table that was copied w
 
 **Cause.** `addCopies` in internal/store/sandbox/plan.go takes every name among a write's sources for a table's, and no string.
 
-**What was tried.** Nothing was built. SQLite reports which tables a statement reads, and the names could be held against that.
+**Fix.** A word counts only where SQLite expects a table: after `FROM`, `JOIN` or `IN`, or in the list of a `FROM`. A string counts there too (`tableNames`).
 
-**Test.** `TestBugOnlyATableThatIsReadCountsAsCopied` in bug_copy_check_misreads_names_test.go, which is expected to fail.
+**Test.** `TestOnlyATableThatIsReadCountsAsCopied` in migration_test.go.
+
+**Cost.** None known. A `WITH` that has a table's name is still taken for that table.
+
+**Attempts to break it.** None yet.

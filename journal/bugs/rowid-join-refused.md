@@ -10,6 +10,8 @@ so a trigger on `posts` that reads it refuses every write that fires it. The err
 
 **Cause.** `usesRowIDAsValue` in internal/store/sandbox/rowid.go goes by words. A rowid that a view, a `WITH` or a subquery selects counts as given out if the statement or any of its views has a compound, a list of column names or, in a write, a `*`.
 
-**What was tried.** Nothing was built. A sound fix has to follow each column through the query, which would also mend [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md).
+**What was tried.** A `DELETE` from a table with no `RETURNING` stores and gives nothing, so it is now allowed (`TestADeleteMayPickRowsByTheRowIDOfAnIndex`). The same `WITH` before an `UPDATE` is still refused, and so is the view.
+For the view, a build did not count a qualified `*` as taking columns by position. The view then worked, but `INSERT INTO marks SELECT f.* FROM (SELECT rowid FROM posts) f` stored unsaved rowids, so it was not kept.
+A sound fix has to follow each column through the query, which would also mend [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md). That was not built.
 
 **Test.** `TestBugAWriteMayPickRowsByTheRowIDOfAnIndex` in bug_local_rowid_test.go, which is expected to fail.

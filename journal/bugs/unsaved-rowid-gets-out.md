@@ -7,8 +7,11 @@
 **How it showed.** A transaction inserts `z` and then `a` into a table with a text key and a full-text index. It then gets their rowids from the index's own table `search_content`,
 from the arguments of `generate_series`, from the `*` of a scalar subquery within an expression, or from the `*` of a `FULL JOIN … USING (rowid)`. After the commit each number names the other row. An insert can store those of `generate_series` too.
 
-**Cause.** The check in internal/store/sandbox/rowid.go does not know the index's own tables, or any table-valued function but those of JSON. In a query it leaves a `*` to SQLite's record of a result's origin, which an expression lacks.
+**Cause.** The check in internal/store/sandbox/rowid.go does not know the index's own tables, and did not know `generate_series`. In a query it leaves a `*` to SQLite's record of a result's origin, which an expression lacks.
 
-**What was tried.** Nothing was built. Refusing more by words would widen [rowid-join-refused](rowid-join-refused.md).
+**What was tried.** The arguments of `generate_series` now count as values, which closes that way (`TestASeriesGivesNoUnsavedRowID`). Two more changes were built and not kept.
+One refused a result whose origin is `search_content`, but `SELECT id + 0 FROM search_content` has no origin, and still gave the numbers.
+The other counted a bare `*` in a query as it does in a write. That stopped the scalar subquery and the `FULL JOIN`, but also refused the sound `WITH h AS (SELECT rowid FROM search('z')) SELECT * FROM posts WHERE rowid IN h`, which widens [rowid-join-refused](rowid-join-refused.md).
+The attempt found another way, which was there before: a `DELETE` from a view that selects the rowid is not refused, though its `INSTEAD OF` trigger stores that column of `old`.
 
-**Test.** `TestBugNoQueryGivesARowIDThatChangesWhenItIsSaved` in bug_local_rowid_test.go, which is expected to fail.
+**Test.** `TestBugNoQueryGivesARowIDThatChangesWhenItIsSaved` and `TestBugADeleteFromAViewPassesNoUnsavedRowIDToItsTrigger` in bug_local_rowid_test.go, which are expected to fail.

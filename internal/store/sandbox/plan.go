@@ -171,13 +171,11 @@ func (p *plan) addCopies(w *write, others []*write) {
 	}
 	names, isFollowed := map[string]bool{}, map[string]bool{}
 	for queue := []*write{w}; len(queue) > 0; queue = queue[1:] {
-		readsRow := false
-		for _, name := range queue[0].sources() {
-			if name.isName() {
-				names[name.name()] = true
-				readsRow = readsRow || hasName([]string{"new", "old"}, name.name())
-			}
+		words := queue[0].sources()
+		for _, name := range tableNames(words) {
+			names[name] = true
 		}
+		readsRow := slices.ContainsFunc(words, func(t token) bool { return t.isName() && hasName([]string{"new", "old"}, t.name()) })
 		if queue[0].trigger == nil || !readsRow {
 			continue
 		}
@@ -207,11 +205,41 @@ func (w *write) sources() []token {
 	if len(w.assignments) == 0 {
 		return nil
 	}
-	words := slices.AppendSeq(slices.Clone(w.from), tokens(w.with))
+	words := slices.Collect(tokens(w.with))
 	for _, a := range w.assignments {
-		words = append(words, a.value...)
+		words = append(append(words, token{text: "SET"}), a.value...)
 	}
-	return words
+	return append(append(words, token{text: "FROM"}), w.from...)
+}
+
+// tableNames lists the words that stand where SQLite expects a table to read. It takes a string for a name there.
+func tableNames(words []token) (names []string) {
+	inFrom := []bool{false} // for each level of parentheses
+	isTable := false
+	for i, t := range words {
+		level, wasTable := len(inFrom)-1, isTable
+		isTable = false
+		switch {
+		case t.is("("):
+			isTable = wasTable && !words[i-1].is("IN")
+			inFrom = append(inFrom, isTable)
+		case t.is(")") && level > 0:
+			inFrom = inFrom[:level]
+		case t.is("FROM", "JOIN") && (i == 0 || !words[i-1].is("DISTINCT")):
+			inFrom[level], isTable = true, true
+		case t.is("SELECT", "VALUES", "SET", "WHERE", "GROUP", "ORDER", "RETURNING"):
+			inFrom[level] = false
+		case t.is("IN"):
+			isTable = true
+		case t.is(","):
+			isTable = inFrom[level]
+		case wasTable && i+1 < len(words) && words[i+1].is("."), wasTable && t.is("."): // main.
+			isTable = true
+		case wasTable:
+			names = append(names, t.name())
+		}
+	}
+	return names
 }
 
 // compiles reports whether SQLite accepts a statement, without running it.

@@ -178,6 +178,9 @@ const aliasDepth = 4
 // A rowid in a clause that only picks or orders rows does not. Nor does one that a view, a WITH or a subquery in FROM
 // selects as a whole column, unless something could take that column by position. Its alias then counts as the rowid.
 func (p *plan) usesRowIDAsValue(sql string, trigger *schema.Trigger, views []string) bool {
+	if isPlainDelete(sql) && p.catalog.Table(parseWrite(sql).table) != nil {
+		return false
+	}
 	var all []token
 	for _, view := range views { // In parentheses before the statement, it reads as a WITH does.
 		all = slices.AppendSeq(all, tokens("("+view+"\n)"))
@@ -226,6 +229,13 @@ func (p *plan) usesRowIDAsValue(sql string, trigger *schema.Trigger, views []str
 	return true
 }
 
+// isPlainDelete reports whether a statement is a DELETE with no RETURNING, which on a table neither stores nor gives any value.
+func isPlainDelete(sql string) bool {
+	words := slices.Collect(tokens(sql))
+	verb := slices.IndexFunc(words, func(t token) bool { return t.depth == 0 && t.is("SELECT", "VALUES", "INTO", "UPDATE", "DELETE") })
+	return verb >= 0 && words[verb].is("DELETE") && !slices.ContainsFunc(words, func(t token) bool { return t.is("RETURNING") })
+}
+
 // valuePlaces yields the place of each token that is in no clause which only picks or orders rows.
 // With it comes whether the token's own query is a source of rows: a view, a WITH or a subquery in FROM.
 func valuePlaces(text []token) iter.Seq2[int, bool] {
@@ -237,7 +247,7 @@ func valuePlaces(text []token) iter.Seq2[int, bool] {
 			switch {
 			case t.is("("):
 				// A function such as json_each gives its arguments back as rows.
-				inValues := l.inValues || i > 0 && containsFold(text[i-1].text, "json")
+				inValues := l.inValues || i > 0 && (containsFold(text[i-1].text, "json") || strings.EqualFold(text[i-1].name(), "generate_series"))
 				levels = append(levels, level{inValues: inValues, isWithinFilter: l.isWithinFilter || l.inFilter, isSource: !inValues})
 			case t.is(")") && len(levels) > 1:
 				levels = levels[:len(levels)-1]

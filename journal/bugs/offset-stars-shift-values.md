@@ -1,0 +1,14 @@
+# offset-stars-shift-values: a new text shifts values if two tables change alike and it puts their stars in different places
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [position-escapes-check](position-escapes-check.md). That fix left it, and did not cause it.
+
+**How it showed.** `t` and `h` have the same columns. One founder creates a view of `SELECT *, 0 AS last FROM t UNION ALL SELECT 0, * FROM h`, while another adds `c` to both tables. After the merge `last` has the `c` of `h` and not its `b`, with no error. SQLite does the same if the changes are made in turn.
+
+**Cause.** `trialsOfCounts` in internal/core/schema/position.go widens together the tables that had the same columns and have changed alike. The counts then match wherever the stars are. By reading, `keepsPlaces` does the same for edited views.
+
+**What was tried.** A build widened each table by itself if the text has a `*` beside a comma. That view then failed clearly, but `SELECT * FROM t, pad UNION ALL SELECT * FROM pad, h` still shifted, since a join offsets a `*` too. It was not kept.
+Never widening together would, by reading, stop both. It would also fail each new trigger that copies rows to a history table whenever both tables concurrently gain a column. A sound fix has to compare the place of each `*`.
+
+**Test.** `TestBugANewViewShiftsNoValueBetweenOffsetStars` in bug_offset_stars_test.go, which is expected to fail.
