@@ -919,3 +919,11 @@ A tester who made none of these changes read their diffs.
 | catchup_test.go, internal/cli/testdata/copy.txtar, sqldriver/restore_test.go | Cases for files that finish a download, accepted restores, early copies and the driver | Only additions. The early copy's case reads `catching-up.json`, and does not show the wait itself |
 | internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go | 24 puppets in place of 16 | The bug is still open, and a later fix had left 16 too few to show it. The assertion is the same, and the test fails at it. More puppets ask more of a fix |
 | drop_test.go, internal/node/groups_synced_test.go | A second reading: a newcomer must leave a dropped group unsynced | The same verdict as above. The old tests demanded the bug, and no later assertion changed |
+
+## A hub's lost tail
+
+A tester who did not make the change read its diff.
+
+| files | change | verdict |
+| --- | --- | --- |
+| filling_test.go | The body of `TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost` became a helper of three tests | The old test was right, and is as strict. It passes the same three rows, skips the one new branch, and has the same assertions |

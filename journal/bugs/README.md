@@ -31,13 +31,16 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
+- [narrowed-repair-loses-groups-tail](narrowed-repair-loses-groups-tail.md): a run with `--follow` ends a hub's repair of the groups that it leaves out
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
+- [others-file-fetches-old-group](others-file-fetches-old-group.md): a file that was made for another device's holdings counts as fetching a group
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
+- [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md): a revoked device that was restored from its key forks it when it is reinstated
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [rowid-join-refused](rowid-join-refused.md): a write that only joins or picks rows by a full-text index's rowid can be refused
@@ -53,6 +56,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [staged-folder-loses-new-key](staged-folder-loses-new-key.md): a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md): a member who is out of date ends a hub's repair of a group
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
@@ -280,7 +284,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: found after the review
 
-- [accepted-disk-export-vouches-group](accepted-disk-export-vouches-group.md): an export that was made under `--accept-old-disk` called a group empty that its writer had never fetched †
+- [accepted-disk-export-vouches-group](accepted-disk-export-vouches-group.md): an export that was made under `--accept-old-disk` called a group empty that its writer had never fetched
 - [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md): an alias hid a missing `rowid` from its check
 - [ancestors-fill-memory](ancestors-fill-memory.md): a chain with no beginning took a replica to the 64 MB that it may grow under attack
 - [anchored-rows-stall-replica](anchored-rows-stall-replica.md): entering again a few rows that many keys had anchored held up every write for 38 s
@@ -341,7 +345,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [cut-join-expires](cut-join-expires.md): a join that was cut after its grant could not be repeated once the ticket had expired
 - [cut-log-export-passes-for-whole](cut-log-export-passes-for-whole.md): a file from a log that was cut filled a new device with a part of the database
 - [cut-log-goes-back-synced](cut-log-goes-back-synced.md): after one bad bit a replica gave up on the peer that had what it lost, and its reads went back as `synced`
-- [cut-log-stick-leaves-part-for-good](cut-log-stick-leaves-part-for-good.md): no file could complete a group that the file of a cut log had begun †
+- [cut-log-stick-leaves-part-for-good](cut-log-stick-leaves-part-for-good.md): no file could complete a group that the file of a cut log had begun
 - [damaged-log-panics-at-start](damaged-log-panics-at-start.md): `serve` panicked at its first start after damage to an old part of its log
 - [damaged-page-blocks-start](damaged-page-blocks-start.md): a bad bit in one of the first pages that a start reads of the tables kept the replica down
 - [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md): after a bad bit or sector in the file of request ids, a retry would write a second time
@@ -596,7 +600,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [refilled-answers-leave-first](refilled-answers-leave-first.md): the latest request ids, once recovered from damage, were the first to be forgotten
 - [refusal-outlasts-genesis](refusal-outlasts-genesis.md): a replica that linked while its peer saved the genesis was refused for good
 - [refusal-precedes-its-cause](refusal-precedes-its-cause.md): a client was told that a key was taken, and its next read had no such row
-- [refused-file-fetches-old-group](refused-file-fetches-old-group.md): an import that refused a group's operations counted as fetching that group †
+- [refused-file-fetches-old-group](refused-file-fetches-old-group.md): an import that refused a group's operations counted as fetching that group
 - [regained-group-unheard](regained-group-unheard.md): a narrowed device could miss that it had been granted its group again
 - [rejoin-ends-before-history](rejoin-ends-before-history.md): a repeated `join` on an empty disk ended well with 10 operations of 3,000, and the device then answered from those
 - [relist-forgets-renames](relist-forgets-renames.md): renaming a column undid the earlier renames in a text with a join by name
@@ -661,10 +665,10 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md): two stolen keys made one's revocation take a minute, while the revoker's writes waited
 - [revoke-misses-dropped-group](revoke-misses-dropped-group.md): a revoker who had left out a group was not told that the key's grant there lived on
 - [revoke-misses-unfetched-new-group](revoke-misses-unfetched-new-group.md): a lead of every group revokes with no refusal, though it has never fetched a group that was opened lately
-- [revoked-empty-disk-waits](revoked-empty-disk-waits.md): a revoked device that was restored blamed its peers for its wait †
+- [revoked-empty-disk-waits](revoked-empty-disk-waits.md): a revoked device that was restored blamed its peers for its wait
 - [revoked-joiner-takes-rows](revoked-joiner-takes-rows.md): a revoked key with a voided ticket had the inviter hand it the replaced device's rows
 - [revoked-key-completes-part](revoked-key-completes-part.md): a key that was known to be revoked could complete a download
-- [revoked-tail-excuses-kept-writes](revoked-tail-excuses-kept-writes.md): a revocation of an author's last dropped write excused the earlier ones that it kept †
+- [revoked-tail-excuses-kept-writes](revoked-tail-excuses-kept-writes.md): a revocation of an author's last dropped write excused the earlier ones that it kept
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [root-key-change-hides-other-groups](root-key-change-hides-other-groups.md): a change of a root row's key removes its children in the groups that the writer does not follow

@@ -16,4 +16,4 @@ So a file that is older than the part completes nothing.
 
 **Cost.** None that is new. If the folder has work in the group that the writer lacks, a file must first go the other way. A file made with `--except` may leave a head unnamed, and a whole export then does it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester gave the hub a backup from before the part, its own export and a file that was cut short. New devices waited after each, and had every row once the mended member's `--except` file had come.

@@ -14,4 +14,4 @@
 
 **Cost.** Availability: one refused operation keeps a file from vouching for any of its groups, so a sync or another file is needed. A file for another's holdings of which nothing is refused still vouches, as a peer does that is out of date.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case, and the revocation was refused. A file for another's holdings of which nothing is refused still lets it cancel settled rows: [others-file-fetches-old-group](others-file-fetches-old-group.md).
