@@ -927,3 +927,12 @@ A tester who did not make the change read its diff.
 | files | change | verdict |
 | --- | --- | --- |
 | filling_test.go | The body of `TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost` became a helper of three tests | The old test was right, and is as strict. It passes the same three rows, skips the one new branch, and has the same assertions |
+
+## Copies' sources, and the rowids of deletes
+
+A tester who did not make the changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| bug_copy_check_misreads_names_test.go | The marked test became a table in migration_test.go | The old test was right. Both its cases are there with the same outcomes, beside eleven more. Stricter |
+| bug_local_rowid_test.go | Three `DELETE`s and the line with `generate_series` moved to sqlite_test.go, and `UPDATE`s took the `DELETE`s' place | The old tests were right. The moved statements must now pass, and the deletes also have rows to pick, so two search for other words. The marked tests keep all their other lines. As strict |

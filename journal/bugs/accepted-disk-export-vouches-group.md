@@ -14,4 +14,4 @@
 
 **Cost.** None. The flag still completes a download that was begun, and a dropped group once that is synced, so an export does not name those.
 
-**Attempts to break it.** A tester only reran the first case, and the rows stayed.
+**Attempts to break it.** A tester reran the first case, and the rows stayed. A download that the flag has completed is still exported as whole: [accepted-part-exported-as-whole](accepted-part-exported-as-whole.md).

@@ -1,0 +1,13 @@
+# lost-group-passes-for-empty: a new member takes a group that its hub has lost whole for an empty one
+
+**Status:** open. It is what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) leaves, and no fix caused it.
+
+**Found by.** The author of that fix, by reasoning. A tester showed it on real processes.
+
+**How it showed.** The damage to a hub's log took all three rows of the south. The hub kept its `reason`, and refused a revocation there. But a new member of the south answered with no rows as synced. Nothing was lost.
+
+**Cause.** A device waits for the rest of a group only if its log holds a part of it (`isPart` in internal/node/fill.go), and the hub had nothing to send.
+
+**What was tried.** No fix was built, for lack of time. The hub would have to tell a new member that the group is not empty.
+
+**Test.** `TestBugANewMemberTakesAGroupThatItsHubHasLostForEmpty` in bug_part_passes_for_whole_test.go is expected to fail.
