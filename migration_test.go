@@ -1642,3 +1642,11 @@ func TestOnlyATableThatIsReadCountsAsCopied(t *testing.T) {
 		t.Run(write, func(t *testing.T) { play(t, found(t, tables), "BEGIN\n"+write+"\nDROP TABLE tags"+outcome) })
 	}
 }
+
+// Each policy is judged alone, so two founders cannot add concurrently what would be refused together.
+func TestATablesOnlyPolicyCannotReserveRowsThatAMemberCouldHide(t *testing.T) {
+	for _, columns := range []string{`k TEXT COLLATE NOCASE PRIMARY KEY, v TEXT`, `k TEXT PRIMARY KEY, v TEXT UNIQUE`} {
+		play(t, found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE t (`+columns+`)`),
+			`CREATE POLICY clerks ON t USING (has_role('clerk') AND k NOT GLOB 'sys.*') => !anyone could hide another's row`)
+	}
+}

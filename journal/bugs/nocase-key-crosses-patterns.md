@@ -14,4 +14,4 @@
 
 **Cost.** Validity has changed. Some safe schemas are refused too: one that tests a `NOCASE` key only by its collation, and one whose several policies all make the same test of the key, which belongs in a `CHECK`. Each version is judged by its own past, so two founders who each add one of two such policies concurrently are not stopped.
 
-**Attempts to break it.** A tester tried a generated column, a `CASE` and a second policy added later, which were all refused. A table's only policy does not bind founders, and concurrent policies are not checked: see [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md).
+**Attempts to break it.** A tester tried a generated column, a `CASE` and a second policy added later, which were all refused. A table's only policy does not bind founders, and concurrent policies are not checked: see [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), whose fix has since removed the exception.

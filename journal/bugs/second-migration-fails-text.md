@@ -8,6 +8,9 @@
 
 **Cause.** Not established. By reading, the later version changes only its author's own table, which has lost the name, and yet replaces the text's original (`keepOriginals` in internal/core/schema/original.go).
 
-**What was tried.** Nothing was built, for lack of time. The failure is clear, and an earlier attempt to loosen the same rule let a name fall to an outer query.
+**What was tried.** A build left the original alone if a version drops only things that the original does not reach. It was run on 25 pairs of migrations that remake, reorder or rename in `log`. It mended each pair that fails only for a second remake, and the test below passed, as did the guards of [twice-remade-fails-text](twice-remade-fails-text.md).
+It did not mend the rename, and nor did a second build with the same rule for what a version renames. So the rename has another cause, which was not found.
+In two pairs a trigger that inserts by position went from the clear failure to writing into the winner's reordered columns. That is what it does on the winner's own device, and already does after a single remake by the loser.
+The first build was not kept. It loosens the rule whose earlier loosening let a name fall to an outer query, and it was not tried on views that are made anew twice, or on three founders. The present failure is clear and loses nothing.
 
 **Test.** `TestBugAnOlderTriggerOutlivesTwoRemakesByEachFounder` in bug_second_migration_fails_text_test.go, which is expected to fail.

@@ -1,6 +1,6 @@
 # sole-policy-hides-founders-row: a member can hide a row that the table's only policy leaves to founders
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [nocase-key-crosses-patterns](nocase-key-crosses-patterns.md), on real processes. That fix left it, and did not cause it.
 
@@ -9,6 +9,10 @@ With a `UNIQUE` on another column, it hides the row by taking its value. It can 
 
 **Cause.** `scopes` in internal/core/schema/index.go takes a condition of a table's only policy to bind every writer alike. No policy binds a founder.
 
-**What was tried.** Nothing was built. Without that exception such schemas would be refused, and so would those whose policy only checks the form of a key, which can be a `CHECK`. That would not stop the concurrent policies.
+**Fix.** The exception is gone: each key column that any policy reads counts. A policy's verdict no longer depends on the table's other policies, so that also stops the two concurrent ones. The members' policy is refused by itself.
 
-**Test.** `TestBugAMemberCannotHideARowThatOnlyAFounderMayWrite` in bug_sole_policy_hides_row_test.go, which is expected to fail.
+**Test.** `TestATablesOnlyPolicyCannotReserveRowsThatAMemberCouldHide` in migration_test.go, and `TestAKeyThatAPolicyReservesDecidesWhoWrites` in internal/core/schema.
+
+**Cost.** Validity has changed. A sole policy that only tests the form of a key column is refused too, if that column has a `COLLATE` or a `UNIQUE` leaves it out. Such a test belongs in a `CHECK`.
+
+**Attempts to break it.** None yet.

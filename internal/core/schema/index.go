@@ -326,37 +326,21 @@ func requireSoundUnique(t *Table, ix *Index, at int) {
 }
 
 // scopes lists the key's columns by which the policies decide who may write a row.
+// That is each one that a policy reads, since no policy binds a founder, or whoever writes under another policy.
 func (t *Table) scopes() (ids []ColumnID) {
 	for _, p := range t.Policies {
 		for _, d := range p.definitions {
 			for _, r := range []rule{d.using, d.check} {
-				if r.expr != nil {
-					ids = append(ids, r.scopes(r.root, len(t.Policies) == 1)...)
+				if r.expr == nil {
+					continue
 				}
+				r.root.walk(func(n *node) {
+					if n.op == opColumn && r.places[n.slot].key >= 0 {
+						ids = append(ids, r.columns[n.slot])
+					}
+				})
 			}
 		}
-	}
-	return ids
-}
-
-// scopes lists the key's columns that a part of a rule reads. It leaves out a condition that binds every writer alike.
-// That is one which asks nothing about the author, and which the table's only policy joins to the rest with AND.
-func (r rule) scopes(part *node, isOnlyPolicy bool) (ids []ColumnID) {
-	if part.op == opAnd {
-		for _, arg := range part.args {
-			ids = append(ids, r.scopes(arg, isOnlyPolicy)...)
-		}
-		return ids
-	}
-	bindsAll := isOnlyPolicy
-	part.walk(func(n *node) {
-		bindsAll = bindsAll && n.op != opIsAuthor && n.op != opHasRole
-		if n.op == opColumn && r.places[n.slot].key >= 0 {
-			ids = append(ids, r.columns[n.slot])
-		}
-	})
-	if bindsAll {
-		return nil
 	}
 	return ids
 }

@@ -18,7 +18,8 @@ func TestAPolicyCannotDecideWhoWritesByACollatedColumnOfTheKey(t *testing.T) {
 		`USING (has_role('member', org || loose))`:                false,
 		`USING (loose = author())`:                                false,
 		`WITH CHECK (has_role('member', loose))`:                  false,
-		`USING (has_role('member', org) AND loose <> '')`:         true,
+		`USING (has_role('member', org) AND loose <> '')`:         false,
+		`USING (has_role('member', org) AND org <> '')`:           true,
 		`USING (has_role('member')) WITH CHECK (note = author())`: true,
 	} {
 		for _, collation := range []string{"NOCASE", "RTRIM"} {
@@ -51,7 +52,7 @@ func TestAKeyThatAPolicyReservesDecidesWhoWrites(t *testing.T) {
 		`k TEXT PRIMARY KEY, v TEXT UNIQUE`:         true,
 		`k TEXT PRIMARY KEY, v TEXT, UNIQUE (k, v)`: false,
 	} {
-		for policies, reserves := range map[string]bool{joint: true, admins + others: true, others + admins: true, others: false} {
+		for policies, reserves := range map[string]bool{joint: true, admins + others: true, others + admins: true, others: true, admins: false} {
 			err := schema.Check(roles + "CREATE TABLE t (" + columns + ");" + policies)
 			isRefused := err != nil && strings.Contains(err.Error(), "anyone could hide another's row")
 			if isSound := !mayClash || !reserves; isSound && err != nil || !isSound && !isRefused {
