@@ -936,3 +936,12 @@ A tester who did not make the changes read their diffs.
 | --- | --- | --- |
 | bug_copy_check_misreads_names_test.go | The marked test became a table in migration_test.go | The old test was right. Both its cases are there with the same outcomes, beside eleven more. Stricter |
 | bug_local_rowid_test.go | Three `DELETE`s and the line with `generate_series` moved to sqlite_test.go, and `UPDATE`s took the `DELETE`s' place | The old tests were right. The moved statements must now pass, and the deletes also have rows to pick, so two search for other words. The marked tests keep all their other lines. As strict |
+
+## A table's only policy
+
+A tester who did not make the change read its diff.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/core/schema/policy_test.go | Two sole policies that read a key column must now be refused, and each has an accepted control | The case with only `others` demanded the bug. The one with `loose <> ''` was sound under `NOCASE`, where no other text equals the empty one, so its refusal is a cost of the fix and not a mended test. Both still assert an exact outcome |
+| bug_sole_policy_hides_row_test.go | It became a test in migration_test.go that demands the refusal | The old test was right, and passed on that same refusal. The new one is stricter, and adds a `UNIQUE` column. It sends the policy as a statement, and policy_test.go covers a whole schema |
