@@ -45,9 +45,10 @@ type groupWatch struct {
 
 	heeded []string // the groups that the replica was last told are unfetched
 
-	stranded  []string   // the groups in which salvaged operations wait for a parent
-	lost      wire.Scope // see noteLostGroups
-	refetched wire.Scope // see noteRefetched
+	stranded   []string   // the groups in which salvaged operations wait for a parent
+	lost       wire.Scope // see noteLostGroups
+	lacksNamed bool       // see repair.lacksNamed
+	refetched  wire.Scope // see noteRefetched
 }
 
 // noteGroups lists the followed groups again, if the grants have changed or a save has brought

@@ -98,6 +98,9 @@ func (n *Node) newRepair() (*repair, error) {
 		r.loss, r.knowsLoss = oplog.ReadLoss(n.folder)
 		n.replica.Ledger.Recall(r.loss.Branch)
 	}
+	if r.loss.IsPutOff && n.following.Load().All {
+		r.loss.Mended, r.loss.IsPutOff = false, false
+	}
 	return r, nil
 }
 
@@ -161,6 +164,7 @@ func (r *repair) outlook() outlook {
 }
 
 // cutGroups is the groups in which a hub has or may have lost operations, and for which no member that has them whole has vouched.
+// A member may be out of date, so its word does not count while an operation that the cut has named is absent.
 // A hub does not wait for groups whose members are away, so it must not pass for one that has these. The caller holds the step's lock.
 func (n *Node) cutGroups() []string {
 	f := n.following.Load()
@@ -170,7 +174,11 @@ func (n *Node) cutGroups() []string {
 	w := &n.groups
 	cut := wire.Scope{Groups: only(f.groups, func(group string) bool { return w.lost.All || slices.Contains(w.stranded, group) })}
 	cut = cut.Union(wire.Scope{Groups: w.lost.Groups}) // A group that was lost whole is not among the followed ones.
-	return only(cut.Groups, func(group string) bool { return !f.isSynced(group) || !w.refetched.Has(group) })
+	return only(cut.Groups, func(group string) bool { return !n.isRefetched(group) || w.lacksNamed && w.lost.Has(group) })
+}
+
+func (n *Node) isRefetched(group string) bool {
+	return n.following.Load().isSynced(group) && n.groups.refetched.Has(group)
 }
 
 // noteRefetched records the groups in which a damaged replica has caught up with a peer that has them whole.
@@ -216,7 +224,7 @@ func (r *repair) round(o outlook) (done bool, err error) {
 		}
 		again = false
 		if o.waited && o.inTouch {
-			if again, err = r.fetch(slices.Concat(r.stranded.Missing, r.ownLost)); err != nil {
+			if again, err = r.fetch(slices.Concat(r.stranded.Missing, r.ownLost, r.unoffered())); err != nil {
 				return false, err
 			}
 		}
@@ -234,6 +242,9 @@ func (r *repair) round(o outlook) (done bool, err error) {
 			return false, err
 		}
 	}
+	if !hasRegained && r.mustPutOff() {
+		return r.putOff(isAllBack, lacksOwn)
+	}
 	if !isAllBack {
 		if err := r.keepStranded(lacksOwn); err != nil {
 			return false, err
@@ -242,11 +253,46 @@ func (r *repair) round(o outlook) (done bool, err error) {
 	return r.end(isAllBack)
 }
 
-// noteLostGroups says in which groups the log may lack operations that could not be salvaged. Nothing is stranded by a group's last ones.
-func (r *repair) noteLostGroups(areBack bool) {
+// unoffered is the lost operations of others that are still absent, though a hub has caught up with a member of a cut group.
+// They may be cancelled, and no list offers a leftover.
+func (r *repair) unoffered() []op.ID {
+	ids, _ := locked(r.Node, func() ([]op.ID, error) {
+		if !slices.ContainsFunc(r.cutGroups(), r.isRefetched) {
+			return nil, nil
+		}
+		return r.absent(r.loss.Others), nil
+	})
+	return ids
+}
+
+// mustPutOff reports whether this is a narrowed run of a hub that may have lost operations of a group.
+func (r *repair) mustPutOff() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.groups.lost = wire.Scope{}
+	l, lost := r.replica.Ledger, r.groups.lost
+	isNarrowedHub := r.following.Load().Partitioned && len(l.Narrowed()) > 0 && l.Access(r.key).All
+	isOpen := r.loss.IsPutOff || r.readiness.get().damaged && !r.config.AcceptOldDisk
+	return isNarrowedHub && isOpen && (lost.All || len(lost.Groups)+len(r.groups.stranded) > 0)
+}
+
+// putOff ends the repair for narrowed runs only. It keeps the salvage file, and so the record of the loss, for a run that follows all groups.
+func (r *repair) putOff(isAllBack, lacksOwn bool) (done bool, err error) {
+	if r.knowsLoss { // Otherwise there is no record to mark, and each start repairs again.
+		r.loss.IsPutOff = true
+		if err := r.keepStranded(lacksOwn); err != nil {
+			return false, err
+		}
+	}
+	_, err = r.end(false)
+	return isAllBack, err
+}
+
+// noteLostGroups says in which groups the log may lack operations that could not be salvaged. Nothing is stranded by a group's last ones.
+func (r *repair) noteLostGroups(areBack bool) {
+	lacksNamed, err := locked(r.Node, func() (bool, error) { return r.lacksNamed(), r.replica.Log.Err() })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.groups.lost, r.groups.lacksNamed = wire.Scope{}, lacksNamed || err != nil
 	if !areBack {
 		r.groups.lost = wire.Scope{All: !r.knowsLoss || r.loss.HasUnplaced, Groups: slices.Sorted(slices.Values(r.loss.Groups))}
 	}
@@ -287,7 +333,7 @@ func (r *repair) keepStranded(lacksOwn bool) error {
 func (r *repair) hasRegained() bool {
 	regained, err := locked(r.Node, func() (bool, error) {
 		log, l := r.replica.Log, r.replica.Ledger
-		if !r.knowsLoss || log.Len() < r.loss.Had || len(r.absent(r.loss.Others)) > 0 || r.loss.LacksPrefixed(log) {
+		if !r.knowsLoss || log.Len() < r.loss.Had || r.lacksNamed() {
 			return false, nil
 		}
 		length := log.Len()
@@ -304,6 +350,11 @@ func (r *repair) hasRegained() bool {
 		return length >= r.loss.Had, log.Err()
 	})
 	return regained && err == nil
+}
+
+// lacksNamed reports whether the log lacks one of the operations of others that the cut has named. The caller holds both locks.
+func (r *repair) lacksNamed() bool {
+	return len(r.absent(r.loss.Others)) > 0 || r.loss.LacksPrefixed(r.replica.Log)
 }
 
 // absent is those of some operations that are not in the log. The caller holds both locks.

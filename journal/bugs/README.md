@@ -33,7 +33,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
-- [narrowed-repair-loses-groups-tail](narrowed-repair-loses-groups-tail.md): a run with `--follow` ends a hub's repair of the groups that it leaves out
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [others-file-fetches-old-group](others-file-fetches-old-group.md): a file that was made for another device's holdings counts as fetching a group
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
@@ -57,7 +56,6 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [staged-folder-loses-new-key](staged-folder-loses-new-key.md): a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
-- [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md): a member who is out of date ends a hub's repair of a group
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
@@ -524,6 +522,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [narrowed-device-lacks-role](narrowed-device-lacks-role.md): `has_role()` denied a grant that the device held in a group that `--follow` left out
 - [narrowed-download-ignores-file](narrowed-download-ignores-file.md): a whole export did not finish a first download in a run with `--follow`
 - [narrowed-folder-refuses-commands](narrowed-folder-refuses-commands.md): a folder that had settled for one group refused every command without `serve`
+- [narrowed-repair-loses-groups-tail](narrowed-repair-loses-groups-tail.md): a run with `--follow` ends a hub's repair of the groups that it leaves out
 - [narrowed-retry-denies-its-write](narrowed-retry-denies-its-write.md): a restored device that had left a group said that a saved write there had written nothing
 - [narrowed-run-ends-other-waits](narrowed-run-ends-other-waits.md): one run with `--follow north` ended the wait of a cut log or an empty disk for the south too
 - [narrowed-sync-clears-copy](narrowed-sync-clears-copy.md): `sync --follow north` ended a restored folder's wait for its other groups too
@@ -716,6 +715,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [stale-copy-settles-new-list](stale-copy-settles-new-list.md): a reinstated device said that it was synced in a group of which it lacked every write
 - [stale-insert-misreported](stale-insert-misreported.md): the history and the change stream treat an insert that the fold has left out as if it counted
 - [stale-list-answers-inquiry](stale-list-answers-inquiry.md): a revoked device never heard that it had lost a group, if its list was opened again at the wrong moment
+- [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md): a member who is out of date ends a hub's repair of a group
 - [stale-member-vouches-dropped-group](stale-member-vouches-dropped-group.md): a member who was out of date could vouch for a dropped group, and a stricter policy then cancelled its settled rows
 - [stale-slot-beats-copy](stale-slot-beats-copy.md): a stale slot of the request ids beat its good copy, and a retry acted again
 - [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md): a copy stopped waiting for a peer that had linked and delivered nothing

@@ -22,4 +22,4 @@ After a crash that holds for every group, so one without members keeps the repai
 Folder: `salvage.json` has four more fields. If `ops.times` is lost as well as the index, the repair still goes by the log's length.
 
 **Attempts to break it.** Its author ended such a repair with a member, a file and `--accept-old-disk`, also after a kill, a restart and new work in the north.
-A tester lost a group's tail after a stop and after a kill, and revoked with `serve` and without. Each revocation was refused, and a file or an up-to-date member ended the repair. A hub that had lost a group whole refused too, but a new member there answered with no rows as synced ([lost-group-passes-for-empty](lost-group-passes-for-empty.md)). Two ways to lose rows remain: [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md) and [narrowed-repair-loses-groups-tail](narrowed-repair-loses-groups-tail.md).
+A tester lost a group's tail after a stop and after a kill, and revoked with `serve` and without. Each revocation was refused, and a file or an up-to-date member ended the repair. A hub that had lost a group whole refused too, but a new member there answered with no rows as synced ([lost-group-passes-for-empty](lost-group-passes-for-empty.md)). Two ways to lose rows remained, and have been fixed since: [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md) and [narrowed-repair-loses-groups-tail](narrowed-repair-loses-groups-tail.md).

@@ -8,6 +8,7 @@
 
 **Cause.** A device waits for the rest of a group only if its log holds a part of it (`isPart` in internal/node/fill.go), and the hub had nothing to send.
 
-**What was tried.** No fix was built, for lack of time. The hub would have to tell a new member that the group is not empty.
+**What was tried.** One change was built: `isPart` also counted a group that a provisional source has begun, though the log holds nothing of it. The new member in the test still answered, and why was not traced.
+The hub would have to tell a new member that the group is not empty, and after a crash it does not know which groups are.
 
 **Test.** `TestBugANewMemberTakesAGroupThatItsHubHasLostForEmpty` in bug_part_passes_for_whole_test.go is expected to fail.

@@ -1,14 +1,18 @@
 # narrowed-repair-loses-groups-tail: a run with `--follow` ends a hub's repair of the groups that it leaves out
 
-**Status:** open. It is what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) leaves, and no fix caused it.
+**Status:** fixed. It was what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) left, and no fix caused it.
 
 **Found by.** A tester who attacked that fix, on real processes.
 
 **How it showed.** The last 4 KiB of the founder's log went bad, with 43 of the south's 150 rows. It was served once with `--follow north`, and then as a hub again.
 A new member of the south answered with 107 rows as synced, and `revoke --keep-all` then cancelled the other 43 with no warning.
 
-**Cause.** `cutGroups` in internal/node/repair.go names nothing in a narrowed run. So the repair ends, and the record of which groups had lost operations goes with it.
+**Cause.** `cutGroups` in internal/node/repair.go named nothing in a narrowed run. So the repair ended, and the record of which groups had lost operations went with it.
 
-**What was tried.** No fix was built, for lack of time. Such a run could leave the repair open for the groups that it does not follow.
+**Fix.** A narrowed run of a hub that has not regained what it lost of a group ends the repair only for narrowed runs. It keeps `salvage` and the record of the loss, and the next run that follows all groups takes the repair up again.
 
-**Test.** `TestBugANarrowedRunEndsTheRepairOfAnotherGroup` in bug_repair_loses_groups_tail_test.go is expected to fail.
+**Test.** `TestANarrowedRunDoesNotEndTheRepairOfAnotherGroup` in filling_test.go fails without the fix.
+
+**Cost.** Availability: that next run waits as after the cut, even if it is a command without `serve`. If the record of the loss is unreadable, each narrowed start waits too. Folder: `salvage.json` has one more field.
+
+**Attempts to break it.** Its author ran such a hub narrowed twice, revoked without `serve`, and served it wide beside a stale member, on real processes. The revocation was refused, and an up-to-date member ended the repair.

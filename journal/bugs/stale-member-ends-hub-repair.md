@@ -1,14 +1,21 @@
 # stale-member-ends-hub-repair: a member who is out of date ends a hub's repair of a group
 
-**Status:** open. It is what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) leaves, and no fix caused it.
+**Status:** fixed. It was what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) left, and no fix caused it.
 
 **Found by.** A tester who attacked that fix, on real processes.
 
 **How it showed.** The last 4 KiB of the founder's log went bad, with 43 of the south's 150 rows. It linked to a member of the south who had been off since before all of them, and called its log repaired.
 It and a new member answered with 107 rows as synced, and `revoke --keep-all` cancelled the other 43 with no warning.
 
-**Cause.** `noteRefetched` in internal/node/repair.go takes the word of any member whose first download was whole, though the hub knows of lost operations that are still absent.
+**Cause.** `noteRefetched` in internal/node/repair.go took the word of any member whose first download was whole, though the hub knew of lost operations that were still absent.
 
-**What was tried.** No fix was built, for lack of time. A hub cannot wait for every lost operation, since a cancelled one never comes back. It could still refuse a member who has less than it has kept, or warn at a revocation.
+**Fix.** No member vouches for a group with lost operations while one that the cut has named, by its id or the beginning of that, is absent.
+A cancelled one is on no list, so a hub that has caught up with a member asks its peers for the absent ids.
 
-**Test.** `TestBugAStaleMemberEndsAHubsRepair` in bug_repair_loses_groups_tail_test.go is expected to fail.
+**Test.** `TestAStaleMemberDoesNotEndAHubsRepair` in filling_test.go fails without the fix. `TestAHubsRepairEndsThoughALostOperationOfAGroupIsCancelled` fails if the hub does not ask.
+
+**Cost.** Availability: if a named operation never comes back, the hub stays unsynced and gives no backup, and treats every group with a loss as unfetched, until it is started with `--accept-old-disk` or `salvage` is moved away.
+That includes a cancelled operation of which only the beginning of the id is known, as after a crash, since it cannot be asked for.
+Where the cut could name nothing, as when `ops.times` is lost with the index, a member's word still counts.
+
+**Attempts to break it.** Its author met a stale member after a stop and after a kill, on real processes. An up-to-date member, a file and `--accept-old-disk` each ended the repair.

@@ -44,6 +44,8 @@ type Loss struct {
 	Branch []op.ID `json:"branch,omitempty"`
 	// Mended is set once the log is as whole as peers can make it, and has all of the device's own.
 	Mended bool `json:"mended,omitempty"`
+	// IsPutOff is set if only a narrowed run of a hub has mended it. A run that follows all groups takes up the repair again.
+	IsPutOff bool `json:"put_off,omitempty"`
 }
 
 // A lossCopy is an encoded Loss with its checksum.
