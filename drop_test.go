@@ -777,6 +777,66 @@ func TestAFileWhoseOperationsAreRefusedFetchesNoGroup(t *testing.T) {
 	must(lead.Revoke(t.Context(), revocation))
 }
 
+// A lead has an old south. The file was made for the founder's holdings, and its one write does not build on the settled one.
+func TestAFileForAnothersHoldingsFetchesNoGroup(t *testing.T) {
+	c := newCounty(t)
+	south, _ := c.enrol("coordinator", "south")
+	away, _ := c.enrol("coordinator", "south")
+	must(0, away.Pause())
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
+	laptop, laptopDir := c.enrol("lead", "*")
+	laptop = c.onlyNorth(laptop, laptopDir)
+	await(t, c.hub, must(addTask(t, south, "south", "settled")))
+	must(0, c.hub.Pause())
+	lead := c.open(dir, tidewatch.Options{Offline: true})
+	carry(t, laptop, lead)
+	revocation := tidewatch.Revocation{Key: south.Key()}
+	wantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(t.Context(), revocation)))
+
+	must(addTask(t, away, "south", "concurrent"))
+	carry(t, away, south)
+	var file bytes.Buffer
+	must(0, south.Export(t.Context(), &file, must(c.hub.Holdings())))
+	must(lead.Import(t.Context(), &file, 0, nil))
+	if second(lead.Revoke(t.Context(), revocation)) == nil {
+		t.Fatal("it revokes a key whose settled write it lacks")
+	}
+
+	// A file for its own holdings does fetch the group, though its writer lacks the lead's last write.
+	must(addTask(t, lead, "north", "unsent"))
+	file.Reset()
+	must(0, south.Export(t.Context(), &file, must(lead.Holdings())))
+	must(lead.Import(t.Context(), &file, 0, nil))
+	must(lead.Revoke(t.Context(), revocation))
+}
+
+// One owner goes on from half of the north. Neither a later run there nor a device that imports its export has accepted that.
+func TestAPartThatWasAcceptedIsNotFetched(t *testing.T) {
+	c := newCounty(t)
+	writer, _ := c.enrol("coordinator", "north")
+	halfDir, newDir := t.TempDir(), t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(halfDir)), "lead", "*")
+	c.grant(must(tidewatch.DeviceKey(newDir)), "lead", "*")
+	for i := range bulkNotes {
+		await(t, c.hub, must(addTask(t, writer, "north", fmt.Sprint(i, strings.Repeat("x", 900)))))
+	}
+	file := exportOf(t, c.hub)
+	wantCutShort(t, c.importInto(halfDir, file[:len(file)/2]))
+	half := c.open(halfDir, tidewatch.Options{Offline: true, AcceptOldDisk: true})
+	wantAnswer(t, half)
+	must(0, c.importInto(newDir, exportOf(t, half)))
+	must(0, half.Close())
+
+	revocation := tidewatch.Revocation{Key: writer.Key()}
+	for _, dir := range []string{newDir, halfDir} {
+		lead := c.open(dir, tidewatch.Options{Offline: true})
+		wantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(t.Context(), revocation)))
+		carry(t, c.hub, lead)
+		must(lead.Revoke(t.Context(), revocation))
+	}
+}
+
 // A revocation cancels the last of a member's dropped writes and keeps the first. The only peer has the revocation and neither write.
 func TestARevokedHeadDoesNotExcuseTheWritesThatAreKept(t *testing.T) {
 	c := newCounty(t)

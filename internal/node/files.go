@@ -90,6 +90,8 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 		n.noteParts(export, isHalfFilled)
 		if except.IsZero() {
 			export.Notes.BackupOf = string(n.key[:])
+		} else if except.Key != nil {
+			export.Notes.MadeFor = string(except.Key[:])
 		}
 		return export, nil
 	})
@@ -112,6 +114,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 		file.knownBefore = n.following.Load().groups
 		start, err := locked(n, func() (importStart, error) {
 			file.unnamed = n.headsOfProvisionalParts()
+			file.unfetchedBefore, _ = n.groupsUnfetched()
 			return n.importStart()
 		})
 		if err != nil {
@@ -161,7 +164,8 @@ type importedFile struct {
 	opens       map[string]bool // the scopes of its grants in the root
 	notes       opfile.Notes
 
-	isTaken bool // none of it was refused
+	isTaken         bool     // none of it was refused
+	unfetchedBefore []string // the groups that were unfetched when the import began
 	// unnamed has the heads that each provisional part had when the import began, but for those that the file has or names as parents.
 	unnamed map[string]map[op.ID]bool
 }

@@ -35,7 +35,8 @@ type fill struct {
 	// Met is the groups of which the device has had word from others, by a link (see noteMet) or by a file.
 	// It also has those that existed when Final or Imported came to cover every group.
 	Met wire.Scope `json:"met,omitzero"`
-	// Old is the groups that came first from a file whose writer lacked them, ascending. They are unfetched until a peer or another's file brings them.
+	// Old is the groups that came first from a file whose writer lacked them, from one for another's holdings, or as a part that the owner accepted.
+	// They are ascending, and are unfetched until a peer or another device's file brings them.
 	Old []string `json:"old,omitempty"`
 	// Narrowing is the groups to which the last run was narrowed, if the log holds a part of another.
 	Narrowing []string `json:"narrowing,omitempty"`
@@ -146,6 +147,8 @@ func (n *Node) recallFill(f fill, dropped []string) {
 		}
 	}
 	if n.config.AcceptOldDisk {
+		// The owner's word lets the device answer from a part, but has not fetched the rest.
+		f.Old = wire.Scope{Groups: f.Old}.Union(n.heldOf(slices.Concat(f.Final.Begun, f.Provisional.Begun))).Groups
 		f.Final = f.Final.completed(f.Final.Begun)
 		f.Provisional = f.Provisional.completed(f.Provisional.Begun)
 		f.IsImporting = false
@@ -216,6 +219,12 @@ func (n *Node) noteImported(file *importedFile) {
 	})
 	next.Old = wire.Scope{Groups: next.Old}.Union(wire.Scope{Groups: old}).Groups
 
+	// A file for another's holdings leaves out what that device had, so a group that was unfetched stays so.
+	isForAnother := !file.founds && file.notes.MadeFor != string(n.key[:])
+	if isForAnother {
+		next.Old = wire.Scope{Groups: next.Old}.Union(n.heldOf(only(file.unfetchedBefore, file.has))).Groups
+	}
+
 	hasEndedWell := file.isFirst || file.founds && file.covers
 	isFirst := next.IsImporting && hasEndedWell || file.founds && w.wasEmpty && n.config.AcceptOldDisk
 	isRest := file.covers && w.filling
@@ -225,7 +234,7 @@ func (n *Node) noteImported(file *importedFile) {
 	// An operation that was refused may stand for any amount of work that the log lacks.
 	isVouched := func(group string) bool { return file.isTaken && !lacked.Has(group) }
 	fetched := wire.Scope{Groups: only(brought, isVouched)}
-	if file.notes.BackupOf != string(n.key[:]) {
+	if !isForAnother && file.notes.BackupOf != string(n.key[:]) {
 		next.Old = slices.DeleteFunc(slices.Clone(next.Old), fetched.Has)
 	}
 	// A writer that knew of a group, did not lack it, and gave nothing of it, says that it is empty.

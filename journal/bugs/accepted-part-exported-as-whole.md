@@ -9,6 +9,9 @@ That one answered with 73 rows, and its `revoke --keep-all` cancelled the other 
 
 **Cause.** Under the flag, `recallFill` in internal/node/fill.go records every group that was begun as whole, and exports go by that record.
 
-**What was tried.** No fix was built, for lack of time. The flag is also the only way out of [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md), where other devices must take the part for the whole. They could answer from it, and still count the group as unfetched.
+**What was tried.** A fix for the cancelled rows was built, and is in. An accepted part stays unfetched (`Old`), so exports name it as lacked, and the tester's revocation is refused. `TestAPartThatWasAcceptedIsNotFetched` in drop_test.go fails without that.
+It costs availability: a later run of the same folder without the flag refuses such revocations and stricter policies too, until it has synced the group or imported a follower's export.
+The importer still answers from the part, with `"synced": false`. And a device that syncs with the accepting one over a link counts the group as fetched, as it does with any follower that is out of date.
+To make either wait was only reasoned. The flag is the only way out of [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md), where other devices must take the part for the whole.
 
 **Test.** `TestBugAPartThatWasAcceptedIsExportedAsWhole` in bug_part_passes_for_whole_test.go is expected to fail.

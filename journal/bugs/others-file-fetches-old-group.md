@@ -1,14 +1,19 @@
 # others-file-fetches-old-group: a file that was made for another device's holdings counts as fetching a group
 
-**Status:** open. It is what the fix of [refused-file-fetches-old-group](refused-file-fetches-old-group.md) leaves. That fix did not cause it.
+**Status:** fixed.
 
-**Found by.** A tester who attacked that fix, on real processes.
+**Found by.** A tester who attacked the fix of [refused-file-fetches-old-group](refused-file-fetches-old-group.md), on real processes.
 
 **How it showed.** A second founder held an old south, and was rightly refused a revocation. It imported a file that a member had made for the first founder's holdings. Its one write built only on the old row, so nothing was refused.
 `revoke --keep-all` then cancelled three settled rows with no warning, though the file's writer had them all.
 
-**Cause.** `isVouched` in internal/node/fill.go does not ask whose holdings a file was made for.
+**Cause.** `noteImported` in internal/node/fill.go did not ask whose holdings a file was made for.
 
-**What was tried.** No fix was built, for lack of time. The importer would have to know that it has all that the file leaves out, which [holdings-files-leave-empty-group-unmet](holdings-files-leave-empty-group-unmet.md) needs too.
+**Fix.** The end mark names the key for whose holdings the file was made. A file that leaves something out, and does not name the importer, leaves its unfetched groups unfetched.
 
-**Test.** `TestBugAFileForAnothersHoldingsFetchesAGroup` in bug_others_file_fetches_old_group_test.go is expected to fail.
+**Test.** `TestAFileForAnothersHoldingsFetchesNoGroup` in drop_test.go fails without the fix, since the revocation goes through.
+
+**Cost.** Format: a sixth kind of note in an export. Availability: where one file is passed to several devices, the others need a sync, a whole export, or a file for their own holdings that has something of the group.
+A group that was opened after the device had had them all still counts as fetched once any of its work arrives, by any file.
+
+**Attempts to break it.** None yet.

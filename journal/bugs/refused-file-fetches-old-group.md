@@ -12,6 +12,6 @@
 
 **Test.** `TestAFileWhoseOperationsAreRefusedFetchesNoGroup` in drop_test.go fails without the fix, since the revocation goes through.
 
-**Cost.** Availability: one refused operation keeps a file from vouching for any of its groups, so a sync or another file is needed. A file for another's holdings of which nothing is refused still vouches, as a peer does that is out of date.
+**Cost.** Availability: one refused operation keeps a file from vouching for any of its groups, so a sync or another file is needed.
 
-**Attempts to break it.** A tester reran the first case, and the revocation was refused. A file for another's holdings of which nothing is refused still lets it cancel settled rows: [others-file-fetches-old-group](others-file-fetches-old-group.md).
+**Attempts to break it.** A tester reran the first case, and the revocation was refused. A file for another's holdings of which nothing is refused still let it cancel settled rows: [others-file-fetches-old-group](others-file-fetches-old-group.md).

@@ -9,6 +9,8 @@ A client that kept retrying a write had it accepted before the group had arrived
 
 **Cause.** A folder that began empty stops waiting once it learns that it is revoked. It had met none of its own writes, so it did not know that it was restored, and a reinstatement begins no new wait.
 
-**What was tried.** No fix was built, for lack of time. A device could wait for a group that it regains, if its folder began empty with a used key.
+**What was tried.** A fix was built, and left out. `reviewRestore` kept a revoked folder with a used key as filling, and `reviewPeers` began a new wait once the key was reinstated.
+The tester's script then passed twice, and forked the key in its third run. By reading, a write can come between the save of the withdrawal and the next review.
+The wait would have to begin in the step that saves the withdrawal, or the ledger would have to refuse the write, as it does in a dropped group (`AwaitOwn`). Neither was built.
 
 **Test.** `TestBugAReinstatedDeviceWithAnEmptyDiskWritesBeforeItsOwnWritesAreBack` in bug_reinstated_empty_disk_forks_test.go is expected to fail.

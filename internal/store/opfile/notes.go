@@ -16,6 +16,8 @@ type Notes struct {
 	BackupOf string
 	// Lacked is the groups that the writer did not follow, had not fetched, or might not give. A * stands for them all.
 	Lacked []string
+	// MadeFor is the key in the holdings for which the file was made, if they had one.
+	MadeFor string
 }
 
 // The kinds of note.
@@ -25,6 +27,7 @@ const (
 	noteRestOf
 	noteBackupOf
 	noteLacked
+	noteMadeFor
 )
 
 func (n Notes) append(b []byte) []byte {
@@ -42,6 +45,9 @@ func (n Notes) append(b []byte) []byte {
 		add(noteBackupOf, n.BackupOf)
 	}
 	add(noteLacked, n.Lacked...)
+	if n.MadeFor != "" {
+		add(noteMadeFor, n.MadeFor)
+	}
 	return b
 }
 
@@ -67,6 +73,8 @@ func parseNotes(b []byte) (n Notes, err error) {
 			n.BackupOf = value
 		case noteLacked:
 			n.Lacked = append(n.Lacked, value)
+		case noteMadeFor:
+			n.MadeFor = value
 		default:
 			return Notes{}, errBadNote
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestNotesAreReadBack(t *testing.T) {
-	notes := Notes{FinalParts: []string{"", "north"}, ProvisionalParts: []string{"south"}, RestOf: "digest", BackupOf: "key", Lacked: []string{"east"}}
+	notes := Notes{FinalParts: []string{"", "north"}, ProvisionalParts: []string{"south"}, RestOf: "digest", BackupOf: "key", Lacked: []string{"east"}, MadeFor: "other"}
 	var file bytes.Buffer
 	if err := NewWriter(&file, op.ID{}).CloseWith(notes); err != nil {
 		t.Fatal(err)
@@ -23,7 +23,7 @@ func TestNotesAreReadBack(t *testing.T) {
 }
 
 func TestAMalformedNoteIsRefused(t *testing.T) {
-	for _, b := range []string{"\x01", "\x01\x02a", "\x01\x80", "\x06\x00", "\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
+	for _, b := range []string{"\x01", "\x01\x02a", "\x01\x80", "\x07\x00", "\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
 		if _, err := parseNotes([]byte(b)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%q gives %v", b, err)
 		}
