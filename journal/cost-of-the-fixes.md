@@ -79,3 +79,26 @@ The 13 round trips of one `rejoin` have not been explained.
 | seconds of the processors | 1,235, 1,003, 958 | 1,167, 963, 1,001 |
 
 That shows no difference. The costs that were measured alone are in each bug's file. The largest is that of [spoilt-length-deafens-link](bugs/spoilt-length-deafens-link.md): a link on loopback carries 500 MB/s, where it carried 840.
+
+## With nearly all of the fourth version
+
+These are the same three commands, for b834b71 against 3e4eca7b, in the same way. Every run was `ok`. The few fixes that followed are of repairs, imports and schemas.
+
+| run | figure | b834b71 | 3e4eca7b |
+| --- | --- | --- | --- |
+| `field` | `p50_ms` | 607, 681, 716 | 1,193, 1,248, 780 |
+| | `p99_ms` | 957, 1,112, 1,175 | 4,003, 5,431, 1,352 |
+| | `commit_p99_ms` | 173, 214, 241 | 883, 870, 484 |
+| | `cpu_us_per_op` | 136, 134, 133 | 144, 146, 138 |
+| | `net_bytes_per_op` | 309, 306, 304 | 333, 328, 336 |
+| | `rss_mb` | 96, 97, 99 | 119, 124, 105 |
+| `rejoin` | `seconds` | 13.4, 11.3, 9.6 | 10.6, 10.6, 9.7 |
+| | `round_trips` | 4.7, 5.4, 4.9 | 5.5, 4.5, 5.6 |
+| | `rss_mb` | 225, 226, 221 | 246, 248, 232 |
+| `storm` | `apply_ms` | 833, 812, 813 | 1,048, 910, 824 |
+| | `undo_ms` | 829, 718, 735 | 906, 907, 891 |
+| | `write_max_ms` | 147, 127, 134 | 210, 195, 162 |
+| | `commit_p99_ms` | 84, 70, 67 | 145, 113, 91 |
+
+**`field` is worse in every run.** Its median p99 is 3.6 times as high, and that of a commit four times. An operation takes 7% more of the processor, and 9% more bytes.
+A `storm` takes 12 to 23% longer, and `rejoin` 20 MB more. Which fixes cost what was not measured.
