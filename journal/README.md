@@ -96,7 +96,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs found by someone who wrote none of the code
 - [replaced-tests.md](replaced-tests.md): each fault test that was changed, and whether it is as strict
-- [cost-of-the-fixes.md](cost-of-the-fixes.md): three benchmarks before and after the third version's fixes
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): three benchmarks before and after the fixes
 - [first-benchmarks.md](first-benchmarks.md): what the first version measured, commit by commit
 - [a-harsher-lab.md](a-harsher-lab.md): benchmarks that can show a collapse, and the second baseline
 - [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine
