@@ -246,7 +246,7 @@ func Import(file []byte) (ops []*Op, err error) {
 func checkNotes(notes []byte) error {
 	for r := (&Reader{Rest: notes}); len(r.Rest) > 0; {
 		kind, content := r.Byte(), r.Bytes()
-		isName, isHashOrKey := kind == 1 || kind == 2 || kind == 5, (kind == 3 || kind == 4) && len(content) == 32
+		isName, isHashOrKey := kind == 1 || kind == 2 || kind == 5, (kind == 3 || kind == 4 || kind == 6) && len(content) == 32
 		if r.Failed || !isName && !isHashOrKey {
 			return fmt.Errorf("the export's end mark has a malformed note of kind %d", kind)
 		}
