@@ -945,3 +945,13 @@ A tester who did not make the change read its diff.
 | --- | --- | --- |
 | internal/core/schema/policy_test.go | Two sole policies that read a key column must now be refused, and each has an accepted control | The case with only `others` demanded the bug. The one with `loose <> ''` was sound under `NOCASE`, where no other text equals the empty one, so its refusal is a cost of the fix and not a mended test. Both still assert an exact outcome |
 | bug_sole_policy_hides_row_test.go | It became a test in migration_test.go that demands the refusal | The old test was right, and passed on that same refusal. The new one is stricter, and adds a `UNIQUE` column. It sends the policy as a statement, and policy_test.go covers a whole schema |
+
+## The note of whose holdings a file was made for
+
+A tester who did not make the changes read their diffs.
+
+| files | change | verdict |
+| --- | --- | --- |
+| internal/store/opfile/notes_test.go | The unknown kind of note is 7, and the round trip has the new field | The old case became wrong once kind 6 existed. The new one is again the first unknown kind. As strict |
+| bug_others_file_fetches_old_group_test.go | It moved to drop_test.go, unmarked | The old test was right. Its steps are unchanged, and a file for the device's own holdings must now fetch the group. Stricter |
+| check/wire/decode.go | Kind 6 is accepted | It follows the protocol, and demands 32 bytes. Other kinds are still refused. As strict |

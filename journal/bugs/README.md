@@ -14,6 +14,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [barred-head-keeps-group-unsynced](barred-head-keeps-group-unsynced.md): a dropped group stays unsynced once a policy change has cancelled one of its last writes
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [closed-group-not-named-unsynced](closed-group-not-named-unsynced.md): once the grant that opened a group is cancelled, a hub that lacks the group does not name it as unsynced
+- [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
@@ -330,7 +331,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [copied-table-drop-allowed](copied-table-drop-allowed.md): a table could be copied and dropped, which discarded its policies and offline writes
 - [copy-by-trigger-drop-allowed](copy-by-trigger-drop-allowed.md): a table can be dropped by the transaction that has copied it with a trigger
 - [copy-by-update-drop-allowed](copy-by-update-drop-allowed.md): a table could be dropped by the transaction that had copied it by `UPDATE`, or through a staging table
-- [copy-check-misreads-names](copy-check-misreads-names.md): the check for a copied table takes a column's name for a table's, and misses a table in single quotes †
+- [copy-check-misreads-names](copy-check-misreads-names.md): the check for a copied table takes a column's name for a table's, and misses a table in single quotes
 - [copy-keeps-false-mark](copy-keeps-false-mark.md): a replica that had worked out a late mark on a copy had other heads than its peers
 - [copy-through-view-drop-allowed](copy-through-view-drop-allowed.md): a table could be dropped by the transaction that had copied it through a view
 - [crash-uses-up-spare](crash-uses-up-spare.md): after a serve was killed on a full disk, no command reached the next one
@@ -556,7 +557,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [opened-group-lacks-proof](opened-group-lacks-proof.md): a proof that had been stray was never fetched once a grant had opened its group
 - [other-build-spends-ticket](other-build-spends-ticket.md): a build that could never link spent a ticket
 - [others-export-restore-answers](others-export-restore-answers.md): a device with no ticket that was restored from another device's export answered without its own writes when cut off
-- [others-file-fetches-old-group](others-file-fetches-old-group.md): a file that was made for another device's holdings counts as fetching a group †
+- [others-file-fetches-old-group](others-file-fetches-old-group.md): a file that was made for another device's holdings counts as fetching a group
 - [outsider-begins-group](outsider-begins-group.md): a key with no right to a group could leave it unsynced for good
 - [outsider-ends-copys-wait](outsider-ends-copys-wait.md): a member of another group ended the wait of a folder that was known to be a copy
 - [own-cascade-makes-child-inherit](own-cascade-makes-child-inherit.md): a row that a thief deleted inherits, if one transaction cascades over its parent and enters both again
@@ -704,7 +705,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [slow-reader-misses-revival](slow-reader-misses-revival.md): a stream that fell behind was never told of an overwrite by a revived write
 - [slow-write-starves](slow-write-starves.md): a member who kept adding to a counter kept a slow write from ever being saved
 - [small-log-blocks-start](small-log-blocks-start.md): a log of under 4 KiB with a bad sector kept its replica down
-- [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md): a member can hide a row that the table's only policy leaves to founders †
+- [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md): a member can hide a row that the table's only policy leaves to founders
 - [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md): a half-filled disk was completed by its own half, in a group that the founder's folder never had
 - [split-row-keeps-one-source](split-row-keeps-one-source.md): two rows that were once one lose the counts of one, if two devices later move them to one key
 - [spoilt-length-deafens-link](spoilt-length-deafens-link.md): a link that has once lost or changed some bytes stays open and delivers nothing

@@ -15,3 +15,5 @@ The importer still answers from the part, with `"synced": false`. And a device t
 To make either wait was only reasoned. The flag is the only way out of [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md), where other devices must take the part for the whole.
 
 **Test.** `TestBugAPartThatWasAcceptedIsExportedAsWhole` in bug_part_passes_for_whole_test.go is expected to fail.
+
+**Attempts to break it.** A tester found the revocation refused on the accepting device, also after its part had come back by its own export and through another device. A sync or a follower's file allowed it again. A founder that was restored from a whole export and accepted could revoke at once.

@@ -15,4 +15,4 @@ The next transaction can drop it. The other way round, a table that was copied w
 
 **Cost.** None known. A `WITH` that has a table's name is still taken for that table.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester copied a table in 29 ways, with quoted names, joins, subqueries, an upsert, a view and triggers, on real processes. Each drop was refused, as before the fix.

@@ -16,3 +16,4 @@ A new member of the south answered with 107 rows as synced, and `revoke --keep-a
 **Cost.** Availability: that next run waits as after the cut, even if it is a command without `serve`. If the record of the loss is unreadable, each narrowed start waits too. Folder: `salvage.json` has one more field.
 
 **Attempts to break it.** Its author ran such a hub narrowed twice, revoked without `serve`, and served it wide beside a stale member, on real processes. The revocation was refused, and an up-to-date member ended the repair.
+A tester did so after a stop and after a kill, and lost no row. The members ended the repair in the next wide run, and so did `--accept-old-disk`. Until then a write without `serve` is refused, which it was not before the fix.

@@ -16,4 +16,4 @@
 **Cost.** Format: a sixth kind of note in an export. Availability: where one file is passed to several devices, the others need a sync, a whole export, or a file for their own holdings that has something of the group.
 A group that was opened after the device had had them all still counts as fetched once any of its work arrives, by any file.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester reran the first case, and no row was lost. A second founder could still revoke after a first file that was made for another empty device, and after a shared file that brought a new group.

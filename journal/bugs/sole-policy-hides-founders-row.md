@@ -15,4 +15,4 @@ With a `UNIQUE` on another column, it hides the row by taking its value. It can 
 
 **Cost.** Validity has changed. A sole policy that only tests the form of a key column is refused too, if that column has a `COLLATE` or a `UNIQUE` leaves it out. Such a test belongs in a `CHECK`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester founded a database on each SQL file in the tree and on the documents' whole schemas, and none was newly refused. `WITH CHECK (id <> '')` beside a `UNIQUE` column is, as the cost says. A `UNIQUE` that is added concurrently with the policy still gets past the check: [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md).

@@ -19,3 +19,5 @@ That includes a cancelled operation of which only the beginning of the id is kno
 Where the cut could name nothing, as when `ops.times` is lost with the index, a member's word still counts.
 
 **Attempts to break it.** Its author met a stale member after a stop and after a kill, on real processes. An up-to-date member, a file and `--accept-old-disk` each ended the repair.
+A tester reran the first case, and no row was lost. The status kept its `reason` for over 20 seconds after a file had brought everything back, since a repair's rounds come up to a minute apart.
+The cost is real, and new: a hub whose lost tail had only cancelled writes stayed unsynced though every member was linked, and refused an export and the revocation of another group's member. That was so after a kill, and also after a stop if no peer held those writes. It still took writes.

@@ -1,0 +1,14 @@
+# concurrent-unique-hides-reserved-row: a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
+
+**Status:** open.
+
+**Found by.** A tester who attacked the fix of [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), on real processes. That fix left it, and did not cause it.
+
+**How it showed.** One founder added a policy that keeps members from the keys `sys.*`, while another added a unique index on a column outside the key. Both took effect.
+A member then hid a founder's row under `sys.`, by giving a row of its own the same value. When the second founder had seen the policy first, the index was refused.
+
+**Cause.** `requireSoundUnique` in internal/core/schema/index.go judges each version by its own past, and nothing checks the merged schema.
+
+**What was tried.** Nothing was built, for lack of time. The merge could do without a `UNIQUE` that leaves out a key column which a concurrent policy reads. That would change which rows show, and so the protocol.
+
+**Test.** `TestBugAMemberCannotHideAReservedRowByAConcurrentUnique` in bug_concurrent_unique_hides_row_test.go is expected to fail.
