@@ -64,7 +64,7 @@ func (j *judge) viewFrom(at, from set) *model.Model {
 func withoutChanges(op *model.Op) *model.Op {
 	bare := *op.Op
 	bare.Changes = nil
-	return &model.Op{Op: &bare, ID: op.ID}
+	return &model.Op{Op: &bare, ID: op.ID, IsOutside: true}
 }
 
 // fitsModel keeps from the model what it has no place for, which only a broken replica stores.

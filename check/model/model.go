@@ -15,6 +15,8 @@ import (
 type Op struct {
 	*wire.Op
 	ID wire.ID
+	// IsOutside marks an operation that only judges a past view, and is not one of its operations.
+	IsOutside bool
 }
 
 // Mark is the mark that the operation fits.

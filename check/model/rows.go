@@ -220,7 +220,7 @@ func (m *Model) addCause(w write) {
 	}
 }
 
-func (m *Model) holdsLive(id wire.ID) bool { return m.Has(id) && m.ops[id].live }
+func (m *Model) holdsLive(id wire.ID) bool { return m.Live(id) && !m.ops[id].IsOutside }
 
 func (m *Model) allTrue(terms []wire.Term, partition string) bool {
 	return !slices.ContainsFunc(terms, func(term wire.Term) bool {
