@@ -955,3 +955,12 @@ A tester who did not make the changes read their diffs.
 | internal/store/opfile/notes_test.go | The unknown kind of note is 7, and the round trip has the new field | The old case became wrong once kind 6 existed. The new one is again the first unknown kind. As strict |
 | bug_others_file_fetches_old_group_test.go | It moved to drop_test.go, unmarked | The old test was right. Its steps are unchanged, and a file for the device's own holdings must now fetch the group. Stricter |
 | check/wire/decode.go | Kind 6 is accepted | It follows the protocol, and demands 32 bytes. Other kinds are still refused. As strict |
+
+## What a past view holds for a term
+
+A reviewer who did not make the change read its diff, and [tried the engine](bugs/past-view-model-holds-outsider.md).
+
+| files | change | verdict |
+| --- | --- | --- |
+| check/judge/view.go, check/model | In `viewFrom`, an operation that is in `from` but not in `at` is not live for a term | The old model was wrong, since a view applies only the operations of `at`. The same views are judged, each still against one exact digest, and the barriers of `from` count as before. As strict |
+| check/judge/epoch.go | `replay` also calls `withoutChanges`, so an imported operation of a group that the replica does not follow gets the same mark | A term could count it only for an insert in that group. Such an insert has lost its changes too, or else breaks `groups`. No expected row or hash changes. As strict |

@@ -279,6 +279,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 
 ## Fixed: the tests
 
+- [past-view-model-holds-outsider](past-view-model-holds-outsider.md): the check's model counted an operation outside a past view as live for a cause's term
 - [unsteady-tests](unsteady-tests.md): eight tests failed now and then †
 
 ## Fixed: found after the review
