@@ -959,6 +959,24 @@ func TestAStaleMemberDoesNotEndAHubsRepair(t *testing.T) {
 
 // No list offers the lost operation, so the hub has to ask the member for it.
 func TestAHubsRepairEndsThoughALostOperationOfAGroupIsCancelled(t *testing.T) {
+	repairWithoutACancelledOperation(t, func(string) {})
+}
+
+// Only the beginning of its id is known, so it cannot be asked for.
+func TestAHubsRepairEndsThoughItCannotNameACancelledOperation(t *testing.T) {
+	repairWithoutACancelledOperation(t, loseIndex)
+}
+
+// loseIndex leaves a log as a crash before its first checkpoint would.
+func loseIndex(dir string) {
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "ops.*"))) {
+		if name := filepath.Base(path); name != "ops.log" && name != "ops.latest" && !strings.HasPrefix(name, "ops.times") {
+			must(0, os.Remove(path))
+		}
+	}
+}
+
+func repairWithoutACancelledOperation(t *testing.T, alsoDamage func(dir string)) {
 	c := newHub(t, clerksTasks)
 	thiefDir := c.newClerk("south")
 	member, _ := c.enrol("clerk", "south")
@@ -972,6 +990,7 @@ func TestAHubsRepairEndsThoughALostOperationOfAGroupIsCancelled(t *testing.T) {
 	must(0, c.hub.Close())
 	decay(c.dir, decaying)
 	must(0, os.Remove(filepath.Join(c.dir, "tables.db"))) // so that the start reads the whole log
+	alsoDamage(c.dir)
 
 	c.hub = c.open(c.dir, tidewatch.Options{Peers: must(member.Status()).Addrs})
 	eventually(t, "the hub is synced", func() bool { return must(c.hub.Status()).Synced })

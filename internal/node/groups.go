@@ -47,7 +47,7 @@ type groupWatch struct {
 
 	stranded   []string   // the groups in which salvaged operations wait for a parent
 	lost       wire.Scope // see noteLostGroups
-	lacksNamed bool       // see repair.lacksNamed
+	lacksNamed bool       // an operation that the cut has named by its whole id is absent
 	refetched  wire.Scope // see noteRefetched
 }
 

@@ -164,7 +164,7 @@ func (r *repair) outlook() outlook {
 }
 
 // cutGroups is the groups in which a hub has or may have lost operations, and for which no member that has them whole has vouched.
-// A member may be out of date, so its word does not count while an operation that the cut has named is absent.
+// A member may be out of date, so its word does not count while an operation that the cut has named by its id is absent.
 // A hub does not wait for groups whose members are away, so it must not pass for one that has these. The caller holds the step's lock.
 func (n *Node) cutGroups() []string {
 	f := n.following.Load()
@@ -289,7 +289,8 @@ func (r *repair) putOff(isAllBack, lacksOwn bool) (done bool, err error) {
 
 // noteLostGroups says in which groups the log may lack operations that could not be salvaged. Nothing is stranded by a group's last ones.
 func (r *repair) noteLostGroups(areBack bool) {
-	lacksNamed, err := locked(r.Node, func() (bool, error) { return r.lacksNamed(), r.replica.Log.Err() })
+	// One that is known only by a prefix does not count. It cannot be asked for, so it would never come if it is cancelled.
+	lacksNamed, err := locked(r.Node, func() (bool, error) { return len(r.absent(r.loss.Others)) > 0, r.replica.Log.Err() })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.groups.lost, r.groups.lacksNamed = wire.Scope{}, lacksNamed || err != nil

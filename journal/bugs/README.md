@@ -56,6 +56,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [staged-folder-loses-new-key](staged-folder-loses-new-key.md): a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [stale-member-ends-unnamed-repair](stale-member-ends-unnamed-repair.md): a member who is out of date ends the repair of a hub that has lost its index too
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
@@ -770,6 +771,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
 - [union-insert-changes-integers](union-insert-changes-integers.md): an insert from a `UNION` saved other values than it was given
 - [unknown-grants-in-turn](unknown-grants-in-turn.md): writes under grants that a list left out still took a round trip each
+- [unnamed-leftover-holds-repair](unnamed-leftover-holds-repair.md): a hub's repair never ended if it had lost a cancelled operation that it could not name †
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither

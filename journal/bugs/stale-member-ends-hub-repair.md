@@ -9,14 +9,13 @@ It and a new member answered with 107 rows as synced, and `revoke --keep-all` ca
 
 **Cause.** `noteRefetched` in internal/node/repair.go took the word of any member whose first download was whole, though the hub knew of lost operations that were still absent.
 
-**Fix.** No member vouches for a group with lost operations while one that the cut has named, by its id or the beginning of that, is absent.
+**Fix.** No member vouches for a group with lost operations while one that the cut has named by its id is absent.
 A cancelled one is on no list, so a hub that has caught up with a member asks its peers for the absent ids.
 
 **Test.** `TestAStaleMemberDoesNotEndAHubsRepair` in filling_test.go fails without the fix. `TestAHubsRepairEndsThoughALostOperationOfAGroupIsCancelled` fails if the hub does not ask.
 
 **Cost.** Availability: if a named operation never comes back, the hub stays unsynced and gives no backup, and treats every group with a loss as unfetched, until it is started with `--accept-old-disk` or `salvage` is moved away.
-That includes a cancelled operation of which only the beginning of the id is known, as after a crash, since it cannot be asked for.
-Where the cut could name nothing, as when `ops.times` is lost with the index, a member's word still counts.
+Where the cut could not name it in full, as after a crash, a member's word still counts: [stale-member-ends-unnamed-repair](stale-member-ends-unnamed-repair.md).
 
 **Attempts to break it.** Its author met a stale member after a stop and after a kill, on real processes. An up-to-date member, a file and `--accept-old-disk` each ended the repair.
 A tester reran the first case, and no row was lost. The status kept its `reason` for over 20 seconds after a file had brought everything back, since a repair's rounds come up to a minute apart.

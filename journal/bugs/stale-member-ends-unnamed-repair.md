@@ -1,0 +1,14 @@
+# stale-member-ends-unnamed-repair: a member who is out of date ends the repair of a hub that has lost its index too
+
+**Status:** open.
+
+**Found by.** It is what is left of a tester's [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md).
+
+**How it showed.** A hub loses the last rows of a group, and its index does not name them, as after a crash. It then meets a member who has been off since before those. The repair ends, and a newcomer answers without the rows. As in that bug, a revocation can then cancel them.
+
+**Cause.** The hub knows only the first bytes of the lost ids, so it cannot tell a live operation that the member lacks from a cancelled one that no peer offers.
+
+**What was tried.** To wait for those operations all the same was built, and mended this. But a repair then never ended if one of them was cancelled, even beside a peer that had everything: [unnamed-leftover-holds-repair](unnamed-leftover-holds-repair.md).
+A message that asks for an operation by the beginning of its id might mend both. There was no time to build that.
+
+**Test.** `TestBugAStaleMemberEndsTheRepairOfAHubThatHasLostItsIndex` in bug_stale_member_after_crash_test.go, which is expected to fail.
