@@ -771,7 +771,7 @@ The [README](../../README.md#known-issues) says what each means for a user.
 - [unforeseen-joint-bar](unforeseen-joint-bar.md): what concurrent policy changes bar together was not foreseen
 - [union-insert-changes-integers](union-insert-changes-integers.md): an insert from a `UNION` saved other values than it was given
 - [unknown-grants-in-turn](unknown-grants-in-turn.md): writes under grants that a list left out still took a round trip each
-- [unnamed-leftover-holds-repair](unnamed-leftover-holds-repair.md): a hub's repair never ended if it had lost a cancelled operation that it could not name †
+- [unnamed-leftover-holds-repair](unnamed-leftover-holds-repair.md): a hub's repair never ended if it had lost a cancelled operation that it could not name
 - [unnamed-own-write-lost](unnamed-own-write-lost.md): a destroyed write that no index named was forgotten, and the next export could replace its backup
 - [unread-frame-across-parts](unread-frame-across-parts.md): a write that lay across two files of the log was lost to a passing fault of one sector
 - [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md): a child that names a thief's generation outlasts a delete whose writer had seen neither
