@@ -8,7 +8,7 @@ package limit
 import "math"
 
 // Rules is the highest rules number that this build implements.
-const Rules = 1
+const Rules = 2
 
 // Operations.
 const (

@@ -130,7 +130,7 @@ type sample struct {
 
 func goodSamples() []sample {
 	genesis := must(alice.Sign(Draft{Seq: 1, Body: Genesis{
-		Nonce: [16]byte{9}, Founders: []Key{alice.Key(), bob.Key(), carol.Key()}, Threshold: 2, Schema: "CREATE TABLE t (id INT PRIMARY KEY)",
+		Rules: 1, Nonce: [16]byte{9}, Founders: []Key{alice.Key(), bob.Key(), carol.Key()}, Threshold: 2, Schema: "CREATE TABLE t (id INT PRIMARY KEY)",
 	}}))
 	extremes := Rows{{Table: limit.Tables - 1, Verb: Update, Lift: limit.Time - 1000, Key: []Value{Int(math.MinInt64), Int(math.MaxInt64)},
 		Sets: []Set{{Column: limit.Columns - 1, Value: Text(strings.ToUpper(late.String()))}}}}

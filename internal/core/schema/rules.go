@@ -20,7 +20,7 @@ type amendment struct {
 	forbids func(*Table, *op.Change) bool
 }
 
-// amendments has one for each number after the first, up to limit.Rules.
+// amendments lists the numbers, up to limit.Rules, that add a function or mend a hole.
 var amendments []amendment
 
 // function finds a function that the catalog's rules have, or returns nil.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -22,7 +23,12 @@ func Signer(name ...any) *op.Signer { return op.NewSigner(sha256.Sum256(fmt.Appe
 // Genesis founds a database in which threshold of the founders must sign. The
 // first founder is its author.
 func Genesis(schema string, threshold int, founders ...*op.Signer) op.Verified {
-	g := op.Genesis{Threshold: threshold, Schema: schema}
+	return GenesisUnder(limit.Rules, schema, threshold, founders...)
+}
+
+// GenesisUnder is Genesis for a database that begins under the given rules number.
+func GenesisUnder(rules uint32, schema string, threshold int, founders ...*op.Signer) op.Verified {
+	g := op.Genesis{Rules: rules, Threshold: threshold, Schema: schema}
 	for _, f := range founders {
 		g.Founders = append(g.Founders, f.Key())
 	}

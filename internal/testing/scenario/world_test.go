@@ -192,8 +192,9 @@ func (w *world) sql(text string) string {
 	})
 }
 
+// found begins under rules 1, so that the scripts hold those rules to their answers. A script raises them to test later ones.
 func (w *world) found(args []string) []string {
-	genesis := op.Genesis{Schema: schemaText(args[0]), Threshold: must(strconv.Atoi(cmp.Or(args[1], "1")))}
+	genesis := op.Genesis{Rules: 1, Schema: schemaText(args[0]), Threshold: must(strconv.Atoi(cmp.Or(args[1], "1")))}
 	founders := strings.Fields(args[2])
 	for _, name := range founders {
 		genesis.Founders = append(genesis.Founders, w.person(name).signer.Key())
