@@ -111,3 +111,10 @@ func readLayers(t *testing.T) map[string]layer {
 	}
 	return layers
 }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

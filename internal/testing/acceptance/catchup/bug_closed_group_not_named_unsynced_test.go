@@ -1,0 +1,32 @@
+package catchup_test
+
+import (
+	"slices"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+// While a laptop is off, a thief opens the east, the founder writes there, and the opening is cancelled. The laptop then meets only the north.
+func TestBugAHubNamesAGroupThatItLacksThoughItsOpeningIsCancelled(t *testing.T) {
+	knownbug.Expect(t, "closed-group-not-named-unsynced")
+	c, ctx := NewCounty(t), t.Context()
+	north, _ := c.Enrol("coordinator", "north")
+	thief, _ := c.Enrol("lead", "*")
+	laptop, dir := c.Enrol("lead", "*")
+	must(0, laptop.Close())
+	Await(t, c.Hub, must(thief.Grant(ctx, tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"})))
+	must(AddTask(t, c.Hub, "east", "live"))
+	must(0, thief.Pause())
+	revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	Await(t, north, revocation)
+	must(0, c.Hub.Pause())
+
+	laptop = c.Open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	Await(t, laptop, revocation)
+	if rows := TasksOf(t, laptop); !slices.Contains(rows.UnsyncedGroups, "east") {
+		t.Errorf("the answer lacks the east's live task, and names only %q as unsynced", rows.UnsyncedGroups)
+	}
+}

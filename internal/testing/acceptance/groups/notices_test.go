@@ -1,0 +1,135 @@
+package groups_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// A volunteer of the south is revoked. Its phone, which is kept from hearing of that, then dials a device of
+// the north that is in sync with the hub. That one does not follow the south, where the revocation is.
+// In the control the key is a coordinator's, whose revocation is in the root.
+func TestARevokedMemberReadsNoMoreOfTheRootInAnotherGroup(t *testing.T) {
+	for _, role := range []string{"coordinator", "volunteer"} {
+		t.Run(role, func(t *testing.T) {
+			c := NewCounty(t)
+			north, _ := c.Enrol("volunteer", "north")
+			stolen, dir := c.Enrol(role, "south")
+			key := stolen.Key()
+			must(0, stolen.DropPeer(c.Hub.Key()))
+			must(0, stolen.Close())
+
+			must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: key}))
+			later := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'secret', 'Secret', 50, 1, 100, 'open')`))
+			must(north.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
+			must(0, c.Hub.Close())
+
+			stolen = c.Open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+			query := tidewatch.Query{SQL: `SELECT name FROM shelters WHERE id = 'secret'`, Stale: true}
+			for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				if rows, err := stolen.Read(t.Context(), query); err == nil && len(rows.Rows) > 0 {
+					t.Fatal("the revoked key has read a row that was written after its revocation: " + fmt.Sprint(rows.Rows))
+				}
+			}
+		})
+	}
+}
+
+// The device of the north hears of the revocation only through another, and is restarted with no peer in reach.
+func TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn(t *testing.T) {
+	c := NewCounty(t)
+	relay, _ := c.Enrol("volunteer", "north")
+	north, northDir := c.Enrol("volunteer", "north")
+	south, southDir := c.Enrol("volunteer", "south")
+	key := south.Key()
+	for _, db := range []*tidewatch.DB{north, south} {
+		must(0, db.DropPeer(c.Hub.Key()))
+		must(0, db.Close())
+	}
+	awaitRow := func(db *tidewatch.DB, id string) {
+		written := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', ?, 'Hall', 50, 1, 100, 'open')`, id))
+		must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*written.Op}}))
+	}
+	revocation := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: key}))
+	awaitRow(relay, "first")
+	north = c.Open(northDir, tidewatch.Options{Peers: must(relay.Status()).Addrs})
+	awaitRow(north, "second")
+	must(0, north.Close())
+
+	north = c.Open(northDir, tidewatch.Options{})
+	south = c.Open(southDir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	Eventually(t, "the revoked device is told why it may not read", func() bool {
+		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return strings.Contains(p.Refusal, "revoked") })
+	})
+
+	must(c.Hub.Do(t.Context(), tidewatch.Action{Withdraw: revocation.Op}))
+	must(0, south.AddPeer(must(c.Hub.Status()).Addrs[0]))
+	awaitRow(south, "third")
+	must(0, c.Hub.Close())
+	Eventually(t, "the reinstated device is let in", func() bool {
+		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return p.Key == north.Key() && p.Refusal == "" })
+	})
+}
+
+// A coordinator revokes a volunteer of the south, and is retired. A device of the north gets the retirement in a file, and is restarted.
+func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.T) {
+	c := NewCounty(t)
+	north, northDir := c.Enrol("volunteer", "north")
+	coordinator, _ := c.Enrol("coordinator", "south")
+	south, southDir := c.Enrol("volunteer", "south")
+	key, northKey := south.Key(), north.Key()
+	must(0, south.DropPeer(c.Hub.Key()))
+	must(0, south.Close())
+	Await(t, coordinator, must(AddTask(t, c.Hub, "south", "second")))
+	Await(t, c.Hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key})))
+	Await(t, north, must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+	must(0, north.Close())
+
+	retirement := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key()}))
+	if must(c.Hub.Explain(t.Context(), *retirement.Op)).Notices == 0 {
+		t.Error("the retirement keeps no notice")
+	}
+	var file bytes.Buffer
+	must(0, c.Hub.Export(t.Context(), &file, tidewatch.Holdings{Key: new(northKey)}))
+	must(0, coordinator.Close())
+	must(0, c.Hub.Close())
+	north = c.Open(northDir, tidewatch.Options{})
+	must(north.Import(t.Context(), &file, 0, nil))
+	must(0, north.Close())
+
+	north = c.Open(northDir, tidewatch.Options{})
+	south = c.Open(southDir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	Eventually(t, "the revoked device is told why it may not read", func() bool {
+		return slices.ContainsFunc(must(south.Status()).Peers, func(p tidewatch.Peer) bool { return strings.Contains(p.Refusal, "revoked") })
+	})
+}
+
+// A volunteer holds grants in the south and then in the east, and loses the first while it is off. It comes back
+// with the address of a device of the north, which has word of the revocation, and holds neither grant.
+func TestAMemberWhoHasLostItsFirstGroupIsLetInByAnotherGrant(t *testing.T) {
+	c := NewCounty(t)
+	north, _ := c.Enrol("volunteer", "north")
+	coordinator, _ := c.Enrol("coordinator", "south")
+	moved, dir := c.Enrol("volunteer", "south")
+	key := moved.Key()
+	c.Grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", "east") // A group's first grant is in the root.
+	c.Grant(key, "volunteer", "east")
+	Await(t, moved, must(AddTask(t, c.Hub, "east", "first")))
+	must(0, moved.DropPeer(c.Hub.Key()))
+	must(0, moved.Close())
+	Await(t, coordinator, must(AddTask(t, c.Hub, "south", "second")))
+	Await(t, c.Hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key})))
+	later := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
+	Await(t, north, later)
+	must(0, coordinator.Close())
+	must(0, c.Hub.Close())
+
+	moved = c.Open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	AwaitOpWithin(t, 45*time.Second, moved, *later.Op)
+}
