@@ -162,13 +162,7 @@ func (r *Reader) change(spelt *[]ID) Change {
 		c.Anchors = List(r, func() Anchor { return Anchor{r.Uint(), r.ID(), r.Uint()} })
 	}
 	if header&extraBit != 0 {
-		c.Entry = r.Byte()
-		if c.Entry&sourceBit != 0 {
-			c.Entry -= sourceBit
-			for i := range c.Source {
-				c.Source[i] = r.Byte()
-			}
-		}
+		r.flagged(&c)
 		if c.Entry != First {
 			c.Ends = r.dots()
 		}
@@ -180,6 +174,31 @@ func (r *Reader) change(spelt *[]ID) Change {
 	c.Key = List(r, r.value)
 	c.Sets = List(r, r.set)
 	return c
+}
+
+// flagged reads a change's flags, and the optional fields that they announce.
+func (r *Reader) flagged(c *Change) {
+	flags := r.Byte()
+	c.Entry = flags &^ (sourceBit | livesBit | savedBit | settlesBit)
+	if flags&sourceBit != 0 {
+		c.Source = [8]byte(r.Take(8))
+	}
+	if flags&livesBit != 0 {
+		header := r.Uint()
+		if header%2 == 1 {
+			place := r.Uint()
+			c.Place = &place
+		}
+		for i := uint64(0); i < header/2 && !r.Failed; i++ {
+			c.Lives = append(c.Lives, [8]byte(r.Take(8)))
+		}
+	}
+	if flags&savedBit != 0 {
+		c.Saved = List(r, r.set)
+	}
+	if flags&settlesBit != 0 {
+		c.Settles = [8]byte(r.Take(8))
+	}
 }
 
 func (r *Reader) set() Set {

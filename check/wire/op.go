@@ -121,6 +121,12 @@ type Change struct {
 	Cause      [][]Term
 	Source     [8]byte // zero if there is none
 	References [][]Dot
+
+	// These are of rules 2. Place is nil unless a life is named by its place.
+	Lives   [][8]byte
+	Place   *uint64
+	Saved   []Set
+	Settles [8]byte // zero if there is none
 }
 
 // These are the entries of an insert.
@@ -130,8 +136,13 @@ const (
 	Replace
 )
 
-// sourceBit is added to an entry that a source follows.
-const sourceBit = 4
+// These are added to an entry that those fields follow.
+const (
+	sourceBit = 4 << iota
+	livesBit
+	savedBit
+	settlesBit
+)
 
 // A Dot covers an author's writes up to a depth, or anyone's if its tag is zero. With depth 0, it covers one operation's.
 type Dot struct {
@@ -460,15 +471,11 @@ func (b Buffer) term(term Term, numbers map[ID]int) Buffer {
 }
 
 func (b Buffer) change(c Change, numbers map[ID]int) Buffer {
-	hasSource := c.Source != [8]byte{}
-	if c.Entry == First && !hasSource && len(c.References) == 0 {
+	flags, fields := c.flagged()
+	if flags == 0 && len(c.References) == 0 {
 		b = b.Uint(8*c.Table + c.Verb).lift(c)
 	} else {
-		b = append(b.Uint(8*c.Table+extraBit+c.Verb).lift(c), c.Entry)
-		if hasSource {
-			b[len(b)-1] += sourceBit
-			b = append(b, c.Source[:]...)
-		}
+		b = append(append(b.Uint(8*c.Table+extraBit+c.Verb).lift(c), flags), fields...)
 		if c.Entry != First {
 			b = b.dots(c.Ends)
 		}
@@ -490,8 +497,36 @@ func (b Buffer) change(c Change, numbers map[ID]int) Buffer {
 	for _, v := range c.Key {
 		b = b.Value(v)
 	}
-	b = b.Count(len(c.Sets))
-	for _, s := range c.Sets {
+	return b.sets(c.Sets)
+}
+
+// flagged is a change's flags, and the optional fields that they announce.
+func (c Change) flagged() (flags byte, b Buffer) {
+	flags = c.Entry
+	if c.Source != [8]byte{} {
+		flags, b = flags+sourceBit, append(b, c.Source[:]...)
+	}
+	switch {
+	case c.Place != nil:
+		flags, b = flags+livesBit, b.Count(2*len(c.Lives)+1).Uint(*c.Place)
+	case len(c.Lives) > 0:
+		flags, b = flags+livesBit, b.Count(2*len(c.Lives))
+	}
+	for _, name := range c.Lives {
+		b = append(b, name[:]...)
+	}
+	if len(c.Saved) > 0 {
+		flags, b = flags+savedBit, b.sets(c.Saved)
+	}
+	if c.Settles != [8]byte{} {
+		flags, b = flags+settlesBit, append(b, c.Settles[:]...)
+	}
+	return flags, b
+}
+
+func (b Buffer) sets(sets []Set) Buffer {
+	b = b.Count(len(sets))
+	for _, s := range sets {
 		header := 2 * s.Column
 		if s.Add {
 			header++

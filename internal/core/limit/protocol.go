@@ -38,6 +38,7 @@ const (
 	KeyBytes    = 1024      // the TEXT and BLOB values of a primary key together, and each value in a foreign key or an index
 	KeyColumns  = 16        // columns in a primary key
 	Anchors     = 128       // anchors of one change
+	Lives       = 128       // lives that one change names
 
 	CauseAlternatives = 16      // alternatives in an insert's cause
 	CauseTerms        = 256     // terms in one of those

@@ -244,10 +244,9 @@ func (d *decoder) rows(time int64) Rows {
 	}
 	rows := make(Rows, 0, min(count, room/changeBytes))
 	var spare []Set // of a change that was left out
-	for range count {
-		raw := d.changeOpening(time)
-		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors}
-		c.Entry, c.Ends, c.Cause, c.Source, c.References = raw.Entry, raw.Ends, raw.Cause, raw.Source, raw.References
+	for place := range count {
+		raw := d.changeOpening(time, place)
+		c := raw.withoutValues()
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {
 			c.Key[k] = ReadValue(&d.Reader)

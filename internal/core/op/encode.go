@@ -145,14 +145,19 @@ func (rows Rows) appendTo(b []byte, _ []ID) []byte {
 		for _, v := range c.Key {
 			b = AppendValue(b, v)
 		}
-		b = codec.AppendInt(b, len(c.Sets))
-		for _, s := range c.Sets {
-			head := s.Column << 1
-			if s.Add {
-				head |= 1
-			}
-			b = AppendValue(codec.AppendInt(b, head), s.Value)
+		b = appendSets(b, c.Sets)
+	}
+	return b
+}
+
+func appendSets(b []byte, sets []Set) []byte {
+	b = codec.AppendInt(b, len(sets))
+	for _, s := range sets {
+		head := s.Column << 1
+		if s.Add {
+			head |= 1
 		}
+		b = AppendValue(codec.AppendInt(b, head), s.Value)
 	}
 	return b
 }

@@ -269,16 +269,25 @@ type Change struct {
 
 	// Entry, in an Insert, says whether its key had been used.
 	Entry Entry
-	// Ends is the earlier writes to the row that an Insert puts an end to. If its Entry is Again, it does so
-	// while its Cause holds, and has both or neither. If that is Replace, it ends only cascading references.
+	// Lives and OwnLife name the lives of the key that an Update or a REPLACE writes, from rules 2 on.
+	// OwnLife is 1 more than the place of an earlier change that begins a life, or 0 for none.
+	Lives   Lives
+	OwnLife int
+	// Ends is the earlier writes to the row that an Insert puts an end to. A REPLACE ends only cascading references.
+	// Under rules 1, an Insert whose Entry is Again ends them while its Cause holds, and has both fields or neither.
 	Ends  Seen
 	Cause Cause
-	// Source, in an Insert, names the row whose counts a change of key has brought here, or is 0.
+	// Source, in an Insert of rules 1, names the row whose counts a change of key has brought here, or is 0.
 	// It tells when inserts are one move, made by several devices, so that only one adds to the counters.
 	Source uint64
 	// References has the inserts of the parent row that the writer held, for each foreign key
 	// that the change sets, by the key's number in the table. Missing entries are empty.
 	References []Seen
+
+	// Saved has the counters that an Update or a REPLACE saved back unchanged, with the values that its writer saw.
+	Saved []Set
+	// Settles, unless it is 0, makes an Insert or an Update the marker of a settlement, and names the change that is settled.
+	Settles Life
 }
 
 // A Set writes one column outside the primary key.

@@ -169,6 +169,8 @@ func goodSamples() []sample {
 		{"a delete with two anchors", signed(anchored).Encode()},
 		{"a merge that adopts its prev", must(alice.Sign(adopting)).Op().Encode()},
 		{"row changes with a trace and a receipt", must(alice.Sign(receipted)).Op().Encode()},
+		{"changes that name lives", signed(namedLives).Encode()},
+		{"a counter that is saved back, and a settlement", signed(settling).Encode()},
 	}
 }
 
@@ -338,6 +340,17 @@ func malformedSamples() []sample {
 		{"the author as co-signer", byHand{cosigs: "\x01" + cosig(alice.Key())}},
 		{"a co-signer twice", byHand{cosigs: "\x02" + cosig(low) + cosig(low)}},
 		{"a trailing byte", byHand{cosigs: "\x00\x00"}},
+		{"an empty list of lives", updateWith("\x08\x00")},
+		{"lives out of order", updateWith("\x08\x04" + name(2) + name(1))},
+		{"a life twice", updateWith("\x08\x04" + name(1) + name(1))},
+		{"129 lives", updateWith("\x08\x82\x02" + names(129))},
+		{"a change that names its own place", updateWith("\x08\x01\x00")},
+		{"lives in an insert that is no REPLACE", byHand{body: "\x01\x01\x04\x00\x08\x02" + name(1) + "\x00\x01\x03\x00"}},
+		{"lives in a delete", byHand{body: "\x01\x01\x06\x00\x08\x02" + name(1) + "\x00\x01\x03\x00"}},
+		{"an empty list of saved counters", updateWith("\x10\x00")},
+		{"a saved counter that is NULL", updateWith("\x10\x01\x04\x00")},
+		{"a settlement of 0", updateWith("\x20" + name(0))},
+		{"a delete that settles", byHand{body: "\x01\x01\x06\x00\x20" + name(9) + "\x00\x01\x03\x00"}},
 	} {
 		samples = append(samples, sample{s.name, s.bytes()})
 	}
@@ -427,8 +440,8 @@ func TestCosigningKeepsTheID(t *testing.T) {
 func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
 	time, changes, _ := SplitRows(seq, rest)
 	for _, raw := range changes {
-		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Anchors: raw.Anchors, Sets: slices.Collect(raw.Sets.All())}
-		c.Entry, c.Ends, c.Cause, c.Source, c.References = raw.Entry, raw.Ends, raw.Cause, raw.Source, raw.References
+		c := raw.withoutValues()
+		c.Sets = slices.Collect(raw.Sets.All())
 		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
 			c.Key = append(c.Key, ReadValue(&r))
 		}

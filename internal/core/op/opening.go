@@ -2,21 +2,30 @@ package op
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A change's header is its table, a flag that says whether an entry and references
-// follow, and its verb. Most changes have neither, and so pay nothing for them.
+// A change's header is its table, a flag that says whether extra fields follow, and its verb.
 const (
 	verbMask   = 3
 	flagExtra  = 4
 	tableShift = 3
 )
 
-// flagSource is added to an entry if a source follows.
-const flagSource = 4
+// A change's extra fields begin with a number: its entry, plus a flag for each optional field that it has.
+const (
+	entryMask = 3
+
+	flagSource = 1 << (iota + 1)
+	flagLives
+	flagSaved
+	flagSettles
+
+	allExtras = flagSettles<<1 - 1
+)
 
 // An Entry says what an insert's writer knew of the row that had its key.
 type Entry uint8
@@ -73,14 +82,22 @@ func (c *Change) appendOpening(b []byte, numbers causeNumbers) []byte {
 		references = references[:len(references)-1]
 	}
 	head := c.Table<<tableShift | int(c.Verb)
-	if c.Entry == First && c.Source == 0 && len(references) == 0 {
+	extras := c.extras()
+	if extras == 0 && len(references) == 0 {
 		return c.appendLift(codec.AppendInt(b, head))
 	}
-	b = c.appendLift(codec.AppendInt(b, head|flagExtra))
-	if c.Source == 0 {
-		b = append(b, byte(c.Entry))
-	} else {
-		b = binary.BigEndian.AppendUint64(append(b, byte(c.Entry)|flagSource), c.Source)
+	b = codec.AppendInt(c.appendLift(codec.AppendInt(b, head|flagExtra)), extras)
+	if extras&flagSource != 0 {
+		b = binary.BigEndian.AppendUint64(b, c.Source)
+	}
+	if extras&flagLives != 0 {
+		b = c.appendLives(b)
+	}
+	if extras&flagSaved != 0 {
+		b = appendSets(b, c.Saved)
+	}
+	if extras&flagSettles != 0 {
+		b = binary.BigEndian.AppendUint64(b, uint64(c.Settles))
 	}
 	if c.Entry != First {
 		b = c.Ends.appendTo(b)
@@ -93,6 +110,18 @@ func (c *Change) appendOpening(b []byte, numbers causeNumbers) []byte {
 		b = seen.appendTo(b)
 	}
 	return b
+}
+
+// extras is the number with which the change's extra fields begin.
+func (c *Change) extras() uint64 {
+	flag := func(isSet bool, bit uint64) uint64 {
+		if isSet {
+			return bit
+		}
+		return 0
+	}
+	return uint64(c.Entry) | flag(c.Source != 0, flagSource) | flag(c.NamesLives(), flagLives) |
+		flag(len(c.Saved) > 0, flagSaved) | flag(c.Settles != 0, flagSettles)
 }
 
 func (c Cause) appendTo(b []byte, numbers causeNumbers) []byte {
@@ -146,49 +175,76 @@ func (d *decoder) term() Term {
 	return Term{d.inCauses[head/2], head%2 == 1}
 }
 
-func (d *decoder) entry() (entry Entry, source uint64) {
-	head := d.AtMost(uint64(Replace)|flagSource, "a change's entry")
-	entry = Entry(head &^ flagSource)
-	if entry > Replace {
-		d.Failf("a change has the entry %d", entry)
-	}
-	if head&flagSource == 0 {
-		return entry, 0
-	}
+// nonzero reads eight bytes that are not all zero.
+func (d *decoder) nonzero(what string) uint64 {
 	var spelt [8]byte
 	d.Fill(spelt[:])
 	if spelt == [8]byte{} {
-		d.Failf("a change spells a source of 0")
+		d.Failf("a change spells %s of 0", what)
 	}
-	return entry, binary.BigEndian.Uint64(spelt[:])
+	return binary.BigEndian.Uint64(spelt[:])
 }
 
-// changeOpening reads all of a change that comes before its key.
-func (d *decoder) changeOpening(time int64) RawChange {
+func (d *decoder) saved() []Set {
+	saved := d.sets(nil)
+	isNoCount := func(s Set) bool { return s.Add || s.Value.Type() != TypeInt }
+	if len(saved) == 0 || slices.ContainsFunc(saved, isNoCount) {
+		d.Failf("the counters that were saved back must be one or more, each with an INTEGER")
+	}
+	return saved
+}
+
+// changeOpening reads all that comes before the key of the change at a place.
+func (d *decoder) changeOpening(time int64, place int) RawChange {
 	head := d.AtMost(limit.Tables<<tableShift-1, "a change's header")
 	c := RawChange{Table: int(head >> tableShift), Verb: Verb(head & verbMask)}
 	c.Lift, c.Anchors = d.lift(time)
 	if head&flagExtra == 0 {
 		return c
 	}
-	c.Entry, c.Source = d.entry()
+	extras := d.AtMost(allExtras, "a change's entry")
+	c.Entry = Entry(extras & entryMask)
+	d.checkExtras(c.Verb, extras)
+	if extras&flagSource != 0 {
+		c.Source = d.nonzero("a source")
+	}
+	if extras&flagLives != 0 {
+		c.Lives, c.OwnLife = d.lives(place)
+	}
+	if extras&flagSaved != 0 {
+		c.Saved = d.saved()
+	}
+	if extras&flagSettles != 0 {
+		c.Settles = Life(d.nonzero("a settlement"))
+	}
 	if c.Entry != First {
 		c.Ends = d.seen(limit.EndsDots)
 	}
 	if c.Entry == Again && c.Ends != "" {
 		c.Cause = d.cause()
 	}
-	hasEntry := c.Entry != First || c.Source != 0
-	isNeedless := !hasEntry
+	isNeedless := extras == 0
 	for range d.Count(limit.TableParts, 1, "the number of references") {
 		seen := d.seen(limit.ReferenceDots)
 		c.References, isNeedless = append(c.References, seen), seen == ""
 	}
-	switch {
-	case isNeedless:
+	if isNeedless {
 		d.Failf("a change spells what it could leave out")
-	case hasEntry && c.Verb != Insert:
-		d.Failf("only an insert has an entry")
 	}
 	return c
+}
+
+// checkExtras checks that a change's extra fields suit its verb.
+func (d *decoder) checkExtras(verb Verb, extras uint64) {
+	entry := Entry(extras & entryMask)
+	switch {
+	case entry > Replace:
+		d.Failf("a change has the entry %d", entry)
+	case extras&(entryMask|flagSource) != 0 && verb != Insert:
+		d.Failf("only an insert has an entry")
+	case extras&(flagLives|flagSaved) != 0 && verb != Update && entry != Replace:
+		d.Failf("only an update or a REPLACE names lives or saves counters back")
+	case extras&flagSettles != 0 && verb == Delete:
+		d.Failf("a delete settles nothing")
+	}
 }

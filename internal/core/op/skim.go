@@ -65,9 +65,9 @@ func (c *Change) footprint() int {
 		causeBytes += int(unsafe.Sizeof(terms)) + len(terms)*int(unsafe.Sizeof(Term{}))
 	}
 	anchorBytes := cap(c.Anchors) * int(unsafe.Sizeof(Anchor{}))
-	seenBytes := len(c.Ends)
+	seenBytes := len(c.Ends) + len(c.Lives)
 	for _, seen := range c.References {
 		seenBytes += int(unsafe.Sizeof(seen)) + len(seen)
 	}
-	return changeBytes + anchorBytes + causeBytes + seenBytes + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
+	return changeBytes + anchorBytes + causeBytes + seenBytes + len(c.Key)*int(unsafe.Sizeof(Value{})) + (len(c.Sets)+len(c.Saved))*int(unsafe.Sizeof(Set{}))
 }

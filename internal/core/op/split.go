@@ -22,6 +22,20 @@ type RawChange struct {
 	Cause      Cause
 	Source     uint64
 	References []Seen
+
+	Lives   Lives
+	OwnLife int
+	Saved   []Set
+	Settles Life
+}
+
+// withoutValues is the Change, but for its key and its sets.
+func (c *RawChange) withoutValues() Change {
+	return Change{
+		Table: c.Table, Verb: c.Verb, Lift: c.Lift, Anchors: c.Anchors,
+		Entry: c.Entry, Ends: c.Ends, Cause: c.Cause, Source: c.Source, References: c.References,
+		Lives: c.Lives, OwnLife: c.OwnLife, Saved: c.Saved, Settles: c.Settles,
+	}
 }
 
 // RawSets is the encoding of a Change's Sets.
@@ -36,7 +50,7 @@ func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err er
 	}
 	changes = make([]RawChange, d.some(limit.Changes, 5, "the number of changes"))
 	for i := range changes {
-		c := d.changeOpening(time)
+		c := d.changeOpening(time, i)
 		keys, from := d.some(limit.KeyColumns, 1, "the number of key columns"), len(rest)-d.Len()
 		for range keys {
 			skipValue(&d.Reader)
