@@ -6,7 +6,7 @@ A † marks a fix that nobody but its author has tried to break yet.
 
 ## Open
 
-The [README](../../README.md#known-issues) says what each means for a user.
+The list of [known issues](../../docs/known-issues.md) says what each means for a user.
 
 - [absent-peer-outweighed](absent-peer-outweighed.md): a copy can answer without a later write of its own that only an absent peer has
 - [accepted-part-exported-as-whole](accepted-part-exported-as-whole.md): a part of a group that one owner has accepted passes for the whole on other devices

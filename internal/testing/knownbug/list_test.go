@@ -63,16 +63,14 @@ func markedBugs(t *testing.T) []string {
 	return slices.Sorted(maps.Keys(slugs))
 }
 
-func TestTheReadmeListsEveryOpenBugAndNoOther(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	var listed []string
-	for _, match := range listedIssue.FindAllStringSubmatch(section, -1) {
+	for _, match := range listedIssue.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(listed)
 	if marked := markedBugs(t); !slices.Equal(listed, marked) {
-		t.Errorf("the README lists\n\t%v\nand the tests that are expected to fail show\n\t%v", listed, marked)
+		t.Errorf("docs/known-issues.md lists\n\t%v\nand the tests that are expected to fail show\n\t%v", listed, marked)
 	}
 }
 
