@@ -1,0 +1,48 @@
+// Package released holds folders and files that released builds have made, and tests that the present build opens them.
+//
+// Each fixture in testdata is an archive of one database: a folder for each device, a backup, and a [Record]
+// of what the released build answered. The program in the folder record made them. A fixture is never made
+// again or edited, since users keep such folders. A later release adds fixtures of its own.
+package released
+
+import "encoding/json"
+
+// The files of a fixture, beside the devices' folders.
+const (
+	RecordFile = "record.json"
+	BackupFile = "backup.ops"
+)
+
+// A Record is what a released build answered about a fixture.
+type Record struct {
+	// Devices begins with a founder who holds the whole database, and who exported BackupFile.
+	Devices []Device `json:"devices"`
+	// Ticket is unspent. Inviter names the device that issued the ticket.
+	Ticket  string `json:"ticket"`
+	Inviter string `json:"inviter"`
+	// Further is writes that the founder made once all the devices had synced, and reads of what they came to.
+	Further []Call `json:"further"`
+	// Backup is what an empty folder answered once it had imported BackupFile.
+	Backup []Call `json:"backup"`
+}
+
+// A Device is one folder of a fixture.
+type Device struct {
+	Name string `json:"name"`
+	// Follow is the groups that the device was last run with, or empty for all of its groups.
+	Follow []string `json:"follow,omitempty"`
+	// IsIncomplete says that the folder lacks operations, and refused queries until it had met a peer.
+	IsIncomplete bool `json:"incomplete,omitempty"`
+
+	// Alone is what the folder answered with no peer, and Reunited once all the devices had synced.
+	Alone    []Call `json:"alone"`
+	Reunited []Call `json:"reunited"`
+}
+
+// A Call is a request to the HTTP API, and its answer. The answer leaves out sentences, and what depends on links.
+type Call struct {
+	Method string          `json:"method"`
+	Path   string          `json:"path"`
+	Body   json.RawMessage `json:"body,omitempty"`
+	Answer json.RawMessage `json:"answer"`
+}
