@@ -1,6 +1,6 @@
 # rowid-join-refused: a write that only joins or picks rows by a full-text index's rowid can be refused
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [stored-rowid-names-other-row](stored-rowid-names-other-row.md), on real processes. That fix caused it.
 
@@ -14,4 +14,6 @@ so a trigger on `posts` that reads it refuses every write that fires it. The err
 For the view, a build did not count a qualified `*` as taking columns by position. The view then worked, but `INSERT INTO marks SELECT f.* FROM (SELECT rowid FROM posts) f` stored unsaved rowids, so it was not kept.
 A sound fix has to follow each column through the query, which would also mend [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md). That was not built.
 
-**Test.** `TestBugAWriteMayPickRowsByTheRowIDOfAnIndex` in bug_local_rowid_test.go, which is expected to fail.
+**Fix.** The refusal is deleted, since a rowid no longer changes when it is saved. See [local-rowids.md](../local-rowids.md).
+
+**Test.** `TestAWriteMayPickRowsByTheRowIDOfAnIndex` in internal/testing/acceptance/schemas/rowid_test.go.

@@ -1,6 +1,6 @@
 # unsaved-rowid-gets-out: some unusual queries still give a rowid that names another row once it is saved
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [stored-rowid-names-other-row](stored-rowid-names-other-row.md), on real processes. That fix left it, and did not cause it.
 
@@ -14,4 +14,6 @@ One refused a result whose origin is `search_content`, but `SELECT id + 0 FROM s
 The other counted a bare `*` in a query as it does in a write. That stopped the scalar subquery and the `FULL JOIN`, but also refused the sound `WITH h AS (SELECT rowid FROM search('z')) SELECT * FROM posts WHERE rowid IN h`, which widens [rowid-join-refused](rowid-join-refused.md).
 The attempt found another way, which was there before: a `DELETE` from a view that selects the rowid is not refused, though its `INSTEAD OF` trigger stores that column of `old`.
 
-**Test.** `TestBugNoQueryGivesARowIDThatChangesWhenItIsSaved` and `TestBugADeleteFromAViewPassesNoUnsavedRowIDToItsTrigger` in bug_local_rowid_test.go, which are expected to fail.
+**Fix.** Rows were numbered twice, by the writer and again by the fold. The writer now hands its numbers to the fold, so no rowid changes when it is saved, and the analysis of statements is deleted. See [local-rowids.md](../local-rowids.md).
+
+**Test.** `TestARowIDStaysTheSameWhenItIsSaved` and `TestAStoredRowIDNamesTheRowThatItsTransactionMeant` in internal/testing/acceptance/schemas/rowid_test.go. The earlier tests asked for a refusal. These run the same queries, and ask for the same answer before and after the commit.

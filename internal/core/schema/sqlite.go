@@ -177,9 +177,12 @@ func (t *Table) HasRowID() bool {
 	return t.GeneratesKey || slices.ContainsFunc(t.catalog.FullTexts, func(f *FullText) bool { return f.Table == t.ID })
 }
 
+// HasLocalRowID reports whether the stored table has such rowids of this device's own.
+func (t *Table) HasLocalRowID() bool { return !t.GeneratesKey && t.HasRowID() }
+
 // IsLocalRowID reports whether a name means such a rowid of this device's own.
 func (t *Table) IsLocalRowID(name string) bool {
-	return !t.GeneratesKey && t.HasRowID() && !t.HasColumn(name) && slices.Contains(RowIDNames, fold(name))
+	return t.HasLocalRowID() && !t.HasColumn(name) && slices.Contains(RowIDNames, fold(name))
 }
 
 func (s speller) records() Records {

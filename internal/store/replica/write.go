@@ -232,6 +232,15 @@ func (g *Group) Close() { g.draft.Close() }
 
 // stageSteps stages a draft's steps, each as an operation. The result names the last.
 func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requestID string) (result Result, err error) {
+	rowIDs, err := d.scratch.LocalRowIDs(steps)
+	if err != nil {
+		return Result{}, err
+	}
+	defer func() {
+		if err == nil {
+			r.tables.KeepRowIDs(rowIDs)
+		}
+	}()
 	var results []byte
 	if requestID != "" {
 		results = appendResults(nil, d.results)

@@ -39,11 +39,9 @@ type conn struct {
 	trusted bool                       // our own SQL is running
 	onRead  func(table, column string) // is told of each column that a statement being compiled reads
 	within  []string                   // the triggers and views that the last statement compiled goes into
-	// rowIDReads are the local rowids that the last statement compiled reads.
-	rowIDReads []rowIDRead
-	stop       stopper
-	broken     bool // SQLite panicked, and must not be called again
-	swollen    bool
+	stop    stopper
+	broken  bool // SQLite panicked, and must not be called again
+	swollen bool
 
 	// These belong to the client's statement that is running.
 	tally        Tally

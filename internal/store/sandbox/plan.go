@@ -22,9 +22,8 @@ type plan struct {
 	cached bool
 	used   uint64
 
-	// A query or a write in a scratch has these.
-	catalog     *schema.Catalog
-	givesRowIDs []*schema.Table // those whose local rowids it may give out or store
+	// A query or a write in a scratch has this.
+	catalog *schema.Catalog
 
 	// A write has these.
 	inserts    bool
@@ -96,13 +95,12 @@ func (c *conn) compile(sql string) (*plan, error) {
 	if err := c.screen(sql, p.kind); err != nil {
 		return nil, err
 	}
-	c.within, c.rowIDReads = nil, nil
+	c.within = nil
 	stmt, tail, err := c.db.Prepare(sql)
 	if err != nil {
 		return nil, err
 	}
 	p.stmt = stmt
-	within, rowIDReads := slices.Clip(c.within), slices.Clip(c.rowIDReads)
 	switch {
 	case stmt == nil:
 		err = fmt.Errorf("%w: there is no statement", ErrSyntax)
@@ -113,9 +111,8 @@ func (c *conn) compile(sql string) (*plan, error) {
 	case p.kind == Read:
 		err = c.checkOpensNoTable(sql)
 	}
-	if err == nil && c.scratch != nil && (p.kind == Read || p.kind == Write) {
+	if c.scratch != nil && (p.kind == Read || p.kind == Write) {
 		p.catalog = c.scratch.catalog
-		err = p.planRowIDs(sql, rowIDReads, within)
 	}
 	if err == nil && p.kind == Write {
 		err = c.planWrite(p, parseWrite(sql))

@@ -71,9 +71,6 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, 
 	if within != "" && !slices.Contains(c.within, within) {
 		c.within = append(c.within, within)
 	}
-	if action == sqlite3.AUTH_READ {
-		c.noteRowIDRead(table, column, within)
-	}
 	var err error
 	if c.isOutline {
 		err = authorizeOutline(action, table)

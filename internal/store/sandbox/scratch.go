@@ -209,9 +209,6 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
 		}
-		if err := s.checkGivesNoUnsavedRowID(s.running); err != nil {
-			return err
-		}
 		if s.running.kind == Read || s.running.kind == Write {
 			s.noteRun()
 		}

@@ -58,6 +58,8 @@ type fold struct {
 
 	seen map[string]op.Seen // by row: see insertsSeen
 
+	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
+
 	provisional *provisionalOp // or nil
 	awaits      bool           // _tw_awaited is not empty
 	lastCause   Pos            // the greatest in _tw_causes that is not provisional

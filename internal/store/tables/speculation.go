@@ -25,6 +25,7 @@ type Speculation struct {
 	conn      *pages.Conn // nil once it is closed or adopted
 	fold      *fold
 	cancelled bitmap.Set
+	rowIDs    *rowIDBatch // the last that the tables had kept when it began
 }
 
 // Speculate begins a speculation, which must be closed before the tables are.
@@ -43,7 +44,7 @@ func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 		return nil, fmt.Errorf("begin a speculation: %w", errors.Join(err, conn.Close()))
 	}
 	f.workers.ready(s.Snapshot.Retain(), &f.rows)
-	return &Speculation{t.store, conn, f, cancelled}, nil
+	return &Speculation{t.store, conn, f, cancelled, t.keptRowIDs}, nil
 }
 
 // Position is how much of the log it has folded.
@@ -134,6 +135,7 @@ func (t *Tables) AdvanceFrom(r *Speculation, log *oplog.Reader, v ledger.View, f
 	if d := t.fold.db; d.ok(r.fold.db.err) && d.ok(t.store.Adopt(r.conn)) {
 		r.fold.workers.stop()
 		t.fold, t.flushed, r.conn = r.fold, false, nil
+		t.rowIDs = append(r.rowIDs.later(), t.rowIDs...)
 	}
 	return t.Advance(log, v, fresh)
 }

@@ -78,7 +78,10 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
 // Advance does so too, as it is given all that were.
-func (t *Tables) Forget() { clear(t.stamped) }
+func (t *Tables) Forget() {
+	clear(t.stamped)
+	t.rowIDs = nil
+}
 
 // A stagedRow is a row as of this device's changes that the tables do not show yet.
 type stagedRow struct {

@@ -70,6 +70,14 @@ func (t *table) values(dst, key []op.Value, row *merge.Row) []op.Value {
 	return dst
 }
 
+// keyOf picks the primary key out of a row's values.
+func (t *table) keyOf(values []op.Value) (key []op.Value) {
+	for _, c := range t.Key {
+		key = append(key, values[c])
+	}
+	return key
+}
+
 // null clears the values of the foreign keys that read NULL.
 func (t *table) null(values []op.Value, row *merge.Row) {
 	for _, fk := range t.parents {
@@ -112,8 +120,11 @@ type (
 )
 
 func (q insertRow) sql() string {
-	return fmt.Sprintf("INSERT%s INTO %s (%s) VALUES (?%s)",
-		q.onConflict(), sandbox.Quote(q.Name), q.allColumns(), strings.Repeat(", ?", len(q.Columns)-1))
+	columns, values := q.allColumns(), "?"+strings.Repeat(", ?", len(q.Columns)-1)
+	if q.HasLocalRowID() { // see withRowID
+		columns, values = columns+", rowid", values+", "+q.freeRowID(len(q.Columns)+1)
+	}
+	return fmt.Sprintf("INSERT%s INTO %s (%s) VALUES (%s)", q.onConflict(), sandbox.Quote(q.Name), columns, values)
 }
 
 func (q deleteRow) sql() string {

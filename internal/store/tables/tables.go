@@ -33,6 +33,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // File is the name of the tables' one file.
@@ -84,6 +85,9 @@ type Tables struct {
 	stamped map[stampKey]stagedRow
 	weight  int  // see Dirty
 	flushed bool // nothing has changed since the last flush
+
+	rowIDs     []sandbox.LocalRowID // for the next Advance: see KeepRowIDs
+	keptRowIDs *rowIDBatch          // never nil
 }
 
 // A State is the database at one position, under one set of verdicts.
@@ -186,7 +190,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	if o.AlwaysPatch {
 		store.AlwaysPatch()
 	}
-	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]stagedRow{}}
+	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]stagedRow{}, keptRowIDs: new(rowIDBatch)}
 	t.beginCheckpoint()
 	f := t.fold
 	if err := f.load(log); err != nil {
@@ -245,6 +249,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 	if v.Len < f.position || v.Len > log.Len() {
 		return nil, fmt.Errorf("cannot advance the tables from %d to %d in a log of %d", f.position, v.Len, log.Len())
 	}
+	rowIDs := t.takeRowIDs()
 	t.Forget()
 	var cancelled, revived []Pos
 	t.flushed = t.flushed && v.Len == f.position && v.Generation == f.view.Generation && v.Following.Equal(f.following)
@@ -256,6 +261,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 	defer f.workers.stop()
 	t.transact(func() {
 		cancelled, revived = f.judge(v)
+		f.wantRowIDs(rowIDs)
 		t.flushed = t.flushed && len(cancelled)+len(revived) == 0
 		for most := Pos(f.options.StepChanges); fresh.From-f.position > most && f.db.err == nil; {
 			f.replay(ctx, f.position+most)
@@ -270,6 +276,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 			f.append(&rowsOp{pos: p, depth: log.Entry(p).Depth, time: a.Op.Time, rows: rows, catalog: a.Catalog, bytes: len(a.Op.Rest())})
 		}
 		f.settle()
+		f.renumber(rowIDs)
 	})
 	s, err := t.publish()
 	if err != nil {

@@ -121,18 +121,14 @@ func (f *fold) evict(key, lostClaim string) {
 
 // insert adds a row that shows to its table. Its values are by column.
 func (f *fold) insert(t *table, values []op.Value) {
-	f.db.exec(insertRow{t}, values...)
+	f.db.exec(insertRow{t}, f.withRowID(t, values)...)
 	if !f.wroteNothing(t) {
 		return
-	}
-	var primary []op.Value
-	for _, c := range t.Key {
-		primary = append(primary, values[c])
 	}
 	if f.refused == nil {
 		f.refused = map[*table][]string{}
 	}
-	f.refused[t] = append(f.refused[t], string(t.layout.appendKey(nil, primary)))
+	f.refused[t] = append(f.refused[t], string(t.layout.appendKey(nil, t.keyOf(values))))
 }
 
 // wroteNothing reports whether the last statement, on a table that has a UNIQUE, changed no row.

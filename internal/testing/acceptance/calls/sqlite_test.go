@@ -353,64 +353,6 @@ func TestFullTextIndexesKeepThemselves(t *testing.T) {
 		SELECT id, highlight(search, 0, '[', ']') FROM search JOIN memos ON memos.rowid = search.rowid WHERE search MATCH 'river' => [["b" "[river] water"]]`)
 }
 
-func TestNoClientIsGivenARowIDThatChangesWhenItIsSaved(t *testing.T) {
-	Play(t, Found(t, `CREATE TABLE posts (slug TEXT PRIMARY KEY, body TEXT);
-		CREATE VIRTUAL TABLE search USING fts5(body, content = 'posts');`), `
-		INSERT INTO posts VALUES ('zebra', 'z') RETURNING rowid => !name rows by their key
-		INSERT INTO posts (oid, slug) VALUES (7, 'zebra') => !name rows by their key
-		BEGIN
-		SELECT rowid FROM posts => []
-		INSERT INTO posts VALUES ('zebra', 'z'), ('apple', 'a') RETURNING slug AS oid
-		SELECT _rowid_ FROM posts WHERE slug = 'zebra' => !name rows by their key
-		SELECT rowid FROM search('z') => !name rows by their key
-		SELECT slug FROM search('z') JOIN posts ON posts.rowid = search.rowid => [["zebra"]]
-		COMMIT
-		UPDATE posts SET rowid = 88 WHERE slug = 'apple' => !name rows by their key
-		DELETE FROM posts WHERE rowid IN (SELECT rowid FROM search('z')) RETURNING slug => [["zebra"]]`)
-}
-
-func TestAnUnsavedRowIDIsNeitherStoredNorComputedWith(t *testing.T) {
-	const (
-		tables = `CREATE TABLE posts (slug TEXT PRIMARY KEY, body TEXT); CREATE VIRTUAL TABLE search USING fts5(body, content = 'posts');
-			CREATE TABLE tags (id INTEGER PRIMARY KEY, post ANY, oid INT); CREATE VIEW numbered (n) AS SELECT rowid FROM posts;
-			CREATE VIEW hits AS SELECT rowid, rank FROM search('z');
-			CREATE TRIGGER feed AFTER INSERT ON posts BEGIN
-				INSERT INTO search (rowid, body) VALUES (new.rowid, new.body); UPDATE posts SET body = lower(body) WHERE rowid = new.rowid; END`
-		refused = " => !name rows by their key"
-		zebra   = ` => [["zebra"]]`
-	)
-	db := Found(t, tables)
-	for _, script := range []string{
-		`SELECT max(rowid) FROM posts` + refused,
-		`SELECT json_object('id', _rowid_) FROM search` + refused,
-		`SELECT (SELECT rowid FROM posts) + 0` + refused,
-		`SELECT value FROM posts, json_each(json_array(posts.'rowid'))` + refused,
-		`SELECT max(n) FROM numbered` + refused,
-		`SELECT max(n) FROM (SELECT rowid AS n FROM posts)` + refused,
-		`INSERT INTO tags (post) SELECT rowid FROM posts` + refused,
-		`INSERT INTO tags (post, id) SELECT * FROM hits` + refused,
-		`UPDATE tags SET post = (SELECT rowid FROM search('z'))` + refused,
-		`UPDATE posts SET body = '' RETURNING oid` + refused,
-		"CREATE TRIGGER tag AFTER INSERT ON posts BEGIN INSERT INTO tags (post) VALUES (new.rowid); END\nINSERT INTO posts VALUES ('m', 'm')" + refused,
-
-		`SELECT slug FROM posts WHERE rowid IN (SELECT rowid FROM search('z')) ORDER BY rowid` + zebra,
-		`SELECT slug FROM (SELECT rowid AS n, * FROM posts) JOIN hits ON hits.rowid = n` + zebra,
-		`WITH found AS (SELECT rowid, rank FROM search('z')) SELECT slug FROM found JOIN posts ON posts.rowid = found.rowid` + zebra,
-		`INSERT INTO tags (post, oid) SELECT slug, 1 FROM hits JOIN posts ON posts.rowid = hits.rowid RETURNING post` + zebra,
-		`UPDATE posts SET body = 'y' WHERE body = 'z' RETURNING coalesce((SELECT oid FROM tags), slug)` + zebra,
-		`UPDATE posts SET body = 'y' WHERE body = 'z' RETURNING slug oid` + zebra,
-		"CREATE TRIGGER post AFTER INSERT ON tags BEGIN INSERT INTO posts VALUES (new.rowid, ''); END\nINSERT INTO tags (id) VALUES (7) RETURNING rowid => [[7]]",
-	} {
-		t.Run(script, func(t *testing.T) {
-			Play(t, db, "BEGIN\nINSERT INTO posts VALUES ('zebra', 'Z'), ('apple', 'A')\n"+script+"\nROLLBACK")
-		})
-	}
-	Play(t, db, `INSERT INTO posts VALUES ('zebra', 'z')
-		BEGIN
-		INSERT INTO tags (id) VALUES (1)
-		SELECT max(rowid) FROM posts => [[1]]`)
-}
-
 func TestSQLKnowsWhoWrites(t *testing.T) {
 	db := Found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE t (id TEXT PRIMARY KEY, who TEXT DEFAULT (author()), n COUNTER)`)
 	Play(t, db, `
@@ -707,22 +649,4 @@ func TestARecountFromAQueryOfATriggersRowIsNoAddition(t *testing.T) {
 		INSERT INTO stock VALUES ('rice', 100)
 		INSERT INTO counts VALUES ('monday', 40)
 		SELECT qty FROM stock => [[40]]`)
-}
-
-const indexedPosts = `CREATE TABLE posts (slug TEXT PRIMARY KEY, body TEXT); CREATE VIRTUAL TABLE search USING fts5(body, content = 'posts')`
-
-func TestADeleteMayPickRowsByTheRowIDOfAnIndex(t *testing.T) {
-	Play(t, Found(t, indexedPosts), `INSERT INTO posts VALUES ('z', 'z'), ('y', 'y'), ('x', 'x'), ('w', 'w')
-		WITH h (id) AS (SELECT rowid FROM search('x')) DELETE FROM posts WHERE rowid IN h
-		WITH h AS (SELECT rowid id FROM search('y')) DELETE FROM posts WHERE rowid IN h
-		WITH h AS (SELECT rowid FROM search('x') UNION SELECT rowid FROM search('z')) DELETE FROM posts WHERE rowid IN h
-		SELECT slug FROM posts => [["w"]]
-		WITH h (id) AS (SELECT rowid FROM posts) DELETE FROM posts RETURNING (SELECT id FROM h) => !name rows by their key`)
-}
-
-func TestASeriesGivesNoUnsavedRowID(t *testing.T) {
-	Play(t, Found(t, indexedPosts), `BEGIN
-		INSERT INTO posts VALUES ('zebra', 'z'), ('apple', 'a')
-		SELECT count(*) FROM posts JOIN search ON search.rowid = posts.rowid, generate_series(1, 2) => [[4]]
-		SELECT value, slug FROM posts, generate_series(posts.rowid, posts.rowid) => !name rows by their key`)
 }
