@@ -162,7 +162,7 @@ func (h *History) validRows(n *node, rows op.Rows) error {
 			return err
 		}
 	}
-	return nil
+	return validSettlement(n, rows)
 }
 
 // rootDepth is the greatest depth of a root operation in n's past.

@@ -19,6 +19,8 @@ type View struct {
 	Proofs    []op.ID        // the live ones that are hashed, ascending
 	Lapsed    map[op.ID]bool // the live operations that are not in force
 	Tables    []*Table       // as in Catalog
+
+	database *database
 }
 
 // A Table is what SELECT * shows, in the order of the primary key.
@@ -63,7 +65,8 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
-	v.Tables = fold(v.Catalog, live)
+	v.database = fold(v.Catalog, live)
+	v.Tables = v.database.tables()
 	return v
 }
 

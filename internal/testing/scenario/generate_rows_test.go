@@ -64,6 +64,7 @@ func (t *turn) rows() op.Body {
 	}
 	for i := range rows {
 		t.addSeen(&rows[i])
+		t.addLives(rows, i)
 	}
 	return rows
 }
@@ -86,7 +87,12 @@ func (t *turn) addSeen(c *op.Change) {
 	}
 }
 
-func (t *turn) change() op.Change { return t.changeOf(pick(t.rng, t.catalog.Tables...)) }
+func (t *turn) change() op.Change {
+	if t.isCrowded {
+		return t.crowdedChange()
+	}
+	return t.changeOf(pick(t.rng, t.catalog.Tables...))
+}
 
 func (t *turn) changeOf(table *schema.Table) op.Change {
 	c := op.Change{Table: table.Number, Verb: pick(t.rng, op.Insert, op.Insert, op.Insert, op.Update, op.Update, op.Update, op.Delete)}

@@ -25,6 +25,8 @@ type generator struct {
 	clock    int64
 	gossip   float64 // the chance that a writer first hears from another
 	mix      []kind  // what to write, with repeats
+	// isCrowded says that every actor has its grants from the start, and that most changes are to keys that have been written.
+	isCrowded bool
 
 	ops     []op.Verified    // valid or not, in a causal order
 	refused map[*op.Op]error // the model's verdicts
@@ -48,11 +50,16 @@ func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))]
 
 func (g *generator) chance(p float64) bool { return g.rng.Float64() < p }
 
-func generate(rng *rand.Rand, schemaText string, size int) *generator {
+func newGenerator(rng *rand.Rand) *generator {
 	g := &generator{rng: rng, clock: 1000, gossip: pick(rng, 0.15, 0.4, 0.8), refused: map[*op.Op]error{}, byID: map[op.ID]*op.Op{}}
 	for i := range 5 + rng.IntN(4) {
 		g.actors = append(g.actors, &actor{Signer: signerOf(fmt.Sprint("actor ", i)), skew: pick[int64](rng, 0, 0, 0, 3, -900, 1e12)})
 	}
+	return g
+}
+
+func generate(rng *rand.Rand, schemaText string, size int) *generator {
+	g := newGenerator(rng)
 	// Each history leans its own way, which reaches more corners than one even mix.
 	g.mix = slices.Concat(
 		slices.Repeat([]kind{(*turn).rows}, pick(rng, 6, 12)),
@@ -62,7 +69,15 @@ func generate(rng *rand.Rand, schemaText string, size int) *generator {
 		[]kind{(*turn).merge})
 	g.founders = g.actors[:pick(rng, 1, 2, 3)]
 	g.quorum = 1 + rng.IntN(len(g.founders))
-	genesis := op.Genesis{Threshold: g.quorum, Schema: schemaText}
+	g.found(op.Genesis{Threshold: g.quorum, Schema: schemaText})
+	for g.history.Len() < size {
+		g.step()
+	}
+	return g
+}
+
+// found gives a genesis its founders, and has every actor hear of it.
+func (g *generator) found(genesis op.Genesis) {
 	for _, f := range g.founders {
 		genesis.Founders = append(genesis.Founders, f.Key())
 	}
@@ -71,10 +86,6 @@ func generate(rng *rand.Rand, schemaText string, size int) *generator {
 	for _, a := range g.actors {
 		a.heads = []op.ID{g.db()}
 	}
-	for g.history.Len() < size {
-		g.step()
-	}
-	return g
 }
 
 func (g *generator) db() op.ID { return g.ops[0].Op().ID }
@@ -102,7 +113,7 @@ func (g *generator) step() {
 	g.clock += pick[int64](g.rng, 0, 0, 1, 2)
 	t := g.newTurn(a)
 	kind := pick(g.rng, g.mix...)
-	if g.history.Len() < 10 {
+	if g.history.Len() < 10 && !g.isCrowded {
 		kind = (*turn).grant
 	}
 	for attempt := range 12 {

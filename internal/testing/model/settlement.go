@@ -1,0 +1,69 @@
+package model
+
+import (
+	"errors"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// validSettlement holds a marker to being first in its operation, and followed by one update of its table at most.
+func validSettlement(n *node, rows op.Rows) error {
+	if !slices.ContainsFunc(rows, func(c op.Change) bool { return c.Settles != 0 }) {
+		return nil
+	}
+	if len(rows) > 2 || rows[0].Settles == 0 {
+		return errors.New("its settlement is not the whole operation")
+	}
+	for _, c := range rows[1:] {
+		canHide := func(set op.Set) bool { return isConstrained(n.catalog.TableByNumber(c.Table), set.Column) }
+		if c.Settles != 0 || c.Verb != op.Update || c.Table != rows[0].Table || slices.ContainsFunc(c.Sets, canHide) {
+			return errors.New("its settlement applies more than an update of free cells")
+		}
+	}
+	return nil
+}
+
+// isApplication holds for the change that follows a marker.
+func (w write) isApplication() bool { return w.place > 0 && w.by.Body.(op.Rows)[0].Settles != 0 }
+
+// isInRow holds if a life that shows has a write, and counts it if it writes a counter.
+func (r *row) isInRow(w write) bool {
+	return slices.ContainsFunc(r.shownLives(), func(l *life) bool {
+		return slices.ContainsFunc(l.shares, func(s share) bool { return s.write == w }) && !l.uncounted[w]
+	})
+}
+
+// settles holds if a marker names a write of its row, has its verb, and sets each of its columns that the marker's catalog has.
+func (marker write) settles(w write) bool {
+	isLeftOut := func(set op.Set) bool {
+		column := marker.table().ColumnByID(w.table().Columns[set.Column].ID)
+		return column >= 0 && !slices.ContainsFunc(marker.Sets, func(own op.Set) bool { return own.Column == column })
+	}
+	isSameRow := marker.table().ID == w.table().ID && spell(marker.Key) == spell(w.Key)
+	return isSameRow && marker.Settles == w.name() && marker.Verb == w.Verb && !w.isApplication() && !slices.ContainsFunc(w.Sets, isLeftOut)
+}
+
+// settlementOf is the operation of the last live marker that settles a write, or nil.
+func (db *database) settlementOf(w write) *node {
+	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool { return !marker.settles(w) })
+	if len(markers) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(markers, compareDepths).by
+}
+
+// counts holds for an application that can hide nothing in the view's catalog, and whose marker
+// is the last to settle a live write that is in no row.
+func (db *database) counts(application write) bool {
+	source := db.rows[application.table().ID][spell(application.by.Body.(op.Rows)[0].Key)]
+	if source == nil {
+		return false
+	}
+	canHide := func(set op.Set) bool {
+		column := source.columnOf(application, set)
+		return column >= 0 && isConstrained(source.table, column)
+	}
+	isSettled := func(w write) bool { return db.settlementOf(w) == application.by && !source.isInRow(w) }
+	return !slices.ContainsFunc(application.Sets, canHide) && slices.ContainsFunc(source.writes, isSettled)
+}

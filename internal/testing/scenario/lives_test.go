@@ -1,0 +1,81 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/model"
+)
+
+// TestCrowdedHistories is TestRandomHistories for the fold alone. Its histories are short and each has one order,
+// so that a search can run very many. Every writer lies, both rules are mixed, and verdicts change.
+func TestCrowdedHistories(t *testing.T) {
+	t.Parallel()
+	const historiesPerSeed = 10
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 1))
+			for range historiesPerSeed {
+				g := generateCrowded(rng, schemaText(pick(rng, "lives", "lives", "lives", "tally", "trees", "shapes")), 12+rng.IntN(30))
+				deliverQuickly(t, rng, g, seed)
+			}
+		})
+	}
+}
+
+func deliverQuickly(t *testing.T, rng *rand.Rand, g *generator, seed uint64) {
+	options := pick(rng, replica.Options{}, cramped(rng))
+	options.Log.Inline = true
+	d := &delivery{rng: rng, g: g, referee: newReferee(), reached: &census{counts: map[string]int{}}}
+	defer blame(t, func() string { return fmt.Sprintf("repeat with -first %d -seeds 1:\n%s", seed, spellRows(&d.given)) })
+	d.device = newDevice(t, g.actors[0].Signer, options)
+	defer func() { d.close() }()
+	for batch := range slices.Chunk(randomOrder(rng, g.ops), pick(rng, 1, 3, 10)) {
+		d.stage(batch)
+		d.show(must(d.Commit(time.Time{})))
+		d.noteSaved()
+		if d.given.Len() > 0 {
+			d.referee.current(d.device, &d.given)
+		}
+		if rng.IntN(40) == 0 {
+			check(d.Checkpoint()())
+			d.reopen(d.disk.Kill())
+		}
+	}
+	if rng.IntN(4) == 0 {
+		d.referee.past(d.device, &d.given, d.version(), d.version())
+	}
+}
+
+// spellRows lists a history's operations and their row changes, for whoever reads a failure.
+func spellRows(h *model.History) string {
+	if h.Len() == 0 {
+		return ""
+	}
+	var b strings.Builder
+	view := h.Current()
+	for _, o := range h.Ops() {
+		rules := 0
+		if len(o.Parents) > 0 {
+			rules = int(h.Catalog(o.Parents).Rules())
+		}
+		fmt.Fprintf(&b, "%s by %s: %s, depth %d, time %d, rules %d, live %v\n", o.ID.Short(), o.Author.Short(), o.Body.Kind(), o.Depth, o.Time, rules, view.Live[o.ID])
+		if change, isSchema := o.Body.(op.Schema); isSchema {
+			fmt.Fprintf(&b, "    %s\n", change.Text)
+		}
+		rows, _ := o.Body.(op.Rows)
+		for place, c := range rows {
+			fmt.Fprintf(&b, "    %x: %s of %s %v, sets %v, entry %d, lives %x, own life %d, saved %v, settles %x, lift %d, anchors %v, ends %x, cause %v, source %x, references %x\n",
+				op.LifeOf(o.ID, place), c.Verb, h.Catalog(o.Parents).TableByNumber(c.Table).Name, c.Key, c.Sets, c.Entry,
+				slices.Collect(c.Lives.All()), c.OwnLife, c.Saved, c.Settles, c.Lift, c.Anchors, c.Ends, c.Cause, c.Source, c.References)
+		}
+	}
+	return b.String()
+}
