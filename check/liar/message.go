@@ -59,7 +59,7 @@ const (
 
 // The protocol's limits.
 const (
-	wireVersion        = 7
+	wireVersion        = 8
 	maxFrame           = 1<<20 + 64<<10
 	firstWindow        = 4096
 	largestWindow      = 65_536

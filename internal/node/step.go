@@ -187,7 +187,7 @@ func (n *Node) send(now time.Time) {
 		}
 		if errors.Is(out.Drop, engine.ErrOlderPeer) && now.Sub(n.warnedOfOlderPeer) >= time.Minute {
 			n.warnedOfOlderPeer = now
-			n.logger.Warn("cannot sync with a peer; both must run builds of one version", "peer", link.Peer(), "error", out.Drop)
+			n.logger.Warn("cannot sync with a peer until it is upgraded", "peer", link.Peer(), "error", out.Drop)
 		}
 		n.forget(now, out.Link)
 	}

@@ -62,7 +62,6 @@ func refuseOtherVersion(got []byte) error {
 		return nil
 	}
 	return fmt.Errorf("%s is a %q, and this build reads only a %q, so the folder was left as it is; "+
-		"use the older or newer build that made it, or carry its rows into a new database: "+
-		"run tidewatch export --sqlite with that build, and follow \"Upgrades\" in docs/operating.md",
+		"use the older or newer build that made it, which can also give its rows with tidewatch export --sqlite",
 		logFile, strings.TrimSpace(magic), strings.TrimSpace(logMagic))
 }

@@ -229,6 +229,8 @@ func (e *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 		}
 		if err != nil {
 			l.blame(err)
+		}
+		if l.closing != nil {
 			return
 		}
 	}

@@ -19,7 +19,7 @@ type link struct {
 	id     LinkID
 	number missing.Link
 	peer   Peer
-	// hello is the peer's, and is zero until it has come.
+	// hello is the peer's, and is zero until it has come. Its Features are cut down to those that both ends have.
 	hello   wire.Hello
 	account *score.Account
 	permit  permit
@@ -52,7 +52,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.source.Key = peer.Key
 	l.source.OnLie = func() { e.distrust(l.account) }
 	l.judge()
-	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
+	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt, Features: wire.OwnFeatures})
 	if !e.kept.All {
 		l.out.add(&wire.Narrowed{Scope: e.kept})
 	}
@@ -71,6 +71,7 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.onHello(hello)
 	}
 	switch m := m.(type) {
+	case *wire.Extension: // of a later build
 	case *wire.Ping:
 		l.pong = &wire.Pong{Nonce: m.Nonce}
 	case *wire.Pong:
@@ -103,9 +104,10 @@ func (l *link) onHello(m *wire.Hello) error {
 		return errors.New("a link must start with one greeting")
 	}
 	l.hello = *m
+	l.hello.Features &= wire.OwnFeatures
 	l.feed = feed.New(&l.engine.feeds, l.number, m.Salt)
 	if m.Version < wire.Version {
-		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build only %d", ErrOlderPeer, m.Version, wire.Version))
+		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build needs %d", ErrOlderPeer, m.Version, wire.Version))
 	}
 	l.judge()
 	return nil

@@ -8,8 +8,9 @@ import (
 
 // A Decoder reads frames. The zero Decoder is ready.
 type Decoder struct {
-	reader   codec.Reader
-	messages [tagLimit]Message // one of each kind that has been read, to be used again
+	reader    codec.Reader
+	messages  [tagLimit]Message // one of each kind that has been read, to be used again
+	extension Extension
 }
 
 // Messages yields the messages of a frame, or an error after which it stops. Each message is
@@ -32,6 +33,11 @@ func (d *Decoder) Messages(frame []byte) iter.Seq2[Message, error] {
 
 func (d *Decoder) next() Message {
 	tag := d.reader.Byte()
+	if tag >= firstExtension {
+		d.extension.Number = tag - firstExtension
+		d.extension.read(&d.reader)
+		return &d.extension
+	}
 	if int(tag) >= len(makers) || makers[tag] == nil {
 		d.reader.Failf("no message has the tag %d", tag)
 		return nil

@@ -13,8 +13,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// Version is the wire version that this package speaks.
-const Version = 7
+// Version is the wire version that this package speaks. It does not change again, since devices never
+// upgrade at once. Whatever is added to the protocol is a feature: see [Features].
+const Version = 8
 
 // These bounds are part of the protocol. A peer that exceeds one is at fault.
 const (
@@ -104,9 +105,10 @@ var littleEndian = binary.LittleEndian
 
 // Hello opens a link.
 type Hello struct {
-	Version uint64 // the highest wire version that the sender speaks
-	Rules   uint64 // the highest rules number that it implements
-	Salt    Salt   // for the conversation in which it is the reader
+	Version  uint64   // the highest wire version that the sender speaks
+	Rules    uint64   // the highest rules number that it implements
+	Salt     Salt     // for the conversation in which it is the reader
+	Features Features // that it has
 }
 
 func (m *Hello) Append(b []byte) []byte {
@@ -114,7 +116,7 @@ func (m *Hello) Append(b []byte) []byte {
 	for _, word := range m.Salt {
 		fields = littleEndian.AppendUint64(fields, word)
 	}
-	return codec.AppendBytes(append(b, tagHello), fields)
+	return codec.AppendBytes(append(b, tagHello), codec.AppendInt(fields, uint64(m.Features)))
 }
 
 func (m *Hello) read(r *codec.Reader) {
@@ -123,6 +125,10 @@ func (m *Hello) read(r *codec.Reader) {
 	m.Rules = fields.Uvarint()
 	for i := range m.Salt {
 		m.Salt[i] = fields.Uint64()
+	}
+	m.Features = 0
+	if fields.Len() > 0 {
+		m.Features = Features(fields.Uvarint())
 	}
 	if fields.Err() != nil {
 		r.Failf("a greeting lacks a field")

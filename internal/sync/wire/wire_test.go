@@ -20,7 +20,7 @@ var (
 
 func everyMessage() []Message {
 	return []Message{
-		&Hello{Version, 1, Salt{1, 2, 3, 4}}, &Ping{9}, &Pong{1 << 31},
+		&Hello{Version, 1, Salt{1, 2, 3, 4}, 5}, &Ping{9}, &Pong{1 << 31},
 		&Follow{Everything}, &Follow{}, &Follow{Scope{Groups: []string{"a", "b"}}},
 		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}}, &Granted{[][]byte{{4}}},
 		&Credit{Done: 500, Saved: 400, Window: MaxWindow, Allowance: 1 << 40},
@@ -71,7 +71,8 @@ func TestTheBytesAreAsSpecified(t *testing.T) {
 func TestMalformedMessagesAreRefused(t *testing.T) {
 	for name, frame := range map[string][]byte{
 		"an unknown tag":       {14},
-		"a tag beyond all":     {200},
+		"a tag beyond all":     {127},
+		"a cut extension":      {200, 2, 1},
 		"a short greeting":     {tagHello, 2, 2, 1},
 		"no entries":           Frame(&Entries{}),
 		"a seq of zero":        Frame(&Entries{Entries: []Entry{{Name: Name{Length: 3}}}}),

@@ -1,0 +1,28 @@
+package wire
+
+import (
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// Features is a set of additions to the protocol, with one bit for each. A link has the features that both
+// of its ends name in their greetings, and only a feature that the link has may change a message's fields or meaning.
+type Features uint64
+
+// OwnFeatures is the features that this build has. None has been defined yet.
+const OwnFeatures Features = 0
+
+// firstExtension is the lowest tag of an Extension.
+const firstExtension = 128
+
+// An Extension is a message that was added after this build. It has a length, so that it can be ignored.
+type Extension struct {
+	Number byte // below 128
+	Fields []byte
+}
+
+func (m *Extension) Append(b []byte) []byte {
+	return codec.AppendBytes(append(b, firstExtension+m.Number), m.Fields)
+}
+
+func (m *Extension) read(r *codec.Reader) { m.Fields = r.Bytes(limit.FrameBytes, "an extension") }
