@@ -261,7 +261,7 @@ func (n *Node) holdsEarlierGrants(offer invite.Offer, key op.Key) bool {
 		return s.whole()
 	}
 	for _, right := range offer.Rights {
-		partition := n.replica.Ledger.PartitionOfGrant(op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
+		partition := n.replica.Ledger.PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
 		if partition != schema.Root && !n.groups.everSynced[partition] {
 			return false
 		}

@@ -227,20 +227,20 @@ func TestTheRetryOfAnActionHasItsOperationsAfterARepair(t *testing.T) {
 	must(0, carryAll(phone, hub))
 	action := replica.Action{RequestID: "request"}
 	for _, group := range []string{"north", "south"} {
-		action.Grants = append(action.Grants, replica.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: group})
+		action.Grants = append(action.Grants, replica.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: group, Name: "Kim"})
 	}
 	first := must(hub.Do(hub.ctx(), action))
 	hub.Close()
 	decay(hub.fs, "decays")
 
 	hub = startHost(t, hub.fs, hub.config)
-	hub.eventually("the grant in the south is back", func() bool {
+	hub.eventually("the name in the south is back", func() bool {
 		_, err := hub.Op(t.Context(), *first.Op)
 		return err == nil
 	})
 	must(0, carryAll(phone, hub))
 	hub.eventually("the repair ends", func() bool { return !must(replica.NeedsRepair(hub.fs)) && hub.CatchingUp() == nil })
-	if again := must(hub.Do(hub.ctx(), action)); len(first.Ops) != 2 || !reflect.DeepEqual(again.Ops, first.Ops) {
+	if again := must(hub.Do(hub.ctx(), action)); len(first.Ops) != 3 || !reflect.DeepEqual(again.Ops, first.Ops) {
 		t.Fatalf("the operations were %v, and those of the retry are %v", first.Ops, again.Ops)
 	}
 }

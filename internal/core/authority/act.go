@@ -62,7 +62,21 @@ type Op struct {
 	Kind  op.Kind
 	Cost  uint64
 	Uses  []GrantID
+
+	Counter Counter // that pays Cost
 }
+
+// A Counter is one of the sums that a grant's operations on one chain are charged to.
+type Counter uint8
+
+const (
+	// Ordinary pays for whatever Membership does not.
+	Ordinary Counter = iota
+	// Membership pays for operations in the root that manage the members of groups.
+	Membership
+
+	counters
+)
 
 // IsAct reports whether operations of a kind bear on authority, which all do but row
 // changes and merges.

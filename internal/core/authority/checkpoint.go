@@ -20,7 +20,9 @@ func (s *State) AppendCheckpoint(b []byte) []byte {
 	for g := range s.accounts.latest.entries.Keys() {
 		for c, account := range s.accounts.of(g) {
 			b = codec.AppendInt(codec.AppendInt(b, g), c)
-			b = codec.AppendInt(codec.AppendInt(b, account.Total), account.Total-account.Live)
+			for counter, total := range account.Total {
+				b = codec.AppendInt(codec.AppendInt(b, total), total-account.Live[counter])
+			}
 			b = codec.AppendInt(codec.AppendInt(b, account.first), account.last-account.first)
 		}
 	}
@@ -50,8 +52,11 @@ func ReadCheckpoint(r *codec.Reader, length Pos) *Checkpoint {
 	c := &Checkpoint{cancelled: bitmap.Read(r, length), accounts: new(accounts)}
 	for range r.Count(math.MaxInt32, 1, "the number of accounts") {
 		key := accountKey{GrantID(r.Uvarint()), Chain(r.Uvarint())}
-		account := Account{Total: r.Uvarint(), previous: c.accounts.latest.get(key.grant)}
-		account.Live = account.Total - r.Uvarint()
+		account := Account{previous: c.accounts.latest.get(key.grant)}
+		for counter := range counters {
+			account.Total[counter] = r.Uvarint()
+			account.Live[counter] = account.Total[counter] - r.Uvarint()
+		}
 		account.first = Pos(r.Uvarint())
 		account.last = account.first + Pos(r.Uvarint())
 		c.accounts.byChain.store(key, account)

@@ -15,7 +15,12 @@ import (
 type revision struct {
 	before map[accountKey]reach // what each touched grant had allowed on each of its chains
 	ranks  []rankWork
-	spent  map[accountKey]uint64 // the change to each Account.Live, modulo 2^64
+	spent  map[counterKey]uint64 // the change to each Account.Live, modulo 2^64
+}
+
+type counterKey struct {
+	accountKey
+	counter Counter
 }
 
 type rankWork struct {
@@ -46,7 +51,7 @@ func (s *State) touchAt(g GrantID, rank int) {
 			continue
 		}
 		if r.before == nil {
-			r.before, r.spent = map[accountKey]reach{}, map[accountKey]uint64{}
+			r.before, r.spent = map[accountKey]reach{}, map[counterKey]uint64{}
 		}
 		r.before[key] = s.reach(g, c)
 		work := r.at(rank)
@@ -93,13 +98,13 @@ func (s *State) revise() {
 	*r = revision{}
 }
 
-func (a *accounts) adjust(live map[accountKey]uint64) {
+func (a *accounts) adjust(live map[counterKey]uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for key, change := range live {
-		account := a.byChain.get(key)
-		account.Live += change
-		a.byChain.set(key, account)
+		account := a.byChain.get(key.accountKey)
+		account.Live[key.counter] += change
+		a.byChain.set(key.accountKey, account)
 	}
 }
 
@@ -197,7 +202,7 @@ func (s *State) setVerdict(o Op, live bool) {
 	s.cancelled.Put(o.Pos, !live)
 	for _, g := range o.Uses {
 		if g != Founders {
-			s.revision.spent[accountKey{g, o.Chain}] += uint64(sign(live)) * o.Cost
+			s.revision.spent[counterKey{accountKey{g, o.Chain}, o.Counter}] += uint64(sign(live)) * o.Cost
 		}
 	}
 	if IsAct(o.Kind) && !s.hidden.Has(o.Pos) {

@@ -347,9 +347,10 @@ func (s *State) putProof(g GrantID, p proof) {
 }
 
 // An Account is what has been done under one grant on one chain.
+// Its arrays are indexed by Counter.
 type Account struct {
-	Total uint64 // the cost of all such operations in the log, on every branch, up to math.MaxUint64
-	Live  uint64 // the cost of those that their grants leave live
+	Total [counters]uint64 // the cost of all such operations in the log, on every branch, up to math.MaxUint64
+	Live  [counters]uint64 // the cost of those that their grants leave live
 
 	first, last Pos
 	previous    Chain // 1 more than the chain that used the grant before this one did; zero if none
@@ -382,9 +383,9 @@ func (a *accounts) charge(o Op, live bool) {
 			a.latest.set(g, o.Chain+1)
 		}
 		account.last = o.Pos
-		account.Total += min(o.Cost, math.MaxUint64-account.Total)
+		account.Total[o.Counter] += min(o.Cost, math.MaxUint64-account.Total[o.Counter])
 		if live {
-			account.Live += o.Cost
+			account.Live[o.Counter] += o.Cost
 		}
 		a.byChain.set(key, account)
 	}

@@ -65,7 +65,7 @@ func (v Verdicts) IsRevoked(g GrantID) bool {
 	return v.revoked.get(uint64(g/wordBits))&(1<<(g%wordBits)) != 0
 }
 
-// Spent is the most that the live operations under a grant have cost in any one partition.
+// Spent is the most that the live operations under a grant have cost on any one counter of a partition.
 // Barred says how much of that on a chain is cancelled for other reasons than its grants.
 // It changes with every write, so it is not kept in Verdicts: this is the State's count now.
 func (v Verdicts) Spent(g GrantID, barred func(Chain) uint64) (spent uint64) {
@@ -75,7 +75,8 @@ func (v Verdicts) Spent(g GrantID, barred func(Chain) uint64) (spent uint64) {
 	v.accounts.mu.RLock()
 	defer v.accounts.mu.RUnlock()
 	for chain, account := range v.accounts.of(g) {
-		spent = max(spent, account.Live-min(account.Live, barred(chain)))
+		ordinary := account.Live[Ordinary]
+		spent = max(spent, ordinary-min(ordinary, barred(chain)), account.Live[Membership])
 	}
 	return spent
 }

@@ -33,7 +33,8 @@ type Valid struct {
 	forks     uint64 // forkState.opened when it was checked
 	partition string
 	past      versionSet
-	spent     uint64 // at least what its chain has spent under its grant, if that is one and limited
+	spent     uint64            // at least what its chain has spent under its grant, if that is one and limited
+	counter   authority.Counter // that spent and cost are on
 	uses      []authority.GrantID
 	suspects  []Pos // the flagged part of its lineage
 
@@ -192,7 +193,8 @@ func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 		return err
 	}
 	if len(grants) > 0 {
-		v.cost = cost(v.catalog, o.Body, v.act, o.BodySize(), o.ParentCount())
+		v.counter = l.counterOf(v, grants)
+		v.cost = cost(v.catalog, v.counter, o.Body, v.act, o.BodySize(), o.ParentCount())
 	}
 	if err := l.checkAllowance(v, grants, prev, prevAhead); err != nil {
 		return err
@@ -499,7 +501,9 @@ func (l *Ledger) resolveAct(a *act, c *schema.Catalog) (managed []schema.Held, e
 			err = fmt.Errorf("%w: a schema change belongs in the root", ErrCrossPartition)
 		}
 	}
-	return slices.Compact(managed), err
+	managed = slices.Compact(managed)
+	a.managesGroups = managesOnlyGroupRoles(c, a.Partition, managed)
+	return managed, err
 }
 
 func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.Held, _ error) {

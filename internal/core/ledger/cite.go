@@ -88,8 +88,8 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	if err != nil {
 		return nil, l.refusal(k, err)
 	}
-	p := purse{l: l, partition: d.Partition, tip: l.ownTip(k, d.Partition), revoking: d.Body.Kind() == op.KindRevocation}
-	p.cost = estimateCost(c, d.Body, n.act, heads)
+	p := purse{l: l, account: l.accountFor(d.Partition, n.act), tip: l.ownTip(k, d.Partition), revoking: d.Body.Kind() == op.KindRevocation}
+	p.cost = estimateCost(c, p.counter, d.Body, n.act, heads)
 	if i := slices.IndexFunc(uses, p.isShort); i >= 0 {
 		short := uses[i]
 		uses, err = earliestSufficient(slices.DeleteFunc(slices.Clone(candidates), p.isShort), allows)
@@ -179,34 +179,37 @@ func (l *Ledger) whyNoGrant(k op.Key, partition string) string {
 }
 
 // estimateCost is at least the cost of an operation, and of the merges that must go before it.
-func estimateCost(c *schema.Catalog, body op.Body, a *act, heads int) uint64 {
+func estimateCost(c *schema.Catalog, counter authority.Counter, body op.Body, a *act, heads int) uint64 {
 	const ownParents = 1 + limit.Uses // its prev, and the operations that made its grants
 	bytes, mentioned := op.Measure(body)
+	if counter == authority.Membership && a != nil {
+		mentioned += len(scopesBeyond(nil, a.Makes)) // their openers
+	}
 	merges := (heads + mentioned) / (limit.Parents - ownParents)
-	return cost(c, body, a, bytes, heads+mentioned+ownParents) + uint64(merges)*(limit.OpCost+ownParents)
+	return cost(c, counter, body, a, bytes, heads+mentioned+ownParents) + weighed(counter, uint64(merges)*(limit.OpCost+ownParents))
 }
 
 // A purse says which grants can pay for a write.
 type purse struct {
-	l         *Ledger
-	partition string
-	tip       Pos
-	cost      uint64
-	revoking  bool
+	l *Ledger
+	account
+	tip      Pos
+	cost     uint64
+	revoking bool
 }
 
 // left is what a grant can still spend on this write, and what it keeps back. A role that can
 // revoke keeps the last part of its allowance for that.
 func (p *purse) left(g authority.Grant) (left, reserve uint64) {
 	c := p.l.catalog()
-	allowance := p.l.allowanceOf(c, g, p.partition)
+	allowance := p.l.allowanceOf(c, g, p.limitedAs())
 	if allowance == schema.Unlimited {
 		return allowance, 0
 	}
-	if !p.revoking && slices.ContainsFunc(c.Roles, func(r *schema.Role) bool { return slices.Contains(r.GrantedBy, g.Role) }) {
+	if !p.revoking && canGrant(c, g.Role) {
 		reserve = allowance / limit.ReserveShare
 	}
-	return allowance - min(allowance, reserve+p.l.spentThrough(p.tip, g.ID)), reserve
+	return allowance - min(allowance, reserve+p.l.spentThrough(p.tip, g.ID, p.counter)), reserve
 }
 
 func (p *purse) isShort(g authority.Grant) bool {
@@ -216,7 +219,7 @@ func (p *purse) isShort(g authority.Grant) bool {
 
 func (p *purse) refusal(g authority.Grant) error {
 	c := p.l.catalog()
-	role, allowance := c.RoleName(g.Role), p.l.allowanceOf(c, g, p.partition)
+	role, allowance := c.RoleName(g.Role), p.l.allowanceOf(c, g, p.limitedAs())
 	if allowance == 0 {
 		return fmt.Errorf("%w: the role %s has no allowance in %s", schema.ErrForbidden, role, describePartition(p.partition))
 	}
@@ -224,6 +227,9 @@ func (p *purse) refusal(g authority.Grant) error {
 	kept := ""
 	if reserve > 0 {
 		kept = fmt.Sprintf(", besides %d that it keeps for revocations", reserve)
+	}
+	if p.counter == authority.Membership {
+		kept = " for managing members" + kept
 	}
 	granter := p.l.log.KeyOf(p.l.log.Entry(g.ID.Pos()).Author)
 	return fmt.Errorf("%w: this costs %d bytes, and this device's grant of %s in %q has %d left of %d%s. Nothing was saved. Ask key %s, or anyone above %s, for a top-up",

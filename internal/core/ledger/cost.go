@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -15,32 +16,38 @@ import (
 // ErrAllowanceSpent marks an operation that would overspend a grant's allowance.
 var ErrAllowanceSpent = errors.New("the allowance is spent")
 
-// cost is what an operation is charged, given its body, the length of that body's
+// cost is what an operation is charged on a counter, given its body, the length of that body's
 // encoding, and how many parents it has. A is its act, if it is one.
-func cost(c *schema.Catalog, body op.Body, a *act, bodyBytes, parents int) uint64 {
-	total := uint64(limit.OpCost + bodyBytes + parents)
+func cost(c *schema.Catalog, counter authority.Counter, body op.Body, a *act, bodyBytes, parents int) uint64 {
+	stored, other := uint64(limit.OpCost+bodyBytes+parents), uint64(0)
 	switch body := body.(type) {
 	case op.Rows:
-		total += uint64(len(body)) * limit.ChangeCost
+		stored += uint64(len(body)) * limit.ChangeCost
 		for i := range body {
-			total += uint64(body[i].Ends.Len()+body[i].Cause.Terms()) * limit.EndingCost
+			stored += uint64(body[i].Ends.Len()+body[i].Cause.Terms()) * limit.EndingCost
 		}
 		for i := range body {
 			if c.CanHideRows(&body[i]) {
-				return total + limit.HidingCost
+				other = limit.HidingCost
+				break
 			}
 		}
 	case op.Grants:
 		for _, g := range a.Makes {
-			total += limit.GrantCost + handedOn(c, g.Terms)
+			stored += limit.GrantCost
+			other += min(handedOn(c, g.Terms), mostCost-other)
 		}
 	case op.Revocation:
-		total += limit.RevocationCost + uint64(len(body.Grants))*limit.GrantCost
+		stored += uint64(len(body.Grants)) * limit.GrantCost
+		other = limit.RevocationCost
 	case op.Withdrawal:
-		total += limit.RevocationCost
+		other = limit.RevocationCost
 	}
-	return total
+	return weighed(counter, stored) + other
 }
+
+// mostCost is more than any allowance, and keeps the sum of what an operation hands on from overflowing.
+const mostCost = 1 << 63
 
 // handedOn is the allowance that making a grant costs its maker.
 func handedOn(c *schema.Catalog, g authority.Terms) uint64 {
@@ -48,36 +55,38 @@ func handedOn(c *schema.Catalog, g authority.Terms) uint64 {
 	switch {
 	case each == schema.Unlimited:
 		return 0
-	case c.Partitioned() && g.Partition == schema.Root:
-		return each + c.Allowance(g.Role, schema.Root)
+	case !c.Partitioned() || g.Partition != schema.Root:
+		return each
+	case hasMembershipInRoot(c) && canGrant(c, g.Role):
+		return 2*each + c.Allowance(g.Role, schema.Root) // The second is its membership counter.
 	}
-	return each
+	return each + c.Allowance(g.Role, schema.Root)
 }
 
 // checkAllowance checks that an operation overspends none of its grants. Prev is its prev
 // if that is in the log, and ahead is its prev if that is not.
 func (l *Ledger) checkAllowance(v *Valid, grants []authority.Grant, prev Pos, ahead *Valid) error {
-	o := v.Op()
+	paying := account{v.partition, v.counter}
 	for _, g := range grants {
-		allowance := l.allowanceOf(v.catalog, g, o.Partition)
+		allowance := l.allowanceOf(v.catalog, g, paying.limitedAs())
 		if allowance == schema.Unlimited {
 			continue
 		}
 		// The account sums every branch, and so is an upper bound that is nearly always enough.
 		var before uint64
 		if ahead != nil {
-			if len(grants) > 1 || !slices.Equal(ahead.uses, v.uses) {
+			if len(grants) > 1 || !slices.Equal(ahead.uses, v.uses) || ahead.counter != v.counter {
 				return ErrNeedsLog
 			}
 			before = ahead.spent
 		} else if prev != 0 {
-			before = l.authority.Account(g.ID, authority.Chain(v.chain)).Total
+			before = l.authority.Account(g.ID, authority.Chain(v.chain)).Total[v.counter]
 		}
 		if !fits(before, v.cost, allowance) {
 			if ahead != nil {
 				return ErrNeedsLog
 			}
-			before = l.spentThrough(prev, g.ID)
+			before = l.spentThrough(prev, g.ID, v.counter)
 		}
 		if !fits(before, v.cost, allowance) {
 			return fmt.Errorf("%w: it costs %d bytes, and its chain has spent %d of the %d that grant %s allows",
@@ -91,19 +100,24 @@ func (l *Ledger) checkAllowance(v *Valid, grants []authority.Grant, prev Pos, ah
 func fits(spent, cost, allowance uint64) bool { return spent <= allowance && cost <= allowance-spent }
 
 // branchSpending remembers what some branches have spent under each grant, by their last operations.
-type branchSpending map[Pos]map[authority.GrantID]uint64
+type branchSpending map[Pos]map[grantCounter]uint64
 
-// spentThrough is the cost of the operations that use a grant on the branch that ends at tip.
-func (l *Ledger) spentThrough(tip Pos, g authority.GrantID) uint64 {
+type grantCounter struct {
+	grant   authority.GrantID
+	counter authority.Counter
+}
+
+// spentThrough is what the operations that use a grant have charged to a counter, on the branch that ends at tip.
+func (l *Ledger) spentThrough(tip Pos, g authority.GrantID, counter authority.Counter) uint64 {
 	if tip == 0 {
 		return 0
 	}
 	chain := l.log.Entry(tip).Author
-	total := l.authority.Account(g, authority.Chain(chain)).Total
+	total := l.authority.Account(g, authority.Chain(chain)).Total[counter]
 	if total == 0 || !l.log.Forked(chain) && l.source.Seq(tip) == l.log.Top(chain) {
 		return total
 	}
-	spent := map[authority.GrantID]uint64{}
+	spent := map[grantCounter]uint64{}
 	for o := range l.walkBack([]Pos{tip}) {
 		if earlier := l.spending[o.Pos]; earlier != nil {
 			delete(l.spending, o.Pos)
@@ -114,22 +128,37 @@ func (l *Ledger) spentThrough(tip Pos, g authority.GrantID) uint64 {
 			break
 		}
 		for _, id := range o.Uses {
-			spent[id] += o.Cost
+			spent[grantCounter{id, o.Counter}] += o.Cost
 		}
 	}
 	if l.spending == nil || len(l.spending) >= limit.CachedBranches {
 		l.spending = branchSpending{}
 	}
 	l.spending[tip] = spent
-	return spent[g]
+	return spent[grantCounter{g, counter}]
 }
 
 // A Spender is what one key has spent under one live grant in one partition.
 type Spender struct {
 	Grant     Grant
-	Partition string
+	Partition string // schema.AnyGroup stands for the membership counter, which has a group's allowance
 	Spent     uint64 // by its live operations
 	Allowance uint64 // there; schema.Unlimited if the role has none
+}
+
+// liveSpending yields what the live operations under a grant have spent on each account that it has used,
+// by the partition whose allowance limits that account.
+func (l *Ledger) liveSpending(g authority.GrantID) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for chain, sums := range l.authority.Accounts(g) {
+			for counter, total := range sums.Total {
+				used := account{l.source.Partition(chain), authority.Counter(counter)}
+				if total > 0 && !yield(used.limitedAs(), sums.Live[counter]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Spending lists up to most of the live grants that have been used, for which keep returns
@@ -141,11 +170,10 @@ func (l *Ledger) Spending(most int, keep func(key op.Key, spent, allowance uint6
 		if !made || l.view.verdicts.IsRevoked(id) {
 			continue
 		}
-		for chain, account := range l.authority.Accounts(id) {
-			partition := l.source.Partition(chain)
+		for partition, spent := range l.liveSpending(id) {
 			allowance := l.allowanceOf(l.catalog(), g, partition)
-			if keep(g.Key, account.Live, allowance) {
-				all = append(all, Spender{Grant{Local: id}, partition, account.Live, allowance})
+			if keep(g.Key, spent, allowance) {
+				all = append(all, Spender{Grant{Local: id}, partition, spent, allowance})
 			}
 		}
 	}
@@ -166,9 +194,8 @@ func (l *Ledger) SpendingOf(k op.Key) (all []Spender) {
 	grants := l.liveGrants(k)
 	for _, g := range grants[:min(len(grants), limit.Listed)] {
 		described, used := l.view.grantAt(g.ID, &l.acts), false
-		for chain, account := range l.authority.Accounts(g.ID) {
-			partition := l.source.Partition(chain)
-			all = append(all, Spender{described, partition, account.Live, l.allowanceOf(l.catalog(), g, partition)})
+		for partition, spent := range l.liveSpending(g.ID) {
+			all = append(all, Spender{described, partition, spent, l.allowanceOf(l.catalog(), g, partition)})
 			used = true
 		}
 		if !used {

@@ -191,7 +191,7 @@ func (p *planner) canPayForNotices() bool {
 		}
 		revoked, _ := l.grantByRef(r.Grants[0])
 		canPay := func(own authority.Grant) bool {
-			return l.firstAble([]authority.Grant{own}, revoked) == 0 && p.leftIn(own, revoked.Partition) >= costs[revoked.Partition]
+			return l.firstAble([]authority.Grant{own}, revoked) == 0 && p.leftIn(own, account{partition: revoked.Partition}) >= costs[account{partition: revoked.Partition}]
 		}
 		if !slices.ContainsFunc(p.mine, canPay) {
 			return false

@@ -283,7 +283,7 @@ type entrant struct {
 func (l *Ledger) entrantOf(v *Valid) entrant {
 	o := v.Op()
 	e := entrant{mark: o.Mark(), parents: v.parents, past: v.past, act: v.act, version: v.version}
-	e.Op = authority.Op{Pos: l.log.Len() + 1, Seq: o.Seq, Kind: o.Body.Kind(), Cost: v.cost, Uses: v.uses}
+	e.Op = authority.Op{Pos: l.log.Len() + 1, Seq: o.Seq, Kind: o.Body.Kind(), Cost: v.cost, Uses: v.uses, Counter: v.counter}
 	e.uses, e.tail = v.uses, v.memo
 	for _, parent := range v.parents {
 		if l.log.IsHead(parent) {
@@ -327,6 +327,9 @@ func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
 	}
 	if v.presumed {
 		f |= flagPresumed
+	}
+	if v.counter == authority.Membership {
+		f |= flagMembership
 	}
 	mark := oplog.Mark{Flags: uint32(f), Cost: uint32(min(v.cost, math.MaxUint32))}
 	if e.mark.Partition != schema.Root {

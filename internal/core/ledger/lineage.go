@@ -208,12 +208,13 @@ func (l *Ledger) fitting(heads []Pos, room int) int {
 }
 
 // mentionedBy is the parents that a draft has whatever the heads are, but for its prev: those that
-// its grants and its body mention, and their keepers.
+// its grants and its body mention, those that opened the groups of its new grants, and their keepers.
 func (l *Ledger) mentionedBy(d *op.Draft) (parents []Pos) {
-	var needKeepers []Pos
 	for _, id := range d.AllParents() {
 		parents = append(parents, l.find(id))
 	}
+	needKeepers := l.openersOfScopes(d)
+	parents = append(parents, needKeepers...)
 	if l.forks.flagged.Len() == 0 {
 		return parents
 	}

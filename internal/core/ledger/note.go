@@ -36,7 +36,17 @@ const (
 	flagBits = iota
 )
 
-func (f flags) number() int { return int(f >> flagBits) }
+// flagMembership: its cost is charged to the membership counter. This flag is above the number.
+const flagMembership flags = 1 << 31
+
+func (f flags) number() int { return int(f &^ flagMembership >> flagBits) }
+
+func (f flags) counter() authority.Counter {
+	if f&flagMembership != 0 {
+		return authority.Membership
+	}
+	return authority.Ordinary
+}
 
 // A note has, in this order:
 //

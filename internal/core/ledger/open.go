@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -125,6 +126,10 @@ type checkpoint struct {
 	authority *authority.Checkpoint
 }
 
+// checkpointLayout begins a checkpoint. A log whose checkpoint begins otherwise is replayed.
+// The first layout began with a length, which was never zero.
+const checkpointLayout = "\x00\x02"
+
 // checkpoint encodes one for the log as it is saved. The log calls it.
 func (l *Ledger) checkpoint() []byte {
 	if l.source.length > l.log.Len() {
@@ -135,7 +140,7 @@ func (l *Ledger) checkpoint() []byte {
 	}
 	s := &l.source
 	digest := l.log.Digest(s.length)
-	b := append(codec.AppendInt(nil, s.length), digest[:]...)
+	b := append(codec.AppendInt([]byte(checkpointLayout), s.length), digest[:]...)
 	b = codec.AppendInt(b, l.now.Rules())
 	b = codec.AppendInt(b, min(l.now.Rules(), limit.Rules))
 	b = appendList(appendList(appendList(b, l.log.Heads()), s.usual), l.marking)
@@ -150,6 +155,10 @@ func (l *Ledger) checkpoint() []byte {
 // readCheckpoint returns nil unless the checkpoint describes a prefix of this log, under
 // the rules that this build would apply to it.
 func (l *Ledger) readCheckpoint(b []byte) *checkpoint {
+	b, hasLayout := bytes.CutPrefix(b, []byte(checkpointLayout))
+	if !hasLayout {
+		return nil
+	}
 	r := codec.NewReader(b)
 	c := &checkpoint{length: Pos(r.AtMost(uint64(l.log.Len()), "the log's length"))}
 	var digest oplog.Digest

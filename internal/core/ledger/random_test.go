@@ -319,7 +319,11 @@ func (t *trial) compareMembers(view ledger.View, now *model.View) {
 		spent := map[string]uint64{schema.Root: 0}
 		for _, o := range t.held.Ops() {
 			if g.Local != authority.Founders && now.Live[o.ID] && slices.Contains(o.Uses, g.Ref) {
-				spent[o.Partition] += t.held.Cost(o.ID)
+				counter := o.Partition
+				if t.held.IsMembership(o.ID) {
+					counter = schema.EveryScope // No group has this name.
+				}
+				spent[counter] += t.held.Cost(o.ID)
 			}
 		}
 		if got, want := view.Spent(g.Local), slices.Max(slices.Collect(maps.Values(spent))); got != want {

@@ -194,12 +194,12 @@ func (p *planner) end(theirs []authority.Grant) {
 	}
 }
 
-// isAffordable reports whether the revoker's grants together have enough left for the plan, in each partition.
+// isAffordable reports whether the revoker's grants together have enough left for the plan, on each account.
 func (p *planner) isAffordable() bool {
-	for partition, cost := range p.costs() {
+	for paying, cost := range p.costs() {
 		for _, g := range p.mine {
-			if g.WorksIn(partition) {
-				cost -= min(cost, p.leftIn(g, partition))
+			if g.WorksIn(paying.partition) {
+				cost -= min(cost, p.leftIn(g, paying))
 			}
 		}
 		if cost > 0 {
@@ -209,18 +209,27 @@ func (p *planner) isAffordable() bool {
 	return true
 }
 
-// costs is about what the plan costs in each partition.
-func (p *planner) costs() map[string]uint64 {
-	l, costs := p.l, map[string]uint64{}
+// costs is about what the plan costs on each account.
+func (p *planner) costs() map[account]uint64 {
+	l, costs := p.l, map[account]uint64{}
 	for _, r := range p.revocations {
-		costs[l.source.partitionAt(l.find(r.Grants[0].Op))] += estimateCost(l.catalog(), r, nil, 1)
+		var managed []schema.Held
+		for _, ref := range r.Grants {
+			g, _ := l.grantByRef(ref)
+			managed = append(managed, g.Held)
+		}
+		paying := account{partition: l.partitionOfRevocation(r)}
+		if managesOnlyGroupRoles(l.catalog(), paying.partition, managed) {
+			paying.counter = authority.Membership
+		}
+		costs[paying] += estimateCost(l.catalog(), paying.counter, r, nil, 1)
 	}
 	return costs
 }
 
-// leftIn is what one of the revoker's grants can still spend on revocations in a partition.
-func (p *planner) leftIn(g authority.Grant, partition string) uint64 {
-	funds := purse{l: p.l, partition: partition, tip: p.l.ownTip(g.Key, partition), revoking: true}
+// leftIn is what one of the revoker's grants can still spend on revocations from an account.
+func (p *planner) leftIn(g authority.Grant, paying account) uint64 {
+	funds := purse{l: p.l, account: paying, tip: p.l.ownTip(g.Key, paying.partition), revoking: true}
 	left, _ := funds.left(g)
 	return left
 }

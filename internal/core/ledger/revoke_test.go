@@ -17,8 +17,9 @@ import (
 )
 
 // newPartitioned is the flood database with groups, and a lead of the north.
+// It is under rules 1, where an honest grant of a volunteer is a write in its group.
 func newPartitioned() *group {
-	genesis := ledgertest.Genesis(examples.FloodGroups, 1, signer("founder"))
+	genesis := ledgertest.GenesisUnder(1, examples.FloodGroups, 1, signer("founder"))
 	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
 	g.lead = g.enrol(g.founder, "lead", "lead", "north")
 	return g

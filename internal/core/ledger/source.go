@@ -25,6 +25,9 @@ type act struct {
 	body   op.Body // The ids in it may be zero.
 	forker op.Key  // of a proof: the key of the grant that it suspends
 	paid   *bool   // nil until isPaid has needed it
+
+	// resolveAct sets managesGroups if the act is in the root, and the membership counter may pay for it.
+	managesGroups bool
 }
 
 // A source reads the ledger's own marks and notes back from a prefix of a log. It is the
@@ -104,7 +107,7 @@ func (s *source) Op(p Pos) authority.Op {
 		return authority.Op{Pos: p} // There is no such entry, or it could not be read.
 	}
 	o := authority.Op{Pos: p, Prev: e.Prev, Chain: authority.Chain(e.Author), Seq: e.Seq, Kind: e.Kind, Cost: uint64(e.Mark.Cost)}
-	o.Uses = s.usualUses(e.Author)
+	o.Uses, o.Counter = s.usualUses(e.Author), flags(e.Mark.Flags).counter()
 	if flags(e.Mark.Flags)&flagCites != 0 || e.Mark.Cost == math.MaxUint32 {
 		n := s.note(p, new(s.read(p)))
 		o.Uses = n.uses

@@ -117,7 +117,7 @@ func (l *Ledger) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op
 
 // writeAfter stages an operation that descends from the heads which headsIn gives for the root and its partition.
 func (l *Ledger) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt, memo []byte) (Pos, error) {
-	d, need, err := l.draftUnsettled(nowMs, body)
+	d, need, err := l.draftUnsettled(s.Key(), nowMs, body)
 	if err == nil {
 		err = cmp.Or(l.checkFollowed(d.Partition), l.checkOwnChain(d.Partition))
 	}
@@ -141,14 +141,14 @@ func (l *Ledger) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Sign
 }
 
 // draft begins an operation that comes after all that is staged. It finds the body's partition,
-// and checks all of it that does not depend on its author.
+// as the founders would choose that, and checks all of it that does not depend on its author.
 func (l *Ledger) draft(nowMs int64, body op.Body) (op.Draft, need, error) {
 	l.settle()
-	return l.draftUnsettled(nowMs, body)
+	return l.draftUnsettled(op.Key{}, nowMs, body)
 }
 
-// draftUnsettled is draft for a caller who has settled whatever bears on the body.
-func (l *Ledger) draftUnsettled(nowMs int64, body op.Body) (d op.Draft, n need, err error) {
+// draftUnsettled is draft for a caller who has settled whatever bears on the body, and who may know its author.
+func (l *Ledger) draftUnsettled(by op.Key, nowMs int64, body op.Body) (d op.Draft, n need, err error) {
 	if l.log.Len() == 0 {
 		return d, n, ErrNoDatabase
 	}
@@ -162,7 +162,7 @@ func (l *Ledger) draftUnsettled(nowMs int64, body op.Body) (d op.Draft, n need, 
 		d.Partition, err = l.partitionOfRows(body)
 		return d, n, err
 	case op.Grants:
-		d.Partition, err = l.partitionOfGrants(body)
+		d.Partition, err = l.partitionOfGrants(by, body)
 	case op.Revocation:
 		d.Partition = l.partitionOfRevocation(body)
 	case op.Withdrawal:
@@ -199,28 +199,12 @@ func (l *Ledger) partitionOfRows(rows op.Rows) (partition string, err error) {
 	return partition, nil
 }
 
-// NeedsRoot reports whether a grant belongs in the root even if its group exists: its scope
-// is not one group, or its role may spend in the root.
-func (l *Ledger) NeedsRoot(g op.Grant) bool {
-	c := l.catalog()
-	role, _ := c.Role(g.Role)
-	return !c.Partitioned() || g.Scope == schema.EveryScope || c.Allowance(role, schema.Root) > 0
-}
-
-// PartitionOfGrant is where this replica would make a grant.
-func (l *Ledger) PartitionOfGrant(g op.Grant) string {
-	if l.NeedsRoot(g) || !l.HasGroup(g.Scope) {
-		return schema.Root
-	}
-	return g.Scope
-}
-
-func (l *Ledger) partitionOfGrants(grants op.Grants) (partition string, err error) {
+func (l *Ledger) partitionOfGrants(by op.Key, grants op.Grants) (partition string, err error) {
 	if len(grants) > limit.Grants {
 		return "", fmt.Errorf("%w: the operation makes %d grants, and may make %d; split it", op.ErrTooLarge, len(grants), limit.Grants)
 	}
 	for i, g := range grants {
-		next := l.PartitionOfGrant(g)
+		next := l.PartitionOfGrant(by, g)
 		if i > 0 && next != partition {
 			return "", fmt.Errorf("%w: some of the grants belong in %s, and some in %s; make them separately",
 				ErrCrossPartition, describePartition(partition), describePartition(next))

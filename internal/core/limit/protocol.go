@@ -57,6 +57,9 @@ const (
 	HidingCost     = 2000   // an operation with changes that can hide other rows
 )
 
+// MembershipWeight is how many times a byte counts if the membership counter pays for it, since every device stores that byte.
+const MembershipWeight = 128
+
 // Schemas. Each is judged in the catalog of a schema change's own past, so
 // concurrent changes can add up to more: hence the room below Tables and Columns.
 const (

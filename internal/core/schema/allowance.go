@@ -12,8 +12,7 @@ const Unlimited = math.MaxUint64
 // AnyGroup stands for a group in asking for an Allowance, which is the same in all of them.
 const AnyGroup = "any"
 
-// largestAllowance is a million GB. It keeps the sum of all the allowances that
-// one operation can hand on below 2^63.
+// largestAllowance is a million GB. It keeps an allowance far below 2^63.
 const largestAllowance = 1e15
 
 // An allowance is what a role's ALLOWANCE clause declares, in bytes. The zero

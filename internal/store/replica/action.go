@@ -103,7 +103,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	case len(a.Grants) > limit.Grants:
 		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
-		return r.planGrants(a.Grants, a.NamesAsked)
+		return r.planGrants(a.Grants, a.NamesAsked, by)
 	case a.TopUp != nil:
 		return r.planTopUp(*a.TopUp)
 	case a.Rename != nil:
@@ -162,28 +162,40 @@ func (r *Replica) planRaise(rules uint32) plan {
 	return plan{bodies: []op.Body{op.Schema{Text: schema.RaiseText(rules)}}, steps: []string{step}}
 }
 
-func (r *Replica) planGrants(grants []Grant, namesAsked bool) (plan, error) {
+func (r *Replica) planGrants(grants []Grant, namesAsked bool, by actor) (plan, error) {
+	var granter op.Key
+	if by == byThisDevice {
+		granter = r.Signer.Key()
+	}
 	byPartition := map[string]op.Grants{}
+	var apart op.Grants
 	names := namings{asked: namesAsked}
-	for i, partition := range r.placeGrants(grants) {
+	for i, place := range r.placeGrants(granter, grants) {
 		g := grants[i]
 		role, ok := r.Ledger.Catalog().Role(g.Role)
 		if !ok {
 			return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
 		}
-		byPartition[partition] = append(byPartition[partition], g.body())
+		if place.isApart {
+			apart = append(apart, g.body())
+		} else {
+			byPartition[place.partition] = append(byPartition[place.partition], g.body())
+		}
 		if g.Name == "" {
 			continue
 		}
 		if err := CheckName(g.Name); err != nil {
 			return plan{}, err
 		}
-		names.add(g.Key, schema.Held{Role: role, Scope: g.Scope}, partition, g.Name)
+		names.add(g.Key, schema.Held{Role: role, Scope: g.Scope}, place.namedIn, g.Name)
 	}
 	p := plan{names: names.rows}
 	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
 		p.bodies = append(p.bodies, byPartition[partition])
 		p.groups += count(partition != schema.Root)
+	}
+	if len(apart) > 0 {
+		p.bodies = slices.Insert(p.bodies, len(p.bodies)-p.groups, op.Body(apart))
 	}
 	return p, nil
 }
@@ -193,7 +205,7 @@ func (r *Replica) planTopUp(device op.Key) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	p, err := r.planGrants(grants, false)
+	p, err := r.planGrants(grants, false, byThisDevice)
 	p.warning = warning
 	return p, err
 }

@@ -4,35 +4,58 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // This file splits an action among partitions, since an operation is in only one.
 
-// placeGrants chooses a partition for each grant. A group comes to be through a grant in the
-// root. One is enough, so the others for a new group are kept from the members of other groups.
-func (r *Replica) placeGrants(grants []Grant) (partitions []string) {
-	opened := map[string]bool{}
+// A placement says which operation of an action makes a grant, and where its holder's name goes.
+type placement struct {
+	partition string
+	// isApart is set for a grant in the root that the granter's membership counter pays for. An operation
+	// is paid from one counter, so such grants have their own, after the one that may open their groups.
+	isApart bool
+	namedIn string
+}
+
+// placeGrants places each of some grants by a key. The zero key stands for the founders.
+//
+// A group comes to be through a grant in the root. One is enough, so under rules 1 the others for
+// a new group are made there, and under rules 2 the membership counter pays for them.
+func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement) {
+	l := r.Ledger
+	c, opened := l.Catalog(), map[string]bool{}
 	for _, g := range grants {
-		if r.Ledger.NeedsRoot(g.body()) {
+		if !ledger.IsGroupRole(c, g.body()) {
 			opened[g.Scope] = true
 		}
 	}
+	isUnlimited := func(s ledger.Spender) bool { return s.Allowance == schema.Unlimited }
+	own := l.SpendingOf(by)
+	pays := len(own) > 0 && !slices.ContainsFunc(own, isUnlimited)
 	for _, g := range grants {
-		if r.Ledger.NeedsRoot(g.body()) || !opened[g.Scope] && !r.Ledger.HasGroup(g.Scope) {
-			partitions, opened[g.Scope] = append(partitions, schema.Root), true
-		} else {
-			partitions = append(partitions, g.Scope)
+		isGroupRole := ledger.IsGroupRole(c, g.body())
+		joinsGroup := isGroupRole && (opened[g.Scope] || l.HasGroup(g.Scope))
+		opened[g.Scope] = true
+		switch {
+		case c.Rules() >= 2 && isGroupRole:
+			partition := l.PartitionOfGrant(by, g.body())
+			placements = append(placements, placement{partition, pays && joinsGroup && partition == schema.Root, g.Scope})
+		case joinsGroup:
+			placements = append(placements, placement{partition: g.Scope, namedIn: g.Scope})
+		default:
+			placements = append(placements, placement{partition: schema.Root, namedIn: schema.Root})
 		}
 	}
-	return partitions
+	return placements
 }
 
 func (g Grant) body() op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }
 
-// inOrder is all that a plan writes. Names precede their grants, and the root precedes the
-// groups, some of which it may open.
+// inOrder is all that a plan writes. In a partition names precede their grants, and the root
+// precedes the groups, some of which it may open.
 func (p plan) inOrder(names *schema.Table) []op.Body {
 	byPartition := map[string]op.Rows{}
 	for _, naming := range p.names {

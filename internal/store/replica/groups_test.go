@@ -15,9 +15,9 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
-func TestGrantsAndNamesGoToTheirGroups(t *testing.T) {
+func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 	fs := disktest.New()
-	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: examples.FloodGroups}, epoch))
+	must(Found(fs, founder, op.Genesis{Rules: 1, Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: examples.FloodGroups}, epoch))
 	d := openDevice(t, fs, founder)
 	defer d.Close()
 	grant := func(name, role, scope string) Grant {
@@ -47,6 +47,14 @@ func TestGrantsAndNamesGoToTheirGroups(t *testing.T) {
 	expect(Action{Rename: &Rename{Key: ledgertest.Signer("vic").Key(), Name: "Victor"}}, `rows in "north"`)
 	expect(Action{Rename: &Rename{Key: ledgertest.Signer("sue").Key(), Name: "Susan"}}, `rows in ""`)
 	expect(Action{Revoke: &Revocation{Key: ledgertest.Signer("sid").Key()}}, `revocation in "south"`)
+
+	// Under rules 2 only the names stay in their groups. Sue's first name is in the root, and must be changed there too.
+	expect(Action{Schema: "RULES 2"}, `schema in ""`)
+	expect(Action{Grants: []Grant{grant("sue", "volunteer", "south"), grant("eve", "volunteer", "east"), grant("cy", "coordinator", "south")}},
+		`rows in ""`, `grants in ""`, `rows in "east"`, `rows in "south"`)
+	expect(Action{Rename: &Rename{Key: ledgertest.Signer("eve").Key(), Name: "Eva"}}, `rows in "east"`)
+	expect(Action{Rename: &Rename{Key: ledgertest.Signer("sue").Key(), Name: "Sue"}}, `rows in ""`, `rows in "south"`)
+	expect(Action{Revoke: &Revocation{Key: ledgertest.Signer("eve").Key(), KeepNone: true}}, `revocation in ""`)
 }
 
 func TestDroppingAGroupSurvivesAFailureAtEveryCall(t *testing.T) {

@@ -86,7 +86,7 @@ func (r *Replica) planRename(to Rename) (plan, error) {
 			own = append(own, schema.Held{Role: role, Scope: g.Scope})
 		}
 		if g.Key == to.Key {
-			theirs = append(theirs, namedGrant{to.Key, schema.Held{Role: role, Scope: g.Scope}, g.Partition})
+			theirs = append(theirs, namedGrant{to.Key, schema.Held{Role: role, Scope: g.Scope}, r.Ledger.View().PartitionOfName(g)})
 		}
 	}
 	if len(theirs) == 0 {

@@ -19,9 +19,18 @@ type County struct {
 }
 
 func NewCounty(t *testing.T) *County {
+	return newCounty(t, func(dir string) tidewatch.ID { return must(tidewatch.Init(dir, examples.FloodGroups)) })
+}
+
+// NewOldCounty is a county under rules 1, where a volunteer's grant is made in its group.
+func NewOldCounty(t *testing.T) *County {
+	return newCounty(t, func(dir string) tidewatch.ID { return InitUnderRules(dir, examples.FloodGroups, 1) })
+}
+
+func newCounty(t *testing.T, found func(dir string) tidewatch.ID) *County {
 	t.Parallel()
 	dir := t.TempDir()
-	c := &County{T: t, Dir: dir, Id: must(tidewatch.Init(dir, examples.FloodGroups))}
+	c := &County{T: t, Dir: dir, Id: found(dir)}
 	c.Hub = c.Open(dir, tidewatch.Options{})
 	must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'gym', 'Gym', 50, 1, 100, 'open')`))
 	for _, group := range []string{"north", "south"} {

@@ -53,6 +53,8 @@ type node struct {
 	catalog *schema.Catalog // of its past
 
 	spent map[op.GrantRef]uint64 // its spending under each grant that it uses
+	// isMembership is set for a membership operation, whose spending is counted apart.
+	isMembership bool
 
 	barrier   int             // its place in History.barriers, or -1
 	version   *schema.Version // of a genesis or a schema change

@@ -292,7 +292,11 @@ func (h *History) held(n *node) []schema.Held {
 
 // cost follows the table in "Costs and allowances".
 func cost(n *node) uint64 {
-	total := uint64(200 + n.BodySize() + len(n.parents))
+	weight := uint64(1)
+	if n.isMembership {
+		weight = 128
+	}
+	total := weight * uint64(200+n.BodySize()+len(n.parents))
 	switch body := n.Body.(type) {
 	case op.Rows:
 		total += 32 * uint64(len(body))
@@ -305,16 +309,19 @@ func cost(n *node) uint64 {
 	case op.Grants:
 		for _, g := range body {
 			role, _ := n.catalog.Role(g.Role)
-			total += 200
+			total += weight * 200
 			if each := n.catalog.Allowance(role, schema.AnyGroup); each != schema.Unlimited {
 				total += each
 				if n.catalog.Partitioned() && n.Partition == schema.Root {
 					total += n.catalog.Allowance(role, schema.Root)
+					if n.catalog.Rules() >= 2 && canGrant(n.catalog, role) {
+						total += each
+					}
 				}
 			}
 		}
 	case op.Revocation:
-		total += 16_000 + 200*uint64(len(body.Grants))
+		total += 16_000 + weight*200*uint64(len(body.Grants))
 	case op.Withdrawal:
 		total += 16_000
 	}
@@ -326,23 +333,27 @@ func (h *History) allowance(n *node, ref op.GrantRef) uint64 {
 	g, _ := h.grant(ref)
 	maker := h.byID[ref.Op]
 	isLimited := func(payer schema.Held) bool { return n.catalog.HasAllowance(payer.Role) }
-	if !slices.ContainsFunc(h.held(maker), isLimited) {
-		return n.catalog.Allowance(g.Role, n.Partition)
+	partition := n.Partition
+	if n.isMembership {
+		partition = schema.AnyGroup
 	}
-	most := maker.catalog.Allowance(g.Role, n.Partition)
+	if !slices.ContainsFunc(h.held(maker), isLimited) {
+		return n.catalog.Allowance(g.Role, partition)
+	}
+	most := maker.catalog.Allowance(g.Role, partition)
 	for _, v := range h.barriers {
 		if v.version != nil && n.past.has(v) && h.spares(v, maker) {
-			most = max(most, n.catalog.RaisedAllowance(v.version, g.Role, n.Partition))
+			most = max(most, n.catalog.RaisedAllowance(v.version, g.Role, partition))
 		}
 	}
 	return most
 }
 
 func (h *History) validSpending(n *node) error {
-	n.spent = map[op.GrantRef]uint64{}
+	n.spent, n.isMembership = map[op.GrantRef]uint64{}, h.isMembership(n)
 	for _, ref := range n.Uses {
 		last := h.byID[n.Prev]
-		for last != nil && !slices.Contains(last.Uses, ref) {
+		for last != nil && (!slices.Contains(last.Uses, ref) || last.isMembership != n.isMembership) {
 			last = h.byID[last.Prev]
 		}
 		n.spent[ref] = cost(n)

@@ -215,7 +215,7 @@ func TestADeviceDoesNotWriteInADroppedGroupUntilItsOwnWritesAreBack(t *testing.T
 	laptop = c.Open(dir, tidewatch.Options{Offline: true})
 	must(0, laptop.Ready(t.Context()))
 	WantCode(t, tidewatch.ErrCatchingUp, second(AddTask(t, laptop, "south", "return")))
-	grant := tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: "south"}
+	grant := tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: "south", Name: "Kim"}
 	WantCode(t, tidewatch.ErrCatchingUp, second(laptop.Grant(t.Context(), grant)))
 	must(AddTask(t, laptop, "north", "return"))
 

@@ -191,7 +191,7 @@ func TestADeviceWhoseGrantIsCancelledHidesItsGroup(t *testing.T) {
 // A hub that has been narrowed to north hears nothing more of south. So south must read as empty, in the tables that
 // describe the network too: they would otherwise call a revoked thief's grant live, in an answer that is synced.
 func TestAGroupThatIsNotFollowedReadsAsEmptyInEveryTable(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	thief := must(tidewatch.DeviceKey(t.TempDir()))
 	c.Grant(thief, "volunteer", "south")
 	must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('south', 'hall', 'Hall', 50, 1, 100, 'open')`))
@@ -244,7 +244,7 @@ func TestARowOfAGroupThatIsNotFollowedHasNoAuthor(t *testing.T) {
 
 // The laptop does not hear of what becomes of its grant in the south, so an answer that rests on that is not synced.
 func TestANarrowedDeviceHasTheRolesThatItHoldsInOtherGroups(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	laptop, dir := c.Enrol("observer", "*")
 	Await(t, laptop, must(c.Hub.Grant(t.Context(), tidewatch.Grant{Key: laptop.Key(), Role: "volunteer", Scope: "south"})))
 	const query = `SELECT has_role('volunteer', 'south'), has_role('volunteer')`

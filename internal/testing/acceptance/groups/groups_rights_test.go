@@ -278,14 +278,17 @@ func TestADeviceThatWasRevokedBeforeHearsOfItsNextRevocation(t *testing.T) {
 
 // Two volunteers of north are each enrolled in the same many groups, by coordinators who have not met since.
 func TestTwoMembersOfManyGroupsTradeThemAll(t *testing.T) {
-	t.Run("on one link", func(t *testing.T) { tradeManyGroups(t, 64, 0) })
-	t.Run("after many that are not shared", func(t *testing.T) { tradeManyGroups(t, 4, 70) })
-	t.Run("hundreds", func(t *testing.T) { tradeManyGroups(t, 270, 0) })
+	t.Run("under rules 1, on one link", func(t *testing.T) { tradeManyGroups(NewOldCounty(t), "coordinator", 64, 0) })
+	t.Run("under rules 1, after many that are not shared", func(t *testing.T) { tradeManyGroups(NewOldCounty(t), "coordinator", 4, 70) })
+	t.Run("under rules 1, hundreds", func(t *testing.T) { tradeManyGroups(NewOldCounty(t), "coordinator", 270, 0) })
+	t.Run("after many that are not shared", func(t *testing.T) { tradeManyGroups(NewCounty(t), "coordinator", 4, 70) })
+	// One membership counter cannot pay for so many volunteers.
+	t.Run("hundreds", func(t *testing.T) { tradeManyGroups(NewCounty(t), "lead", 270, 0) })
 }
 
 // tradeManyGroups also gives each volunteer some groups of its own, whose names sort first.
-func tradeManyGroups(t *testing.T, groups, unshared int) {
-	c := NewCounty(t)
+func tradeManyGroups(c *County, granter string, groups, unshared int) {
+	t := c.T
 	dirs := []string{t.TempDir(), t.TempDir()}
 	for _, dir := range dirs {
 		c.Grant(must(tidewatch.DeviceKey(dir)), "volunteer", "north")
@@ -297,8 +300,8 @@ func tradeManyGroups(t *testing.T, groups, unshared int) {
 	for g := range 2 * unshared {
 		c.Grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", own(g%2, g/2))
 	}
-	first, _ := c.Enrol("coordinator", "*")
-	other, _ := c.Enrol("coordinator", "*")
+	first, _ := c.Enrol(granter, "*")
+	other, _ := c.Enrol(granter, "*")
 	Eventually(t, "the coordinators are level", func() bool { return must(first.Status()).Position == must(other.Status()).Position })
 	must(0, c.Hub.Close())
 

@@ -352,7 +352,7 @@ func TestTheSQLiteExportSaysWhichGroupsItLacks(t *testing.T) {
 
 // Nothing here tells a key whose grant lies in another group from one that has lost it there.
 func TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	stranger := must(tidewatch.DeviceKey(t.TempDir()))
 	WantCode(t, tidewatch.ErrForbidden, c.Hub.Export(t.Context(), new(bytes.Buffer), tidewatch.Holdings{Key: &stranger}))
 

@@ -79,7 +79,7 @@ func TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn(t *testing.T) {
 
 // A coordinator revokes a volunteer of the south, and is retired. A device of the north gets the retirement in a file, and is restarted.
 func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	north, northDir := c.Enrol("volunteer", "north")
 	coordinator, _ := c.Enrol("coordinator", "south")
 	south, southDir := c.Enrol("volunteer", "south")
