@@ -19,18 +19,24 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call the device
 }
 
-// A Revocation ends every grant of a key that this device outranks. At most one of KeepThrough,
-// KeepNone, Since, KeepLive and KeepCancelled is set. With none, all of the key's operations that are here now stay,
-// which is right for someone who is leaving and wrong for a thief.
+// A Revocation ends every grant of a key that this device outranks. Exactly one of Tips, KeepThrough, KeepNone, Since,
+// KeepAll, KeepLive and KeepCancelled chooses the cut. There is no default, since no cut suits both a thief and someone who is leaving.
 type Revocation struct {
-	Key         Key
+	Key Key
+	// Tips, if not nil, is [Cut.Tips] from a dry run. It keeps just what that dry run showed, whatever has arrived since.
+	Tips        []ID
 	KeepThrough []ID // keep these, and what precedes them on the key's chain
 	// KeepNone cancels all that a thief did, with no need to know when the theft was. It is off because the owner's
 	// work goes too. Set it for a key that never did honest work. The gain was not measured. See journal/authority.md.
-	KeepNone bool      // keep nothing
-	Since    time.Time // keep what this replica had received by then
+	KeepNone bool // keep nothing
+	// Since keeps what this replica had received by then. If some operations claim a time on the other side,
+	// [Result.Disputed] lists them, and an alert stays until the cut has been moved, be it to the same place.
+	Since time.Time
+	// KeepAll keeps all that is here now, as for someone who is leaving. It cancels what has not arrived,
+	// so first look at [Cut.LastSyncMs] in a dry run.
+	KeepAll bool
 	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
-	// If there is such work, a revocation that sets none of these is refused.
+	// If there is such work, KeepAll is refused.
 	//
 	// It spares every replica that work. It is off because no withdrawal can then bring the work back. Set it if the
 	// work is a thief's. The gain was not measured. See journal/bugs/default-cut-carries-cancelled-work.md.
@@ -54,6 +60,23 @@ type Revocation struct {
 	// It shuts a thief out of the other groups at once. It is off because the thief may keep a grant. Set it if no device
 	// that follows them all is at hand. The gain was not measured. See journal/bugs/revoke-misses-dropped-group.md.
 	Partial bool
+	// Move replaces the cut of the key's standing revocations with this one, which may keep more. It saves a new
+	// revocation and then withdraws the old ones, so the key stays out throughout. KeepAll then keeps cancelled work too.
+	Move bool
+}
+
+// A Cut is what a revocation would keep.
+type Cut struct {
+	// Tips is the last operation that stays on each of the key's branches. Pass it on as [Revocation.Tips].
+	Tips []ID `json:"tips"`
+	// Disputed lists, for a cut by time, the operations that claim to be on one side of that time and were received on
+	// the other, earliest first. Tips goes by receipt, since a thief can claim any time. Let a person choose the last to keep.
+	Disputed []Entry `json:"disputed"`
+	// LastSyncMs is the time of the key's latest operation here, in Unix milliseconds, or zero if there is none.
+	// Unless Linked is set, the device may have done more since, and every cut cancels that.
+	LastSyncMs int64 `json:"last_sync_ms"`
+	// Linked says that this replica has a link to the device now, and has had all its work.
+	Linked bool `json:"linked"`
 }
 
 // A Rename gives a device a name, under each of its grants that this device outranks.
@@ -121,6 +144,8 @@ type Effect struct {
 	CancelledOps []ID `json:"cancelled_ops"`
 	RevivedOps   []ID `json:"revived_ops"`
 
+	// Cut is what a revocation would keep.
+	Cut *Cut `json:"cut,omitempty"`
 	// Steps is what a schema change does, in words.
 	Steps []string `json:"steps,omitempty"`
 	// Warning says what else to know first, as that a revocation would keep less than was asked.
@@ -129,7 +154,11 @@ type Effect struct {
 
 func effectOf(e replica.Effect) Effect {
 	revocations := mapped(e.Revocations, func(r replica.RevocationState) RevocationState { return RevocationState(r) })
-	return Effect{revocations, mapped(e.Grants, grantStateOf), e.Cancelled, e.Revived, e.CancelledOps, e.RevivedOps, e.Steps, e.Warning}
+	effect := Effect{revocations, mapped(e.Grants, grantStateOf), e.Cancelled, e.Revived, e.CancelledOps, e.RevivedOps, nil, e.Steps, e.Warning}
+	if e.Cut != nil {
+		effect.Cut = &Cut{e.Cut.Tips, mapped(e.Cut.Disputed, entryOf), e.Cut.LastSyncMs, e.Cut.IsLinked}
+	}
+	return effect
 }
 
 // A Proposal is an Action that is gathering the founders' signatures.

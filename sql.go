@@ -77,6 +77,8 @@ type Result struct {
 	// Ops lists the operations of an Action, of which Op is the last. A revocation
 	// across groups takes several, and so does a grant with a name.
 	Ops []ID `json:"ops,omitempty"`
+	// Disputed lists the operations of [Cut.Disputed], for a revocation by time.
+	Disputed []ID `json:"disputed,omitempty"`
 	// Results has one entry for each statement given to Exec or Write.
 	Results []StatementResult `json:"results,omitempty"`
 	// Warning says so if a revocation kept less than was asked, or if a counter was saved back
@@ -85,7 +87,7 @@ type Result struct {
 }
 
 func resultOf(r replica.Result) Result {
-	result := Result{Op: r.Op, Ops: r.Ops, RowsAffected: r.RowsAffected, Warning: r.Warning}
+	result := Result{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, RowsAffected: r.RowsAffected, Warning: r.Warning}
 	for _, each := range r.Results {
 		result.Results = append(result.Results, statementResultOf(each))
 	}

@@ -740,7 +740,7 @@ components:
             scope: {type: string}
             grants: {type: array, items: {$ref: "#/components/schemas/NewGrant"}}
     Revocation:
-      description: At most one cut is given. With none, all that is here now stays.
+      description: Exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled is given.
       type: object
       required: [key]
       properties:
@@ -748,8 +748,11 @@ components:
         keep_through: {$ref: "#/components/schemas/Prefixes"}
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
         partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused."}
+        move: {type: boolean, description: "Replace the cut of the key's standing revocations with this one."}
+        tips: {type: array, items: {$ref: "#/components/schemas/Prefix"}, description: "The tips of a dry run's cut. They keep just what that showed."}
         keep_none: {type: boolean}
-        keep_live: {type: boolean, description: "Keep all that is here now, but for work that is cancelled already. If there is such work, a revocation with no cut is refused."}
+        keep_all: {type: boolean, description: "Keep all that is here now, as for someone who is leaving."}
+        keep_live: {type: boolean, description: "Keep all that is here now, but for work that is cancelled already. If there is such work, keep_all is refused."}
         keep_cancelled: {type: boolean, description: "Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn."}
         since: {type: string, format: date-time, description: "Keep what this replica had received by then."}
     RevokeRequest:
@@ -818,6 +821,7 @@ components:
       required: [op]
       properties:
         ops: {$ref: "#/components/schemas/Hexes"}
+        disputed: {$ref: "#/components/schemas/Hexes"}
         op: {type: string, pattern: "^[0-9a-f]{64}$", nullable: true, description: "Null if nothing was written."}
         warning: {type: string, description: "Present if a revocation keeps less than was asked, or a counter that was saved back with its row was not recounted."}
     Executed:
@@ -894,6 +898,16 @@ components:
             revived: {type: integer, format: int64}
             revived_ops: {$ref: "#/components/schemas/Hexes"}
             steps: {type: array, items: {type: string}, description: "What a schema change does."}
+            cut: {$ref: "#/components/schemas/Cut"}
+    Cut:
+      description: What a revocation would keep.
+      type: object
+      required: [tips, disputed, last_sync_ms, linked]
+      properties:
+        tips: {$ref: "#/components/schemas/Hexes"}
+        disputed: {type: array, items: {$ref: "#/components/schemas/Entry"}, description: "For a cut by time, the operations that claim one side of it and were received on the other."}
+        last_sync_ms: {type: integer, format: int64, description: "The time of the key's latest operation here, or 0."}
+        linked: {type: boolean, description: "This replica has a link to the device, and has had all its work."}
     Grant:
       type: object
       required: [key, role, scope]
@@ -1240,13 +1254,14 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [upgrade_needed, suspended, forked, low_allowance, rival_top_ups, heavy_writer, carrier]}
+        kind: {type: string, enum: [upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer, carrier]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}
         enrolled_by_name: {type: string}
         message: {type: string}
         command: {type: string}
+        since_ms: {type: integer, format: int64, description: "The time of a disputed cut."}
     Writer:
       type: object
       required: [key, spent, recent]

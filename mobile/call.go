@@ -17,7 +17,7 @@ import (
 )
 
 // Call makes any call of the HTTP API, within this process, and returns its answer.
-// For example: Call("POST", "/v1/revocations", `{"key": "9c41", "dry_run": true}`).
+// For example: Call("POST", "/v1/revocations", `{"key": "9c41", "keep_all": true, "dry_run": true}`).
 func (r *Replica) Call(method, path, body string) (string, error) {
 	answer, err := r.CallBytes(method, path, []byte(body))
 	if err == nil && !utf8.Valid(answer) { // The bindings would replace what is not UTF-8.

@@ -192,44 +192,43 @@ func (r *Replica) Grant(key, role, scope string) (string, error) {
 	return opOf(result), coded(err)
 }
 
-// Revoke ends a device's grants, and returns what it did. It cancels the
-// device's writes that had not reached this one by sinceMillis, a Unix time, or
-// with 0, by now. With 0 it is refused if an earlier revocation or a policy change has cancelled some of the
-// device's work. Give the present time to keep that work, or call RevokeKeepingLive.
+// Revoke ends a stolen device's grants, and returns what it did. It cancels the device's writes that had not
+// reached this one by sinceMillis, a Unix time. Any other cut, a dry run and a move go through [Replica.Call].
 func (r *Replica) Revoke(key string, sinceMillis int64) (*Result, error) {
-	k, err := tidewatch.ParseKey(key)
-	if err != nil {
-		return nil, coded(err)
-	}
-	revocation := tidewatch.Revocation{Key: k}
-	if sinceMillis != 0 {
-		revocation.Since = time.UnixMilli(sinceMillis)
-	}
-	return resultOf(r.db.Revoke(context.Background(), revocation))
+	return r.revoke(key, tidewatch.Revocation{Since: timeOf(sinceMillis)})
+}
+
+// RevokeKeepingAll ends the grants of a device that is leaving. It keeps the device's writes that are here now, and cancels any that
+// have not arrived. It is refused if some of them are cancelled already: then give Revoke the present time, or call RevokeKeepingLive.
+func (r *Replica) RevokeKeepingAll(key string) (*Result, error) {
+	return r.revoke(key, tidewatch.Revocation{KeepAll: true})
 }
 
 // RevokeKeepingLive is Revoke with keep_live. It keeps all the device's writes that are
 // here now, but for those that are cancelled already and that no live work builds on.
 func (r *Replica) RevokeKeepingLive(key string) (*Result, error) {
-	k, err := tidewatch.ParseKey(key)
-	if err != nil {
-		return nil, coded(err)
-	}
-	return resultOf(r.db.Revoke(context.Background(), tidewatch.Revocation{Key: k, KeepLive: true}))
+	return r.revoke(key, tidewatch.Revocation{KeepLive: true})
 }
 
-// RevokePartially is Revoke for a device that has left out some of the groups that it manages, where the other two
-// are refused. Any grant that the key has in those groups stays live. With 0, it keeps what RevokeKeepingLive does.
+// RevokePartially is Revoke for a device that has left out some of the groups that it manages, where the others
+// are refused. Any grant that the key has in those groups stays live.
 func (r *Replica) RevokePartially(key string, sinceMillis int64) (*Result, error) {
-	k, err := tidewatch.ParseKey(key)
-	if err != nil {
+	return r.revoke(key, tidewatch.Revocation{Since: timeOf(sinceMillis), Partial: true})
+}
+
+func (r *Replica) revoke(key string, revocation tidewatch.Revocation) (_ *Result, err error) {
+	if revocation.Key, err = tidewatch.ParseKey(key); err != nil {
 		return nil, coded(err)
 	}
-	revocation := tidewatch.Revocation{Key: k, Partial: true, KeepLive: sinceMillis == 0}
-	if sinceMillis != 0 {
-		revocation.Since = time.UnixMilli(sinceMillis)
-	}
 	return resultOf(r.db.Revoke(context.Background(), revocation))
+}
+
+// timeOf reads a Unix time in milliseconds, of which 0 means that none was given.
+func timeOf(millis int64) time.Time {
+	if millis == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(millis)
 }
 
 func within(millis int64) (context.Context, context.CancelFunc) {

@@ -156,13 +156,13 @@ func TestARefusedRevocationCanLeaveOutCancelledWork(t *testing.T) {
 	carry(founder, cook)
 	must(cook.Exec(ctx, `INSERT INTO items VALUES ('home', 'jam', 1)`))
 	carry(cook, founder)
-	first := must(chef.Revoke(ctx, tidewatch.Revocation{Key: cook.Key()})).Op.String()
+	first := must(chef.Revoke(ctx, tidewatch.Revocation{Key: cook.Key(), KeepAll: true})).Op.String()
 	carry(chef, founder)
 	must(0, founder.Close())
 
 	laptop := must(mobile.Open(dir, &mobile.Options{NoDiscovery: true, Stale: true}))
 	defer laptop.Close()
-	if _, err := laptop.Revoke(cook.Key().String(), 0); err == nil || !strings.Contains(err.Error(), "keep_live") {
+	if _, err := laptop.RevokeKeepingAll(cook.Key().String()); err == nil || !strings.Contains(err.Error(), "keep_live") {
 		t.Fatalf("the default cut gives %v", err)
 	}
 	must(laptop.RevokeKeepingLive(cook.Key().String()))
@@ -180,11 +180,11 @@ func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
 		CREATE TABLE items (kitchen TEXT, name TEXT, count COUNTER, PRIMARY KEY (kitchen, name)) PARTITION BY (kitchen);
 		CREATE POLICY stock ON items USING (has_role('cook', kitchen));`
 	for name, c := range map[string]struct {
-		sinceMillis int64
-		want        string
+		ago  time.Duration
+		want string
 	}{
-		"with no time, the work stays":     {0, `[["jam",1]]`},
-		"with a time, the later work goes": {time.Now().Add(-time.Hour).UnixMilli(), `[]`},
+		"with the present time, the work stays":     {0, `[["jam",1]]`},
+		"with an earlier time, the later work goes": {time.Hour, `[]`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -211,10 +211,14 @@ func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
 			must(cook.Execute(`INSERT INTO items VALUES ('home', 'jam', 1)`, ""))
 			awaitRows(t, chef, stock, `[["jam",1]]`)
 
-			if _, err := chef.Revoke(cook.Key(), c.sinceMillis); err == nil || !strings.HasPrefix(err.Error(), "forbidden: ") {
+			if _, err := chef.RevokePartially(cook.Key(), 0); err == nil || !strings.HasPrefix(err.Error(), "bad_request: ") {
+				t.Fatalf("a revocation with no cut gives %v", err)
+			}
+			since := time.Now().Add(-c.ago).UnixMilli()
+			if _, err := chef.Revoke(cook.Key(), since); err == nil || !strings.HasPrefix(err.Error(), "forbidden: ") {
 				t.Fatalf("a whole revocation gives %v", err)
 			}
-			if result := must(chef.RevokePartially(cook.Key(), c.sinceMillis)); !strings.Contains(result.Warning, `"work"`) {
+			if result := must(chef.RevokePartially(cook.Key(), since)); !strings.Contains(result.Warning, `"work"`) {
 				t.Errorf("the warning is %q", result.Warning)
 			}
 			grants := `SELECT scope, status FROM tidewatch_grants WHERE key = '` + cook.Key() + `' ORDER BY scope`

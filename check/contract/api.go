@@ -15,7 +15,7 @@ func (f *fixture) badBodies() error {
 	if err != nil {
 		return err
 	}
-	_, err = founder.API.Fetch(f.ctx, "POST /v1/revocations", map[string]any{"key": member.key.ID().String(), "dryrun": true})
+	_, err = founder.API.Fetch(f.ctx, "POST /v1/revocations", map[string]any{"key": member.key.ID().String(), "keep_all": true, "dryrun": true})
 	if err := expectRefusal(err, http.StatusBadRequest, "bad_request"); err != nil {
 		return err
 	}

@@ -245,7 +245,7 @@ func (f *fixture) dropping() error {
 }
 
 func (d *device) revoke(member *device) error {
-	_, err := d.API.Fetch(d.ctx, "POST /v1/revocations", map[string]any{"key": member.key.ID().String()})
+	_, err := d.API.Fetch(d.ctx, "POST /v1/revocations", map[string]any{"key": member.key.ID().String(), "keep_all": true})
 	return err
 }
 

@@ -66,7 +66,7 @@ func (f *fixture) readOnlyToken() error {
 		"POST /v1/query":       map[string]any{"sql": insert + " RETURNING id"},
 		"POST /v1/grants":      map[string]any{"key": d.key.ID().String(), "role": "member", "scope": "all"},
 		"POST /v1/invites":     map[string]any{"role": "member", "scope": "all"},
-		"POST /v1/revocations": map[string]any{"key": d.key.ID().String()},
+		"POST /v1/revocations": map[string]any{"key": d.key.ID().String(), "keep_all": true},
 		"POST /v1/schema":      map[string]any{"schema": notesSchema + "CREATE TABLE more (id INTEGER PRIMARY KEY);"},
 		"POST /v1/import":      []byte{},
 		"POST /v1/peers":       map[string]any{"addr": "127.0.0.1:9"},

@@ -63,7 +63,7 @@ func (t *scenario) cuts() error {
 		revocation := give(t.revocation(volunteer, map[string]any{"since": theft.Format(time.RFC3339Nano)}, honest, stolen))
 		give(t.withdrawal(revocation, stolen))
 		visible := slices.Concat(honest, stolen, arrive(0))
-		give(t.revocation(volunteer, map[string]any{}, visible, nil))
+		give(t.revocation(volunteer, map[string]any{"keep_all": true}, visible, nil))
 		return err
 	})
 }

@@ -89,11 +89,11 @@ var Mutations = []*Mutation{
 	}},
 	{Name: "a replica that is behind says that it is synced", Breaks: []record.Promise{record.CatchesUp},
 		proxy: rewrite("/v1/query", `"synced":false`, `"synced":true`), act: startAlone},
-	{Name: "since is ignored", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"cuts"}, proxy: omit("since")},
+	{Name: "since is ignored", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
+		x.request = regexp.MustCompile(`"since":"[^"]*"`).ReplaceAll(x.request, []byte(`"keep_all":true`))
+	}},
 	{Name: "what is visible is not kept", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
-		if x.path == "/v1/revocations" && !regexp.MustCompile(`since|keep_`).Match(x.request) {
-			x.request = append([]byte(`{"keep_none":true,`), x.request[1:]...)
-		}
+		x.request = regexp.MustCompile(`"keep_all"`).ReplaceAll(x.request, []byte(`"keep_none"`))
 	}},
 	{Name: "a dry run writes", Breaks: []record.Promise{record.DryRuns}, Scenarios: []string{"cuts"}, proxy: omit("dry_run")},
 	{Name: "a dry run miscounts", Breaks: []record.Promise{record.DryRuns}, Scenarios: []string{"cuts"}, proxy: rewrite("/v1/revocations", `"cancelled":`, `"cancelled":1`)},

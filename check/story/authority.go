@@ -119,7 +119,7 @@ func retries(s *stage) {
 	granted := once("POST /v1/grants", object{"key": vera.key, "role": "volunteer", "scope": "north"})
 	once("POST /v1/names", object{"key": vera.key, "name": "Vera", "after": granted})
 	once("POST /v1/top-ups", object{"key": vera.key, "after": granted})
-	once("DELETE /v1/revocations/"+once("POST /v1/revocations", object{"key": vera.key, "after": granted}), nil)
+	once("DELETE /v1/revocations/"+once("POST /v1/revocations", object{"key": vera.key, "keep_all": true, "after": granted}), nil)
 	founder.revoke(vera, "")
 	founder.restart()
 	for _, repeat := range repeats {
@@ -147,7 +147,7 @@ func misplacedDryRuns(s *stage) {
 	const refusal = "400 bad_request"
 	founder.refuses(refusal, withdraw+"?dryrun=true", nil)
 	founder.refuses(refusal, withdraw, object{"dry_run": true})
-	founder.refuses(refusal, "POST /v1/revocations?dry_run=true", object{"key": vera.key})
+	founder.refuses(refusal, "POST /v1/revocations?dry_run=true", object{"key": vera.key, "keep_all": true})
 	founder.refuses(refusal, "POST /v1/import/csv?table=shelters&dryrun=true", []byte("id,name\nhall,Hall\n"))
 	founder.call(withdraw+"?dry_run=true", nil)
 	founder.call("POST /v1/grants", object{"key": vera.key, "role": "lead", "scope": "*", "dry_run": true})
@@ -168,7 +168,7 @@ func replacement(s *stage) {
 	founder.take(lost)
 	lost.kill()
 
-	request := object{"key": lost.key, "addrs": []string{founder.Listen}, "request_id": "replace Vera"}
+	request := object{"key": lost.key, "keep_all": true, "addrs": []string{founder.Listen}, "request_id": "replace Vera"}
 	ticket := founder.call("POST /v1/replacements", request).text("ticket")
 	require(founder.call("POST /v1/replacements", request).text("ticket") == ticket, "the retry of a replacement gives another ticket")
 	require(lost.folder.Run("join", ticket) != nil, "the revoked key was let back in")
@@ -286,7 +286,7 @@ func replacementOfAFamily(s *stage) {
 	lost.write("INSERT INTO shifts VALUES (author(), 'monday', 'mine')", "INSERT INTO hours VALUES (author(), 'monday', 'noon')")
 	founder.take(lost)
 	lost.kill()
-	ticket := founder.call("POST /v1/replacements", object{"key": lost.key, "addrs": []string{founder.Listen}}).text("ticket")
+	ticket := founder.call("POST /v1/replacements", object{"key": lost.key, "keep_all": true, "addrs": []string{founder.Listen}}).text("ticket")
 	phone := s.device("phone")
 	phone.run("join", ticket)
 	phone.start()

@@ -233,7 +233,7 @@ func replacementInTwoGroups(s *stage) {
 	}
 	founder.rejects(task("nowhere", "a"))
 	phone := s.device("phone")
-	phone.run("join", founder.call("POST /v1/replacements", object{"key": lost.key, "addrs": []string{founder.Listen}}).text("ticket"))
+	phone.run("join", founder.call("POST /v1/replacements", object{"key": lost.key, "keep_all": true, "addrs": []string{founder.Listen}}).text("ticket"))
 	phone.start()
 	phone.await("SELECT org FROM shifts WHERE who = author() ORDER BY org", "[[north] [south]]")
 	s.agree(founder)

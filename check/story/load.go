@@ -136,7 +136,7 @@ func requestsUnderLoad(s *stage) {
 		func() { founder.call("POST /v1/import/csv?table=sites", file) },
 		func() { founder.call("POST /v1/top-ups", object{"key": laptop.key}) },
 		func() {
-			newPhone.run("join", founder.call("POST /v1/replacements", object{"key": lost.key, "addrs": []string{founder.Listen}}).text("ticket"))
+			newPhone.run("join", founder.call("POST /v1/replacements", object{"key": lost.key, "keep_all": true, "addrs": []string{founder.Listen}}).text("ticket"))
 		},
 	} {
 		step()

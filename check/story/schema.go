@@ -405,7 +405,7 @@ func promotedWriters(s *stage) {
 	late.expect(notes, "[[early] [meanwhile]]")
 
 	// One who leaves keeps what the promotion let through.
-	founder.call("POST /v1/revocations", object{"key": early.key})
+	founder.call("POST /v1/revocations", object{"key": early.key, "keep_all": true})
 	founder.call("DELETE /v1/revocations/"+revocation, nil)
 	s.agree(founder, meanwhile, demoted, late)
 	late.expect(notes, "[[demoted] [early] [meanwhile]]")

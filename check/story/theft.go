@@ -146,7 +146,7 @@ func thiefsRevocations(s *stage) {
 	time.Sleep(10 * time.Millisecond)
 
 	for _, beyond := range []*device{equal, founder} {
-		_, err := thief.try("POST /v1/revocations", object{"key": beyond.key})
+		_, err := thief.try("POST /v1/revocations", object{"key": beyond.key, "keep_all": true})
 		require(err != nil, "a coordinator revoked the %s", beyond.name)
 	}
 	thief.refuses("403 forbidden", "POST /v1/grants", object{"key": vera.key, "role": "coordinator", "scope": "north"})
@@ -263,7 +263,7 @@ func mendedCut(s *stage) {
 	tight := lead.revoke(vera, "")
 	founder.take(lead)
 	before := founder.status().text("position")
-	founder.refuses("409 constraint", "POST /v1/revocations", object{"key": vera.key})
+	founder.refuses("409 constraint", "POST /v1/revocations", object{"key": vera.key, "keep_all": true})
 	require(founder.status().text("position") == before, "a revocation that was refused has saved something")
 	founder.call("POST /v1/revocations", object{"key": vera.key, "since": time.Now().Format(time.RFC3339Nano)})
 	founder.call("DELETE /v1/revocations/"+tight, nil)

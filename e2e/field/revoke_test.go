@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/e2e/internal/browser"
@@ -62,7 +63,7 @@ func TestTheAppAsksAboutWorkThatIsCancelledAlready(t *testing.T) {
 	carla, _ := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
 	deliver(t, vera, "north", "Water")
 	w.carry(vera, w.hq)
-	must(carla.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key()}))
+	must(carla.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key(), KeepAll: true}))
 	w.carry(carla, w.hq)
 	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "north", Name: "Vera Lind"}))
 
@@ -85,7 +86,7 @@ func TestKeepingCancelledWorkKeepsWhatArrivesBeforeTheConfirmation(t *testing.T)
 	carla, _ := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
 	deliver(t, vera, "north", "Water")
 	w.carry(vera, w.hq)
-	must(carla.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key()}))
+	must(carla.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key(), KeepAll: true}))
 	w.carry(carla, w.hq)
 	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "north", Name: "Vera Lind"}))
 	w.carry(w.hq, vera)
@@ -107,6 +108,8 @@ func TestKeepingCancelledWorkKeepsWhatArrivesBeforeTheConfirmation(t *testing.T)
 	must(replica.Call("POST", "/v1/import", file.String()))
 	hasSoap := func() bool { return strings.Contains(must(replica.Query(`SELECT item FROM supplies`, "")), "Soap") }
 	phone.Until("the last delivery shows", hasSoap)
+	phone.Press("Revoke this phone")
+	phone.See("has just arrived")
 	phone.Press("Revoke this phone")
 	phone.See("The old phone is shut out")
 	if !hasSoap() {
@@ -134,11 +137,67 @@ func TestTheAppDoesNotOfferToKeepWorkOfAGroupThatItDoesNotFollow(t *testing.T) {
 	}
 }
 
+const enterTime = `(field => {
+	Object.getOwnPropertyDescriptor(HTMLInputElement.prototype, "value").set.call(field, %s);
+	field.dispatchEvent(new Event("input", { bubbles: true }));
+})(document.querySelector("[type=datetime-local]"))`
+
+// The lead's phone is filled after the theft, so it has received Vera's own delivery as late as the thief's.
+func TestTheAppAsksAboutChangesThatArrivedAfterTheTheft(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	deliver(t, vera, "north", "Water")
+	theft := time.Now().Add(time.Second).Truncate(time.Second)
+	time.Sleep(time.Until(theft) + 2*time.Millisecond)
+	deliver(t, vera, "north", "Loot")
+	w.carry(vera, w.hq)
+	phone := w.beginRevoking(b)
+	phone.Press("It was stolen")
+	phone.Eval(enterTime, theft.Format("2006-01-02T15:04:05"))
+	phone.See("The clocks disagree about 1 change")
+	if phone.Eval(`document.querySelector("button.danger").disabled`) != "true" {
+		t.Error("the phone can be revoked before the last honest change is chosen")
+	}
+	phone.Press("Go by when they arrived")
+	phone.See("2 changes will be undone")
+	phone.Press("Keep up to: Water")
+	phone.See("1 change will be undone")
+	phone.Press("Revoke this phone")
+	phone.See("The old phone is shut out, and 1 change undone")
+
+	phone.Press("Close")
+	phone.Press("Vera Lind")
+	phone.Press("Change what was undone")
+	phone.Press("Loot: added 1")
+	phone.Press("Keep just this work")
+	phone.See("still shut out, and 1 change is brought back")
+	phone.Press("Close")
+	phone.Press("Vera Lind")
+	phone.Press("It was a mistake")
+	phone.Press("Let this phone back in")
+	phone.See("Stolen, lost or leaving")
+}
+
+func TestTheAppSaysWhatRetiringSomeoneLoses(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	deliver(t, vera, "north", "Water")
+	phone := w.beginRevoking(b)
+	phone.Press("They are leaving")
+	phone.See("None of their work has reached this phone", "have them sync first")
+
+	must(w.hq.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key(), KeepAll: true}))
+	w.carry(w.hq, vera)
+	must(0, vera.Close())
+	hers := b.NewTab().Phone("light")
+	openApp(t, hers, dir)
+	hers.Press("Shut out")
+	hers.See("will not be sent", "Water: added 1", "Save to a file")
+}
+
 func TestTheAppSendsNoTimeThatHasBeenCleared(t *testing.T) {
-	const enterTime = `(field => {
-		Object.getOwnPropertyDescriptor(HTMLInputElement.prototype, "value").set.call(field, %s);
-		field.dispatchEvent(new Event("input", { bubbles: true }));
-	})(document.querySelector("[type=datetime-local]"))`
 	b := browser.New(t)
 	w := foundHamlet(t)
 	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")

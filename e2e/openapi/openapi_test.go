@@ -320,8 +320,8 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_live": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_cancelled": true, "dry_run": true}`, key)
-	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "partial": true, "dry_run": true}`, key)
-	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "partial": true, "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_all": true, "partial": true, "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "partial": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_live": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_cancelled": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
@@ -332,6 +332,9 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)
 	c.call(a, 200, "POST /v1/proposals", `{"grants": [{%s}]}`, grant)
 	c.call(a, 200, "POST /v1/proposals", `{"schema": %q}`, schema+"CREATE ROLE guest GRANTED BY lead;")
+	for _, call := range []string{"POST /v1/revocations", "POST /v1/replacements"} {
+		c.call(a, 200, call, `{"key": %q, "tips": [%q], "move": true, "dry_run": true}`, key, keep)
+	}
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true", "")
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2&after="+revocation, "")
 	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).At("file")

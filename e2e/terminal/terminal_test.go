@@ -178,6 +178,34 @@ func TestRevokeAsks(t *testing.T) {
 	}
 }
 
+// The revoker has received the owner's shelter after the theft, together with the thief's.
+func TestRevokeAsksForTheLastHonestChange(t *testing.T) {
+	dir := founded(t)
+	phone := run(t, dir, "id", "--dir", "phone")
+	run(t, dir, "grant", phone, "coordinator", "north")
+	run(t, dir, "export", "ops")
+	run(t, dir, "import", "ops", "--dir", "phone")
+	insert := func(name string) {
+		run(t, dir, "sql", "--dir", "phone", "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', '"+name+"', '"+name+"', 1, 2, 3)")
+	}
+	insert("Honest")
+	theft := time.Now().Format(time.RFC3339Nano)
+	insert("Stolen")
+	run(t, dir, "export", "ops", "--dir", "phone")
+	run(t, dir, "import", "ops")
+
+	s := onScreen(t, dir, "revoke", phone[:8], "--since", theft)
+	s.answer(`(?s)1 +\w+ .*Honest.*really the owner's`, "1\r")
+	s.answer(`(?s)1 operation would be cancelled.*Stolen.*\[y/N\]`, "y\r")
+	s.see("Revoked")
+	if got := run(t, dir, "sql", "SELECT name FROM shelters"); !strings.Contains(got, "Honest") || strings.Contains(got, "Stolen") {
+		t.Errorf("kept:\n%s", got)
+	}
+	if status := run(t, dir, "status", "--json"); strings.Contains(status, "disputed_cut") {
+		t.Errorf("a cut that a person has chosen raises an alert: %s", status)
+	}
+}
+
 func TestACopiedFolderAsksBeforeItWrites(t *testing.T) {
 	dir := founded(t)
 	if err := os.CopyFS(filepath.Join(dir, "copy"), os.DirFS(filepath.Join(dir, "tidewatch-data"))); err != nil {

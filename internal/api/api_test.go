@@ -86,7 +86,10 @@ func TestARefusedWriteSavesNothing(t *testing.T) {
 	b.Refused("403 forbidden", "POST /v1/grants", `{"key": %q, "role": "lead", "scope": "north"}`, a.Key)
 	b.Refused("403 forbidden", "POST /v1/grants", `{"key": %q, "role": "lead", "scope": "north", "dry_run": true}`, a.Key)
 	a.Refused("400 bad_request", "POST /v1/grants", `{"key": %q, "role": "king", "scope": "north"}`, b.Key)
-	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "dryrun": true}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "keep_all": true, "dryrun": true}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "tips": null}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/proposals", `{"revoke": {"key": %q}}`, b.Key)
 	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "keep_none": true, "since": "2020-01-01T00:00:00Z"}`, b.Key)
 	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "since": null, "dry_run": true}`, b.Key)
 	a.Refused("400 bad_request", "POST /v1/replacements", `{"key": %q, "since": null, "dry_run": true}`, b.Key)
@@ -186,7 +189,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	a.OK("POST /v1/revocations", `{"key": %q, "keep_through": %q, "dry_run": true}`, b.Key, honest).
 		Want(t, "op", "null", "cancelled", "1", "cancelled_ops.0", theft, "grants.0.status", "revoked")
 	a.OK("POST /v1/revocations", `{"key": %q, "since": "2001-01-01T00:00:00Z", "dry_run": true}`, b.Key).Want(t, "cancelled", "2")
-	a.OK("POST /v1/revocations", `{"key": %q, "dry_run": true}`, b.Key).Want(t, "cancelled", "0")
+	a.OK("POST /v1/revocations", `{"key": %q, "keep_all": true, "dry_run": true}`, b.Key).Want(t, "cancelled", "0")
 	revocation := a.OK("POST /v1/revocations", `{"key": %q, "keep_through": [%q]}`, b.Key[:12], honest[:12]).At("op")
 	a.WantRows("[[1]]", apitest.Occupancy)
 	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6}`)
@@ -337,7 +340,7 @@ func TestARetriedTopUpGetsItsFirstAnswerAfterARevocation(t *testing.T) {
 	b := apitest.NewDevice(t)
 	a.OK("POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "north"}`, b.Key)
 	first := a.OK("POST /v1/top-ups", `{"key": %q, "request_id": "once"}`, b.Key)
-	a.OK("POST /v1/revocations", `{"key": %q}`, b.Key)
+	a.OK("POST /v1/revocations", `{"key": %q, "keep_all": true}`, b.Key)
 	a.OK("POST /v1/top-ups", `{"key": %q, "request_id": "once"}`, b.Key).Want(t, "op", first.At("op"))
 	a.Refused("404 not_found", "POST /v1/top-ups", `{"key": %q, "request_id": "another"}`, b.Key)
 }
@@ -348,7 +351,7 @@ func TestAMisplacedDryRunWritesNothing(t *testing.T) {
 	for _, key := range []string{thief, vera} {
 		a.OK("POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "north"}`, key)
 	}
-	withdraw := "DELETE /v1/revocations/" + a.OK("POST /v1/revocations", `{"key": %q}`, thief).At("op")
+	withdraw := "DELETE /v1/revocations/" + a.OK("POST /v1/revocations", `{"key": %q, "keep_all": true}`, thief).At("op")
 	before := a.OK("GET /v1/status", "").At("position")
 	a.OK(withdraw+"?dry_run=true&after="+strings.Fields(strings.ReplaceAll(withdraw, "/", " "))[3], "{}")
 	for call, body := range map[string]string{
@@ -392,7 +395,7 @@ func TestARetriedReplacementGetsTheSameTicket(t *testing.T) {
 	a := apitest.Found(t)
 	lost := apitest.NewDevice(t)
 	a.OK("POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "north"}`, lost.Key)
-	const retried = `{"key": %q, "request_id": "first"}`
+	const retried = `{"key": %q, "keep_all": true, "request_id": "first"}`
 	first := a.OK("POST /v1/replacements", retried, lost.Key)
 	a.OK("POST /v1/replacements", retried, lost.Key).Want(t, "op", first.At("op"), "ticket", first.At("ticket"))
 
@@ -402,5 +405,5 @@ func TestARetriedReplacementGetsTheSameTicket(t *testing.T) {
 	a.OK("GET /v1/invites", "").Want(t, "invites.0.status", "open", "invites.1", "missing")
 	successor := apitest.NewDevice(t).Start(tidewatch.Options{DB: a.AsPeer().DB})
 	successor.OK("POST /v1/join", `{"ticket": %q}`, again.At("ticket")).Want(t, "role", "volunteer")
-	a.Refused("404 not_found", "POST /v1/replacements", `{"key": %q, "request_id": "second"}`, lost.Key)
+	a.Refused("404 not_found", "POST /v1/replacements", `{"key": %q, "keep_all": true, "request_id": "second"}`, lost.Key)
 }

@@ -34,7 +34,7 @@ func (o actionOptions) retryID() string {
 }
 
 func (actionOptions) answer(r tidewatch.Result) any {
-	return written{Op: r.Op, Ops: r.Ops, Warning: r.Warning}
+	return written{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, Warning: r.Warning}
 }
 
 // retrying gives the retry of a saved write its first answer, also if f fails before it
@@ -66,9 +66,10 @@ type dryRun struct {
 }
 
 type written struct {
-	Op      *tidewatch.ID  `json:"op"`
-	Ops     []tidewatch.ID `json:"ops,omitempty"`
-	Warning string         `json:"warning,omitempty"`
+	Op       *tidewatch.ID  `json:"op"`
+	Ops      []tidewatch.ID `json:"ops,omitempty"`
+	Disputed []tidewatch.ID `json:"disputed,omitempty"`
+	Warning  string         `json:"warning,omitempty"`
 }
 
 func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ any, err error) {
@@ -137,21 +138,23 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 }
 
 type revocation struct {
-	Key         string  `json:"key"`
-	KeepThrough cutList `json:"keep_through"`
+	Key         string   `json:"key"`
+	Tips        []string `json:"tips"`
+	KeepThrough cutList  `json:"keep_through"`
 	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
 	// journal/authority.md.
 	KeepNone bool    `json:"keep_none"`
 	Since    cutTime `json:"since"`
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
+	KeepAll         bool `json:"keep_all"`
 	KeepLive        bool `json:"keep_live"`
 	KeepCancelled   bool `json:"keep_cancelled"`
 	CancelUnordered bool `json:"cancel_unordered"`
 	Partial         bool `json:"partial"`
+	Move            bool `json:"move"`
 }
 
-// A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an
-// invalid date, and the default cut would then keep all that a thief has written.
+// A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an invalid date.
 type cutTime struct{ given *time.Time }
 
 func (c *cutTime) UnmarshalJSON(text []byte) error {
@@ -187,8 +190,13 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	}
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
-		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, Partial: in.Partial,
-		KeepNone: in.KeepNone, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,
+		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, Partial: in.Partial, Move: in.Move,
+		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,
+	}
+	if in.Tips != nil && err == nil {
+		var tips []tidewatch.ID
+		tips, err = s.findOps(in.Tips)
+		out.Tips = append([]tidewatch.ID{}, tips...)
 	}
 	if in.Since.given != nil {
 		out.Since = *in.Since.given

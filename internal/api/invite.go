@@ -108,8 +108,9 @@ type replaceRequest struct {
 
 // A Replaced is the answer of POST /v1/replacements: the revocation, and the ticket.
 type Replaced struct {
-	Op      *tidewatch.ID `json:"op"`
-	Warning string        `json:"warning,omitempty"`
+	Op       *tidewatch.ID  `json:"op"`
+	Disputed []tidewatch.ID `json:"disputed,omitempty"`
+	Warning  string         `json:"warning,omitempty"`
 	Invite
 }
 
@@ -132,7 +133,7 @@ func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
 	if t.DB == (tidewatch.ID{}) {
 		return in.actionOptions.answer(result), err
 	}
-	return Replaced{result.Op, result.Warning, in.ticketOptions.answer(t)}, err
+	return Replaced{result.Op, result.Disputed, result.Warning, in.ticketOptions.answer(t)}, err
 }
 
 type joinRequest struct {

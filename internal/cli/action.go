@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,9 +51,10 @@ type request struct {
 }
 
 type written struct {
-	Op      *tidewatch.ID  `json:"op"`
-	Ops     []tidewatch.ID `json:"ops,omitempty"`
-	Warning string         `json:"warning,omitempty"`
+	Op       *tidewatch.ID  `json:"op"`
+	Ops      []tidewatch.ID `json:"ops,omitempty"`
+	Disputed []tidewatch.ID `json:"disputed,omitempty"`
+	Warning  string         `json:"warning,omitempty"`
 }
 
 type dryRun struct {
@@ -150,10 +150,9 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	if level == goAhead || unattended {
 		return true, nil
 	}
-	began := time.Now()
 	effect, err := r.dryRun(ctx, c)
-	if asking && err == nil {
-		r.pinCut(ctx, c, began, effect)
+	if err == nil && effect.Cut != nil {
+		effect, err = g.settleCut(ctx, c, r, effect, asking)
 	}
 	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
 		return false, err
@@ -177,21 +176,6 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 		}
 	}
 	return true, nil
-}
-
-// pinCut makes a revocation with --keep-all keep what was here at some time, and not what the
-// thief adds while a person reads the question. It does not if that would revive more than was
-// shown, as a time does for a key that is suspended, or cancel more, as it does once the clock has
-// been set back, or if that cannot be found out.
-func (r request) pinCut(ctx context.Context, c *client.Client, at time.Time, shown dryRun) {
-	if r.path != revocationsPath || len(r.body) != 1 {
-		return
-	}
-	r.body["since"] = at
-	pinned, err := r.dryRun(ctx, c)
-	if err != nil || pinned.Revived > shown.Revived || pinned.Cancelled > shown.Cancelled {
-		delete(r.body, "since")
-	}
 }
 
 func grantAction() action {
@@ -311,6 +295,9 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	section(terminal.Count(e.Revived, "operation")+" would be live again:", e.Revived, sample(ctx, c, e.RevivedOps, e.Revived))
 	if e.Cancelled+e.Revived == 0 {
 		fmt.Fprintln(w, "No operation here would be cancelled or revived.")
+	}
+	if e.Cut != nil {
+		printCut(w, *e.Cut, e.Cancelled)
 	}
 	printWarning(w, e.Warning)
 }

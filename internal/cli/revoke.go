@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
@@ -24,7 +28,11 @@ func revokeAction() action {
 cancelled on every replica, and so is all that was done under grants that it made there.
 
 You have to choose the cut: on a terminal it asks whether the device was stolen or is
-leaving. It then shows what would be cancelled.`,
+leaving. It then shows what would be cancelled, and signs just that. Work that has not reached
+this device is cancelled too, so have a device that is leaving sync first.
+
+A cut by time goes by when each change reached this device. If some changes say that they were
+made on the other side of that time, it lists them, and asks for the last one to keep.`,
 		Example: `  tidewatch revoke Vera --since 14:00        stolen at two
   tidewatch revoke 9c41 --since 4h --dry-run
   tidewatch revoke 9c41 --keep-through 3fa9  that was its last honest operation
@@ -43,6 +51,24 @@ leaving. It then shows what would be cancelled.`,
 	}
 }
 
+func recutAction() action {
+	cmd := &cobra.Command{
+		Use:   "recut DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
+		Short: "Move the cut of a device that is revoked",
+		Long: `Choose afresh which of a revoked device's work stays. The device stays revoked throughout.
+To confirm a cut by time that has raised an alert, give the same time.
+
+No peer passes on cancelled work. To keep some that only another device has, first import
+that device's export.`,
+		Example: `  tidewatch import sam.ops && tidewatch recut Sam --keep-all   he had not synced when he left
+  tidewatch recut Vera --keep-through 3fa9                     that was still hers`,
+		Args: takes(1, 1),
+	}
+	cut := addCutFlags(cmd)
+	cut.moves = true
+	return action{cmd: cmd, onDevice: true, ask: cut.ask, request: cut.request, caution: askIfAble, done: "Moved the cut, by operation %s."}
+}
+
 // cutFlags says which of a revoked device's operations stay. There is no default,
 // since the harmless-looking one would keep a thief's work.
 type cutFlags struct {
@@ -52,6 +78,7 @@ type cutFlags struct {
 	none, all, live bool
 	cancelUnordered bool
 	partial         bool
+	moves           bool // the command is recut
 }
 
 func addCutFlags(cmd *cobra.Command) *cutFlags {
@@ -104,6 +131,9 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 	if f.partial {
 		body["partial"] = true
 	}
+	if f.moves {
+		body["move"] = true
+	}
 	switch {
 	case f.given("keep-through"):
 		body["keep_through"] = append([]string{}, f.through...)
@@ -113,7 +143,9 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 		body["keep_none"] = true
 	case f.live:
 		body["keep_live"] = true
-	case !f.all:
+	case f.all:
+		body["keep_all"] = true
+	default:
 		err = errors.New(`choose which of the device's work stays:
   --since TIME       it was stolen then: cancel all that came later
   --keep-through OP  cancel all that came after its last honest operation
@@ -121,6 +153,62 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
   --keep-all         it is leaving, and did no harm`)
 	}
 	return request{http.MethodPost, revocationsPath, body, client.Object{"revoke": body}}, err
+}
+
+// settleCut rewrites a revocation to name the tips that its dry run proposed, so that what is signed is what was shown.
+// A person first chooses among any disputed changes. Without one, the cut stays by time, so that it raises its alert.
+func (g *globals) settleCut(ctx context.Context, c *client.Client, r request, proposed dryRun, asking bool) (_ dryRun, err error) {
+	disputed := proposed.Cut.Disputed
+	if len(disputed) > 0 && !asking && r.body["move"] == nil {
+		return proposed, nil
+	}
+	if len(disputed) > 0 && asking {
+		printDisputed(g.notes, disputed)
+		answer := terminal.Prompt(ctx, "Which is the last change that was really the owner's? (its number, or 0 to go by when they arrived here)")
+		switch number, err := strconv.Atoi(answer); {
+		case err != nil || number < 0 || number > len(disputed):
+			return proposed, fmt.Errorf("nothing was changed; answer with a number from 0 to %d", len(disputed))
+		case number == 0:
+			setCut(r.body, "tips", proposed.Cut.Tips)
+		default:
+			setCut(r.body, "keep_through", disputed[number-1].Op)
+		}
+		if proposed, err = r.dryRun(ctx, c); err != nil {
+			return proposed, err
+		}
+	}
+	setCut(r.body, "tips", proposed.Cut.Tips)
+	return proposed, nil
+}
+
+// setCut replaces a revocation's way of choosing its cut.
+func setCut(body client.Object, way string, value any) {
+	maps.DeleteFunc(body, func(field string, _ any) bool { return field != "key" && field != "partial" && field != "move" })
+	body[way] = value
+}
+
+func printCut(w io.Writer, cut tidewatch.Cut, cancelled int) {
+	if len(cut.Disputed) > 0 {
+		printDisputed(w, cut.Disputed)
+	}
+	switch {
+	case cancelled > 0: // Work from beyond the cut has arrived, and so has what came before it.
+	case cut.Linked:
+		fmt.Fprintln(w, "The device is linked to this one now, and all its work so far is here.")
+	case cut.LastSyncMs == 0:
+		fmt.Fprintln(w, "None of the device's work has reached this one. Whatever it has done would be cancelled.")
+	default:
+		fmt.Fprintf(w, "The device's work has reached this one up to %s. Whatever it has done since would be cancelled.\n", clock(cut.LastSyncMs))
+	}
+}
+
+func printDisputed(w io.Writer, disputed []tidewatch.Entry) {
+	fmt.Fprintln(w, "These changes say that they were made on one side of that time, and arrived here on the other:")
+	t := terminal.NewTable("", "operation", "says", "arrived", "change")
+	for i, e := range disputed {
+		t.Add(strconv.Itoa(i+1), e.Op.Short(), clock(e.TimeMs), clock(e.ReceivedMs), e.Summary)
+	}
+	t.Print(w, "  ")
 }
 
 // parseTime reads a moment in the past as a person would give it.

@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 //	capture NAME REGEXP        set $NAME to the group in the last output
 //	decay FILE TEXT            invert one bit of that text in a file
 //	expand FILE                put the variables' values into a file
+//	now NAME                   set $NAME to the present time, which no operation shares
 //	serving DIR                wait until a serve in the background answers
 //	until REGEXP COMMAND...    run a command until its output matches
 func TestScripts(t *testing.T) { runScripts(t, "testdata", nil) }
@@ -42,7 +43,7 @@ func TestScripts(t *testing.T) { runScripts(t, "testdata", nil) }
 func runScripts(t *testing.T, dir string, variables map[string]string) {
 	testscript.Run(t, testscript.Params{
 		Dir:  dir,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "decay": decay, "expand": expand, "serving": serving, "until": until},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "decay": decay, "expand": expand, "now": now, "serving": serving, "until": until},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("LASTING_PORT", lastingPort())
 			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
@@ -79,6 +80,11 @@ func decay(ts *testscript.TestScript, _ bool, args []string) {
 
 func expand(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(os.Expand(ts.ReadFile(args[0]), ts.Getenv)), 0o600))
+}
+
+func now(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv(args[0], time.Now().Format(time.RFC3339Nano))
+	time.Sleep(2 * time.Millisecond) // Operations are dated in milliseconds.
 }
 
 func serving(ts *testscript.TestScript, _ bool, args []string) {

@@ -66,7 +66,11 @@ func (n *Node) refreshAlerts(wanted replica.Pos) <-chan struct{} {
 		var began time.Time
 		report, _ := locked(n, func() (alert.Report, error) {
 			began = time.Now()
-			return c.watch.Look(n.replica.Ledger, n.key, began), nil
+			report := c.watch.Look(n.replica.Ledger, n.key, began)
+			for _, d := range n.replica.OpenDisputes() {
+				report.Add(alert.Disputed(d.Key, d.SinceMs, len(d.Ops)))
+			}
+			return report, nil
 		})
 		c.mu.Lock()
 		defer c.mu.Unlock()

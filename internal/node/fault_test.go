@@ -270,7 +270,7 @@ func TestAStartDoesNotWaitForARevokedPeer(t *testing.T) {
 	}
 	a.eventually("the peer is remembered", func() bool { return isRemembered(a) })
 	thief.Close()
-	must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.key}}))
+	must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.key, KeepAll: true}}))
 	a.Close()
 	if isRemembered(startHost(t, a.fs, a.config)) {
 		t.Error("it is still awaited")

@@ -21,7 +21,7 @@ func TestAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
 			away := a.enrol()
 			must(0, away.Pause())
 			away.note(name + string(rune('0'+round)))
-			revocations = append(revocations, *must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: away.key}})).Op)
+			revocations = append(revocations, *must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: away.key, KeepAll: true}})).Op)
 			var file bytes.Buffer
 			must(0, away.Export(away.ctx(), &file, replica.Holdings{}))
 			must(a.Import(a.ctx(), &file, 0, nil))
@@ -50,7 +50,7 @@ func TestAReplicaIsNotSyncedWhileItHasPassedOverALiveWrite(t *testing.T) {
 	founder := newDatabase(t)
 	found, reader := founder.enrol(), founder.enrol()
 	must(0, found.Pause())
-	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: found.Key()}})).Op
+	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: found.Key(), KeepAll: true}})).Op
 	reader.wantNotes("", revocation)
 	reader.Close()
 

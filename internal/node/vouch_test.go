@@ -12,7 +12,7 @@ func TestOnlyAMembersOwnCredentialsVouchForIt(t *testing.T) {
 	founder := foundHost(t)
 	judge, former := founder.enrol(), founder.enrol()
 	old := former.credentialsFor(judge.key)
-	must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: former.key}}))
+	must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: former.key, KeepAll: true}}))
 	judge.eventually("the revocation has come", func() bool { return !judge.vouch(former.key, old) })
 	must(0, judge.Pause())
 

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // A write is a transaction in the queue.
@@ -358,7 +359,7 @@ func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, er
 // Do carries out an action.
 func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
 	prepare := func(ctx context.Context) error { return n.prepare(ctx, a.After, false) }
-	return n.once(ctx, a.RequestID, prepare, func(ctx context.Context) (replica.Result, error) {
+	result, err := n.once(ctx, a.RequestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		if _, raises := a.Raise(); a.Schema != "" && !raises {
 			return n.migrate(ctx, a)
 		}
@@ -367,6 +368,10 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 		}
 		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.stageAction(now, a) })
 	})
+	if a.Revoke != nil && result.Op != nil {
+		result.Disputed, _ = locked(n, func() ([]op.ID, error) { return n.replica.DisputedBy(*result.Op), nil })
+	}
+	return result, err
 }
 
 // migrate vets a migration and saves it as one transaction, so no local write comes in between.
@@ -435,12 +440,16 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 			if rules, raises := a.Raise(); raises && len(effect.Steps) > 0 {
 				effect.Warning = n.raiseWarning(rules)
 			}
+			if effect.Cut != nil {
+				isLevel := func(p engine.PeerStatus) bool { return p.Key == a.Revoke.Key && p.CaughtUp && p.Behind == 0 }
+				effect.Cut.IsLinked = slices.ContainsFunc(n.engine.Peers(), isLevel)
+			}
 			return effect, err
 		})
 		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
-			warning := effect.Warning
+			planned := effect
 			effect, err = n.previewAside(ctx, postponed.Forecast)
-			effect.Warning = warning
+			effect.Cut, effect.Warning = planned.Cut, planned.Warning
 		}
 		return effect, err
 	})

@@ -2,7 +2,7 @@ import { TidewatchError } from "./errors.js";
 import { decode, encode, type Params, type Value } from "./json.js";
 import { FateQueue, LiveAnswer, shaped } from "./live.js";
 import { read, SharedStream } from "./shared.js";
-import { backOff, type Connection, type Request, Transport } from "./transport.js";
+import { backOff, type Connection, failure, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
 
 const segment = encodeURIComponent;
@@ -188,6 +188,19 @@ export class Tidewatch {
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement: T.Revocation & T.TicketOptions, { after, ...options }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
+  }
+
+  /** Gives every operation here as a file, the cancelled ones too. */
+  exportOps({ signal }: T.CallOptions = {}): Promise<Blob> {
+    return this.#transport.transfer({ method: "POST", path: "/v1/export", signal });
+  }
+
+  /** Takes in a file from `exportOps`. */
+  async importOps(file: Blob, { signal }: T.CallOptions = {}): Promise<T.Imported> {
+    const lines = await (await this.#transport.transfer({ method: "POST", path: "/v1/import", signal }, file)).text();
+    const last = decode<{ result: T.Imported; error?: Parameters<typeof failure>[0]["error"] }>(lines.trimEnd().split("\n").at(-1)!);
+    if (last.error) throw failure({ error: last.error });
+    return last.result;
   }
 
   async schema(options?: T.CallOptions): Promise<string> {

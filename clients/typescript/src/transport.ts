@@ -93,7 +93,7 @@ export class Transport {
     this.#connection = connection;
   }
 
-  async #send({ method, path, query = {}, signal }: Request, body?: string): Promise<Response> {
+  async #send({ method, path, query = {}, signal }: Request, body?: string | Blob): Promise<Response> {
     const { url: base, token, fetch: send = fetch } = this.#connection;
     const url = new URL(path, typeof base === "string" ? base : await base());
     for (const [name, value] of Object.entries(query)) {
@@ -110,6 +110,15 @@ export class Transport {
     const response = await this.#send(request, request.body && encode(request.body));
     request.onOpen?.(response.headers);
     yield* lines(response);
+  }
+
+  /** Tries a request once that sends or fetches a file. */
+  async transfer(request: Request, file?: Blob): Promise<Blob> {
+    try {
+      return await (await this.#send(request, file ?? encode(request.body ?? {}))).blob();
+    } catch (cause) {
+      throw classify(cause, request.signal);
+    }
   }
 
   /** Tells the app of a failure that will be retried. */

@@ -82,6 +82,8 @@ export interface Written {
   op: Id | null;
   /** All the operations of an action, of which `op` is the last. A revocation across groups takes several. */
   ops?: Id[];
+  /** Of a revocation by time: see `ProposedCut`. An alert stays until the cut is moved, be it to the same place. */
+  disputed?: Id[];
   /** Present if a revocation keeps less than was asked. */
   warning?: string;
 }
@@ -126,18 +128,41 @@ export interface Grant {
   name?: string;
 }
 
-/** Which of a revoked key's operations stay. With none of these, all that are at this replica now. */
+interface Ways {
+  /** `cut.tips` of a dry run. It keeps just what that showed, whatever has arrived since. */
+  tips: Id[];
+  keep_through: Id | Id[];
+  since: Date | string;
+  keep_none: true;
+  /** All that is at this replica now. Look at a dry run's `cut.last_sync_ms` first. */
+  keep_all: true;
+  keep_live: true;
+  keep_cancelled: true;
+}
+
+type Only<Way extends keyof Ways> = Pick<Ways, Way> & { [Other in Exclude<keyof Ways, Way>]?: never };
+
+/** Which of a revoked key's operations stay. Exactly one way must be given. */
 export type Cut =
-  | { keep_through?: Id | Id[]; cancel_unordered?: boolean; since?: never; keep_none?: never; keep_live?: never; keep_cancelled?: never }
-  | { since: Date | string; keep_through?: never; keep_none?: never; keep_live?: never; keep_cancelled?: never }
-  | { keep_none: true; keep_through?: never; since?: never; keep_live?: never; keep_cancelled?: never }
-  | { keep_live: true; keep_through?: never; since?: never; keep_none?: never; keep_cancelled?: never }
-  | { keep_cancelled: true; keep_through?: never; since?: never; keep_none?: never; keep_live?: never };
+  | Only<"keep_through"> & { cancel_unordered?: boolean }
+  | Only<"tips"> | Only<"since"> | Only<"keep_none"> | Only<"keep_all"> | Only<"keep_live"> | Only<"keep_cancelled">;
+
+/** What a revocation would keep. */
+export interface ProposedCut {
+  tips: Id[];
+  /** For a cut by time, the operations that claim one side of that time and were received on the other. Let a person choose the last to keep. */
+  disputed: Entry[];
+  /** The time of the key's latest operation here, or 0. Unless `linked`, the device may have done more, which is cancelled. */
+  last_sync_ms: number;
+  linked: boolean;
+}
 
 export type Revocation = Cut & {
   key: Key;
   /** Go ahead although the replica has left out a group that it manages, where the key may keep a grant. */
   partial?: boolean;
+  /** Replace the cut of the key's standing revocations with this one. */
+  move?: boolean;
 };
 
 export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
@@ -163,8 +188,17 @@ export interface Effect {
   cancelled_ops: Id[];
   revived: number;
   revived_ops: Id[];
+  /** Present for a revocation. */
+  cut?: ProposedCut;
   steps?: string[];
   warning?: string;
+}
+
+export interface Imported {
+  imported: number;
+  /** Already here. */
+  known: number;
+  refused: number;
 }
 
 export interface Entry {
@@ -251,7 +285,7 @@ export interface Peer {
 
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
-  kind: "upgrade_needed" | "suspended" | "forked" | "low_allowance" | "rival_top_ups" | "heavy_writer" | "carrier";
+  kind: "upgrade_needed" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "rival_top_ups" | "heavy_writer" | "carrier";
   key: Key;
   name?: string;
   enrolled_by?: Key;
@@ -259,6 +293,8 @@ export interface Alert {
   /** Goes on from the device's name: "has 2 branches: ...". */
   message: string;
   command?: string;
+  /** The time of a disputed cut. */
+  since_ms?: number;
 }
 
 /** What an app knows about its device. A field that is left out stays as it was. */

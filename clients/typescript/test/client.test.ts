@@ -92,7 +92,7 @@ test("a replacement whose answer is lost still gives its ticket", async (t) => {
       return response;
     },
   });
-  const replaced = await db.replace({ key: (await lost.db.status()).key });
+  const replaced = await db.replace({ key: (await lost.db.status()).key, keep_all: true });
   assert.equal(tries, 2);
   assert.deepEqual((await db.tickets()).filter((ticket) => ticket.status === "open").map((ticket) => ticket.id), [replaced.id]);
 });

@@ -28,7 +28,9 @@ function drawAlert(a, failure) {
     h("span.line.tools",
       h("a", { href: `#/activity/${a.key}` }, "Activity"),
       a.kind === "low_allowance" && topUpButton(a.key, failure),
-      h("button.link.danger", { "data-key": `alert ${a.kind} ${a.key}`, onclick: () => revoke(a.key) }, "Revoke")));
+      a.kind === "disputed_cut"
+        ? h("button.link", { "data-key": `alert ${a.kind} ${a.key}`, onclick: () => revoke(a.key, { move: true, sinceMs: a.since_ms }) }, "Confirm or move")
+        : h("button.link.danger", { "data-key": `alert ${a.kind} ${a.key}`, onclick: () => revoke(a.key) }, "Revoke")));
 }
 
 function follow(signal, pick, draw) {

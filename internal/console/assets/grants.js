@@ -114,6 +114,7 @@ function revocations(signal) {
     h("ul.card.list", list.map((r) => h("li.entry",
       h("span.line.grow", keyLink(r.key), "revoked by", keyLink(r.revoked_by), h("span.muted", time(r.time)), r.status !== "live" && badge(r.status)),
       h("span.line.tools", opLink(r.op, "Details"),
+        r.status === "live" && h("button.link", { "data-key": `move ${r.op}`, onclick: () => revoke(r.key, { move: true }) }, "Move the cut"),
         r.status === "live" && h("button.link.danger", { "data-key": `withdraw ${r.op}`, onclick: () => withdraw(r.op) }, "Withdraw"))))),
   ]);
 }

@@ -2,7 +2,7 @@
 
 import { call, get, post, requestID } from "./api.js";
 import { dialog, fill, form, h, problem, warn } from "./dom.js";
-import { badge, count, plural, tag } from "./format.js";
+import { badge, count, plural, tag, time } from "./format.js";
 import { drawGrant, opLink } from "./history.js";
 import { showTicket } from "./invites.js";
 import { nameOf } from "./names.js";
@@ -17,6 +17,12 @@ async function drawOps(ids, total, fate) {
     h("h3", `${plural(total, "operation")} would be ${fate}`),
     h("ul.chain", ops.map((o) => h("li", opLink(o.op, h("bdi", o.summary)))), andMore(total - ops.length)),
   ];
+}
+
+function drawLastSync({ linked, last_sync_ms }) {
+  if (linked) return h("p", "The device is linked to this one now, and all its work so far is here.");
+  if (!last_sync_ms) return h("p.notice.warn", "None of the device's work has reached this one. Whatever it has done would be cancelled.");
+  return h("p.notice.warn", "The device's work has reached this one up to ", time(last_sync_ms), ". Whatever it has done since would be cancelled.");
 }
 
 async function drawEffect(e) {
@@ -34,6 +40,7 @@ async function drawEffect(e) {
     ],
     await drawOps(e.cancelled_ops, e.cancelled, "cancelled"),
     await drawOps(e.revived_ops, e.revived, "back in effect"),
+    e.cut && !e.cancelled && drawLastSync(e.cut),
     e.warning && h("p", `Warning: ${e.warning}.`),
     !e.cancelled && !e.revived && h("h3", "No operation that is here now would be affected"),
   ];
@@ -73,8 +80,11 @@ export function confirm(title, verb, act, inputs, { draw = drawEffect, done = ()
 
 const localTime = (ms) => new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
 
-/** revoke has no default for the cut, since the harmless-looking one would keep a thief's work. */
-export function revoke(key) {
+/**
+ * revoke has no default for the cut, since the harmless-looking one would keep a thief's work. It signs the tips
+ * of the dry run that is on the screen. With move, it replaces the cut of a key that is revoked already.
+ */
+export function revoke(key, { move, sinceMs } = {}) {
   const radio = (name) => h("input", { type: "radio", name });
   const [stolen, leaving, again, until, none] = ["why", "why", "why", "cut", "cut"].map(radio);
   const replace = h("input", { type: "checkbox" });
@@ -82,44 +92,81 @@ export function revoke(key) {
   const partly = h("fieldset", { hidden: true }, h("label", partial, "Only in the groups that this device follows, and only the grants that it can pay to end"));
   const since = h("input", {
     type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
-    oninput: () => { until.checked = true; },
+    oninput: () => {
+      until.checked = true;
+      sinceMs = undefined;
+    },
   });
+  if (sinceMs) {
+    stolen.checked = until.checked = true;
+    since.value = localTime(sinceMs);
+  }
+  const disputes = h("fieldset", { hidden: true });
+  let disputed = {}; // the time that the choices in disputes are for, and the cut that has been picked among them
+  let shown; // the cut of the latest dry run
   const cuts = h("fieldset", { hidden: true }, h("legend", "Which of its work stays?"),
     h("label", until, h("span.line", "What had arrived here by", since)),
     h("label", none, "Nothing"));
 
   function chosenCut() {
-    if (leaving.checked) return {};
+    if (leaving.checked) return { keep_all: true };
     if (again.checked) return { keep_live: true };
     if (stolen.checked && none.checked) return { keep_none: true };
-    if (stolen.checked && until.checked && since.value) return { since: new Date(since.value).toISOString() };
+    if (stolen.checked && until.checked && since.value) return { since: new Date(sinceMs ?? since.value).toISOString() };
   }
 
-  async function act(options) {
+  function askAbout(proposed, since) {
+    const choice = (cut, ...label) => h("label", h("input", { type: "radio", name: "last", oninput: () => { disputed.cut = cut; } }), h("span.line", label));
+    disputed = { since };
+    disputes.hidden = false;
+    fill(disputes,
+      h("legend", "These changes say that they were made on one side of that time, and arrived here on the other. Which is the last that was really the owner's?"),
+      choice({ tips: proposed.tips }, "Go by when they arrived"),
+      proposed.disputed.map((e) => choice({ keep_through: e.op }, "Keep up to ", h("bdi", e.summary), h("span.muted", "says ", time(e.time_ms), ", arrived ", time(e.received_ms)))));
+  }
+
+  const dryRun = (cut) => post("/v1/revocations", { key, ...cut, move, partial: partial.checked || undefined, dry_run: true }).catch(async (error) => {
+    // The choice is offered only if it would overcome the refusal.
+    if (error.code === "forbidden") {
+      await post("/v1/revocations", { key, ...cut, move, partial: true, dry_run: true });
+      partly.hidden = false;
+    }
+    throw error;
+  });
+
+  async function preview() {
     cuts.hidden = !stolen.checked;
-    const cut = chosenCut();
+    const chosen = chosenCut();
+    if (chosen?.since !== disputed.since) disputed = {};
+    disputes.hidden = !disputed.since;
+    const cut = disputed.since ? disputed.cut : chosen;
     if (!cut) return null;
-    const body = { key, ...cut, partial: partial.checked || undefined, ...options };
-    if (replace.checked && !options.dry_run) return post("/v1/replacements", { ...body, qr: true });
-    return post("/v1/revocations", body).catch(async (error) => {
-      // The choice is offered only if it would overcome the refusal.
-      if (error.code === "forbidden") {
-        await post("/v1/revocations", { key, ...cut, partial: true, dry_run: true });
-        partly.hidden = false;
-      }
-      throw error;
-    });
+    const mine = shown = {}, effect = await dryRun(cut);
+    if (mine !== shown) return null;
+    if (effect.cut.disputed.length > 0) return askAbout(effect.cut, cut.since);
+    shown.tips = effect.cut.tips;
+    return effect;
   }
 
-  confirm("Revoke a device", "Revoke", act, [
+  async function sign(options) {
+    if (!stolen.checked && String((await dryRun(chosenCut())).cut.tips) !== String(shown.tips)) {
+      leaving.dispatchEvent(new Event("input", { bubbles: true }));
+      throw new Error("More of the device's work has just arrived, so nothing was changed. Look again, and confirm.");
+    }
+    const body = { key, tips: shown.tips, move, partial: partial.checked || undefined, ...options };
+    return replace.checked ? post("/v1/replacements", { ...body, qr: true }) : post("/v1/revocations", body);
+  }
+
+  confirm(move ? "Move a cut" : "Revoke a device", move ? "Move" : "Revoke", (options) => options.dry_run ? preview() : sign(options), [
     h("p", tag(key, 64), nameOf(key)),
     h("fieldset", h("legend", "What happened?"),
       h("label", stolen, "It was stolen or lost"),
       h("label", leaving, "It is leaving, and all its work so far stays"),
       h("label", again, "It was revoked before or has cancelled work, and only what is live stays")),
     cuts,
+    disputes,
     partly,
-    h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
+    !move && h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
   ], { done: (answer) => answer.ticket ? showTicket(answer) : replace.checked && warn(answer.warning) });
 }
 

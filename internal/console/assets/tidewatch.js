@@ -213,6 +213,14 @@ var Transport = class {
     request.onOpen?.(response.headers);
     yield* lines(response);
   }
+  /** Tries a request once that sends or fetches a file. */
+  async transfer(request, file) {
+    try {
+      return await (await this.#send(request, file ?? encode(request.body ?? {}))).blob();
+    } catch (cause) {
+      throw classify(cause, request.signal);
+    }
+  }
   /** Tells the app of a failure that will be retried. */
   retrying(error) {
     this.#connection.onRetry?.(error);
@@ -552,6 +560,17 @@ var Tidewatch = class {
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement, { after, ...options } = {}) {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
+  }
+  /** Gives every operation here as a file, the cancelled ones too. */
+  exportOps({ signal } = {}) {
+    return this.#transport.transfer({ method: "POST", path: "/v1/export", signal });
+  }
+  /** Takes in a file from `exportOps`. */
+  async importOps(file, { signal } = {}) {
+    const lines2 = await (await this.#transport.transfer({ method: "POST", path: "/v1/import", signal }, file)).text();
+    const last = decode(lines2.trimEnd().split("\n").at(-1));
+    if (last.error) throw failure({ error: last.error });
+    return last.result;
   }
   async schema(options) {
     return (await this.#get("/v1/schema", options)).schema;

@@ -212,6 +212,17 @@ func (s *State) Kept(g GrantID, c Chain) []Pos {
 	return slices.DeleteFunc(slices.Compact(tips[:]), func(tip Pos) bool { return tip == 0 })
 }
 
+// Revocations yields the standing revocations of a grant.
+func (s *State) Revocations(g GrantID) iter.Seq[Pos] {
+	return func(yield func(Pos) bool) {
+		for e := range s.endings.get(g).values {
+			if !yield(e.by) {
+				return
+			}
+		}
+	}
+}
+
 // Keepers yields the standing revocations of an operation's first grant that keep it. With each
 // comes the marked operation by which it does so, or zero if it does so by its cut.
 func (s *State) Keepers(o Op) iter.Seq2[Pos, Pos] {

@@ -50,6 +50,22 @@ func (l *Ledger) Explain(p Pos) Explanation {
 	return e
 }
 
+// StrandedOps counts the operations at the ends of a key's chains that the end of their grants has cancelled.
+func (l *Ledger) StrandedOps(k op.Key) (count int) {
+	for _, chain := range l.chainsOfKey(k) {
+		l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
+			if !l.now.Cancelled.Has(at) {
+				return false
+			}
+			if o := l.source.Op(at); l.now.verdicts.Cancelled.Has(at) && l.authority.Proof(o.Uses[0], l.log.PartitionOf(chain)) == 0 {
+				count++
+			}
+			return true
+		})
+	}
+	return count
+}
+
 func (l *Ledger) chainsOf(uses []authority.GrantID) (chains [][]Grant) {
 	for _, id := range uses {
 		var chain []Grant

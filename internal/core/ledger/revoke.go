@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -24,6 +25,9 @@ const revocationRoom = limit.Parents - limit.Uses - 2
 // A Plan is the revocations that carry out one decision, in the order to write them.
 type Plan struct {
 	Revocations []op.Revocation
+	// Withdrawals end the revocations that a move replaces. They go last, so that the key is never let back in.
+	Withdrawals []op.Withdrawal
+	Cut         Cut    // what the revocations keep
 	Warning     string // if they may not keep just what was asked
 	// Remaining is how many grants that are not revoked yet would be left if only the first were written.
 	Remaining int
@@ -58,80 +62,119 @@ func (l *Ledger) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 	return l.planRevocation([]authority.Grant{foundersGrant}, target, keep)
 }
 
+// planRevocation proposes a cut, and then plans from its tips alone. So a
+// caller who hands those tips back gets the cut that was proposed, whatever has arrived since.
 func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
-	p := planner{l: l, mine: mine, target: target, keep: keep, chains: map[oplog.Author][]Pos{}, leftOut: map[grantUse]Pos{}}
-	err := p.plan()
-	if err := cmp.Or(l.failure(), err, p.refusal); err != nil {
+	r := &revoker{l: l, mine: mine, target: target, standbyOn: map[authority.Terms][]oplog.Author{}}
+	p := planner{revoker: r, acceptsPartial: keep.Partial, moves: keep.Move}
+	proposed, err := r.proposeCut(keep)
+	if err == nil {
+		err = p.plan(proposed.Tips)
+	}
+	if err := cmp.Or(l.failure(), err, r.refusal); err != nil {
 		return Plan{}, err
 	}
-	return Plan{p.revocations, strings.Join(p.warnings, "; "), p.remaining}, nil
+	return Plan{p.revocations, p.withdrawals, proposed, strings.Join(r.warnings, "; "), p.remaining}, nil
 }
 
-type planner struct {
+// A revoker is what proposing a cut and planning its revocations have in common.
+type revoker struct {
 	l      *Ledger
 	mine   []authority.Grant // the revoker's
 	target op.Key
-	keep   Keep
 
-	named  cut                    // the operations of keep.Through
-	chains map[oplog.Author][]Pos // what keptOn has answered
-
-	usedOn    map[oplog.Author][]authority.Grant // the grants that each of the key's chains has used; nil until it is needed
+	usedOn    map[oplog.Author][]authority.Grant // see grantsUsedOn; nil until it is needed
 	standbyOn map[authority.Terms][]oplog.Author // what standbyChains has answered
 
-	leftOut map[grantUse]Pos // the last leftover that the default cut leaves out
-
-	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
-
-	traced denseSet // what the key had written by the time of the named operations; nil until it is needed
-	later  denseSet // what it is shown to have written after them
-
-	hasGap       bool  // a trace leads to an operation that is not here
-	hasUnordered bool  // the cut cancels an operation that is in neither set
-	refusal      error // the first doubt, unless the revoker has accepted those
-
-	revocations []op.Revocation
-	warnings    []string
-	remaining   int
+	warnings []string
+	refusal  error // the first doubt, unless the revoker has accepted those
 }
 
-func (p *planner) warn(format string, args ...any) {
+func (r *revoker) warn(format string, args ...any) {
 	warning := fmt.Sprintf(format, args...)
-	if !slices.Contains(p.warnings, warning) {
-		p.warnings = append(p.warnings, warning)
+	if !slices.Contains(r.warnings, warning) {
+		r.warnings = append(r.warnings, warning)
 	}
 }
 
-func (p *planner) plan() error {
-	l := p.l
-	if err := p.readKeep(); err != nil {
-		return err
+// grantsToEnd is the target's grants that the revoker can end, and the groups in which it knows of
+// more but cannot write. It leaves out the grants that the cut cancels anyway.
+func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authority.Grant, unwritable []string, _ error) {
+	l := r.l
+	theirs = l.grantsEverMade(r.target, r.doomed(cutOf))
+	if len(theirs) == 0 && !l.isFounder(r.target) {
+		return nil, nil, fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, r.target.Short())
 	}
-	theirs := l.grantsEverMade(p.target, p.doomed())
-	if len(theirs) == 0 && !l.isFounder(p.target) {
-		return fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, p.target.Short())
-	}
-	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.firstAble(p.mine, g) < 0 })
+	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.firstAble(r.mine, g) < 0 })
 	if len(theirs) == 0 {
-		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
-			schema.ErrForbidden, p.target.Short())
+		return nil, nil, fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
+			schema.ErrForbidden, r.target.Short())
 	}
-	var unwritable []string // the groups in which the device knows of grants to end, and cannot write
 	for _, g := range theirs {
-		if p.isOutOfReach(g) {
+		if r.isOutOfReach(g) {
 			unwritable = append(unwritable, g.Partition)
 		}
 	}
-	theirs = slices.DeleteFunc(theirs, p.isOutOfReach)
+	theirs = slices.DeleteFunc(theirs, r.isOutOfReach)
 	if len(theirs) == 0 {
-		return l.checkFollowed(unwritable[0])
+		return nil, nil, l.checkFollowed(unwritable[0])
+	}
+	return theirs, unwritable, nil
+}
+
+// A planner drafts the revocations that keep some tips, and nothing else.
+type planner struct {
+	*revoker
+	acceptsPartial bool // see Keep.Partial
+	moves          bool // see Keep.Move
+	tips           cut
+
+	revocations []op.Revocation
+	withdrawals []op.Withdrawal
+	remaining   int
+}
+
+func (p *planner) plan(tips []Pos) (err error) {
+	if p.tips, err = p.cutThrough(tips); err != nil {
+		return err
+	}
+	theirs, unwritable, err := p.grantsToEnd(p.cutOf)
+	if err != nil {
+		return err
 	}
 	p.end(theirs)
 	p.checkUnseenGrants(unwritable)
-	if !p.isAffordable() {
+	if p.moves {
+		if err := p.withdrawStanding(theirs); err != nil {
+			return err
+		}
+	} else if !p.isAffordable() {
 		p.endOnlyLive(theirs)
 	}
 	return p.keepNotices()
+}
+
+// withdrawStanding takes back the standing revocations of the grants that the plan ends anew.
+func (p *planner) withdrawStanding(theirs []authority.Grant) error {
+	l, standing := p.l, map[Pos]bool{}
+	for _, g := range theirs {
+		for revocation := range l.authority.Revocations(g.ID) {
+			standing[revocation] = true
+		}
+	}
+	if len(standing) == 0 {
+		return fmt.Errorf("%w: key %s has no standing revocation whose cut this device could move; revoke it", ErrNotFound, p.target.Short())
+	}
+	for _, revocation := range slices.Sorted(maps.Keys(standing)) {
+		for _, ended := range l.source.act(revocation).Revokes {
+			if ended.Key != p.target {
+				return fmt.Errorf("%w: revocation %s also ends key %s's grants, and to move its cut would let that key back in; revoke that key again, and withdraw it",
+					schema.ErrConstraint, l.log.ID(revocation).Short(), ended.Key.Short())
+			}
+		}
+		p.withdrawals = append(p.withdrawals, op.Withdrawal{Revocation: l.log.ID(revocation)})
+	}
+	return nil
 }
 
 // checkUnseenGrants refuses the plan if the revoker could end grants in groups that it does not keep up with,
@@ -154,7 +197,7 @@ func (p *planner) checkUnseenGrants(unwritable []string) {
 	}
 	reason := fmt.Sprintf("this device has left out or never fetched %d of the groups that it manages, such as %q, and cannot end a grant that key %s may have there",
 		len(unseen), example, p.target.Short())
-	if p.keep.Partial {
+	if p.acceptsPartial {
 		p.warn("%s; revoke it also from a device that follows them", reason)
 	} else if p.refusal == nil {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Sync them (a whole export from a follower counts for a new group), or revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
@@ -176,7 +219,7 @@ func (p *planner) endOnlyLive(theirs []authority.Grant) {
 	p.end(live)
 	reason := fmt.Sprintf("key %s has %d revoked or cancelled grants, which this device's allowance is too small to name, "+
 		"and by which a withdrawal could make it a member again", p.target.Short(), len(theirs)-len(live))
-	if p.keep.Partial {
+	if p.acceptsPartial {
 		p.warn("%s; only its live ones are ended, so have someone of higher rank revoke it too", reason)
 	} else if p.refusal == nil {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Have someone of higher rank revoke it. To end its live grants here and now, add partial (--partial)",
@@ -235,8 +278,8 @@ func (p *planner) leftIn(g authority.Grant, paying account) uint64 {
 }
 
 // isOutOfReach reports whether the revoker is not above a grant, or cannot write where it was made.
-func (p *planner) isOutOfReach(g authority.Grant) bool {
-	return p.l.firstAble(p.mine, g) < 0 || p.l.checkFollowed(g.Partition) != nil
+func (r *revoker) isOutOfReach(g authority.Grant) bool {
+	return r.l.firstAble(r.mine, g) < 0 || r.l.checkFollowed(g.Partition) != nil
 }
 
 // grantsEverMade is a key's grants, but for those of some operations. The live ones come first, so that
@@ -317,16 +360,16 @@ func (l *Ledger) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Gr
 
 // doomed returns a test for the operations that the key made beyond the cut, under a grant that the plan
 // ends. The plan cancels their grants without naming them, and a thief may have made itself millions.
-func (p *planner) doomed() func(maker Pos) bool {
-	l := p.l
+func (r *revoker) doomed(cutOf func(authority.Grant) cut) func(maker Pos) bool {
+	l := r.l
 	cuts := map[authority.GrantID]cut{}
 	isBeyondCut := func(o authority.Op, id authority.GrantID) bool {
 		if _, known := cuts[id]; !known {
 			g, found := l.grant(id)
-			if !found || g.Key != p.target || p.isOutOfReach(g) {
+			if !found || g.Key != r.target || r.isOutOfReach(g) {
 				return false
 			}
-			cuts[id] = p.cutOf(g)
+			cuts[id] = cutOf(g)
 		}
 		precedes := func(tip Pos) bool { return l.log.Ancestor(tip, o.Seq) == o.Pos }
 		return !slices.ContainsFunc(cuts[id][l.source.Partition(o.Chain)], precedes)

@@ -510,7 +510,7 @@ func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelle
 
 		keep, lost := ledger.Keep{Live: true}, reports
 		if c.keeps {
-			keep, lost = ledger.Keep{SinceMs: new(r.Now)}, nil
+			keep, lost = ledger.Keep{SinceMs: new(ledger.EndOfTime)}, nil
 		}
 		warning := must(r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), keep)).Warning
 		revoke(t, r, g.founder.Signer, g.volunteer.Key(), keep)

@@ -22,6 +22,8 @@ const (
 	UpgradeNeeded = "upgrade_needed"
 	Suspended     = "suspended"
 	Forked        = "forked"
+	CancelledWork = "cancelled_work"
+	DisputedCut   = "disputed_cut"
 	LowAllowance  = "low_allowance"
 	RivalTopUps   = "rival_top_ups"
 	HeavyWriter   = "heavy_writer"
@@ -29,7 +31,7 @@ const (
 )
 
 // Kinds lists them, the gravest first.
-var Kinds = []string{UpgradeNeeded, Suspended, Forked, LowAllowance, RivalTopUps, HeavyWriter, Carrier}
+var Kinds = []string{UpgradeNeeded, Suspended, Forked, CancelledWork, DisputedCut, LowAllowance, RivalTopUps, HeavyWriter, Carrier}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {
@@ -38,6 +40,7 @@ type Alert struct {
 	EnrolledBy op.Key // who made its first live grant, or zero
 	Message    string // what to say after the device's name
 	Command    string // that deals with it, or ""
+	SinceMs    int64  // the time of a disputed cut
 }
 
 // A Writer is a device and the bytes that it has spent: in all, and within the last minute or two.
@@ -65,6 +68,21 @@ type Report struct {
 	Writers []Writer // the few that write most
 	Keys    int      // that have written under a live grant
 	Own     *Budget  // nil if this device has no allowance
+}
+
+// Disputed is the alert for a cut by time that this device signed, and whose disputed operations nobody has looked at.
+func Disputed(key op.Key, sinceMs int64, ops int) Alert {
+	since := time.UnixMilli(sinceMs).UTC().Format(time.RFC3339Nano)
+	return Alert{
+		Kind: DisputedCut, Key: key, SinceMs: sinceMs, Command: fmt.Sprintf("tidewatch recut %s --since %s", key.Short(), since),
+		Message: fmt.Sprintf("was revoked from a time that may have cut its work in the wrong place: the clocks disagree about %d of its changes. Confirm or move the cut", ops),
+	}
+}
+
+// Add puts an alert among those of its kind.
+func (r *Report) Add(a Alert) {
+	r.Alerts = append(r.Alerts, a)
+	slices.SortStableFunc(r.Alerts, func(a, b Alert) int { return cmp.Compare(slices.Index(Kinds, a.Kind), slices.Index(Kinds, b.Kind)) })
 }
 
 // A Watch remembers what each key had spent a while ago. Its zero value is ready.
@@ -119,6 +137,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 	s.Own = s.budget(self)
 	s.checkRules()
 	s.checkForks()
+	s.checkOwnWork()
 	s.checkAllowances(halfSpent)
 	s.checkTopUps()
 	s.checkWriters()
@@ -193,6 +212,15 @@ func (s *survey) checkForks() {
 		case len(s.ledger.SpendingOf(f.Key)) > 0: // otherwise it has been dealt with
 			s.add(Forked, f.Key, "tidewatch log --author %s", "has %d branches: it was restored, or its key was copied", f.Branches)
 		}
+	}
+}
+
+// checkOwnWork tells a device of its latest operations if a revocation has cancelled them, since no peer takes those.
+func (s *survey) checkOwnWork() {
+	if stranded := s.ledger.StrandedOps(s.self); stranded > 0 {
+		s.add(CancelledWork, s.self, "tidewatch log --author %s --status cancelled",
+			"has been revoked, which has cancelled %d of its changes. They will not be sent. If they are honest, export them to a file, "+
+				"which a superior can import and keep by moving the cut", stranded)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -22,28 +21,6 @@ type Grant struct {
 	Role  string `json:"role"`
 	Scope string `json:"scope"`
 	Name  string `json:"name,omitempty"` // what to call its holder
-}
-
-// A Revocation ends a key's grants. At most one of KeepThrough, KeepNone, Since, KeepLive and KeepCancelled
-// is set; with none, what the key has written so far stays.
-type Revocation struct {
-	Key         op.Key
-	KeepThrough []op.ID   // keep these, and what precedes them on the key's chain
-	KeepNone    bool      // keep nothing
-	Since       time.Time // keep what this replica had received by then
-	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
-	// If there is such work, a revocation that sets none of these is refused.
-	KeepLive bool
-	// KeepCancelled keeps all that is here now, with that cancelled work. Unlike Since, it needs no clock.
-	KeepCancelled bool
-
-	// CancelUnordered goes with KeepThrough. Without it, the revocation is refused if it would cancel work,
-	// in a partition with no named operation, that may have been written before those that are named.
-	// So it is if it would cancel a branch that a restored device passed over by a guess.
-	CancelUnordered bool
-	// Partial lets a device revoke although it has left out a group that it manages, and so cannot end
-	// a grant that the key may have there. Without it, that is refused.
-	Partial bool
 }
 
 // An Action is a write that is not to rows. Exactly one of its first six fields is set.
@@ -83,6 +60,7 @@ type plan struct {
 	groups  int             // how many of the last bodies make grants in groups
 	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
+	cut     *ledger.Cut // that a revocation keeps
 	warning string
 	// unfinished says what is left undone if only the first body is written, as by a proposal.
 	unfinished string
@@ -235,47 +213,6 @@ func count(conditions ...bool) (n int) {
 	return n
 }
 
-func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ plan, err error) {
-	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepLive, rev.KeepCancelled) > 1 {
-		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none, keep_live, keep_cancelled and since", ErrBadRequest)
-	}
-	// A list that has come out empty is a slip, and the default cut would keep all that a thief has written.
-	if rev.KeepThrough != nil && len(rev.KeepThrough) == 0 && !rev.KeepNone {
-		return plan{}, fmt.Errorf(`%w: "keep_through" names no operation; to keep nothing, give "keep_none": true`, ErrBadRequest)
-	}
-	if rev.CancelUnordered && len(rev.KeepThrough) == 0 {
-		return plan{}, fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
-	}
-	if rev.Since.After(now.Add(limit.ClientClockLead)) {
-		return plan{}, fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
-			ErrBadRequest, rev.Since.Format(time.RFC3339))
-	}
-	keep := ledger.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial}
-	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
-		return plan{}, err
-	}
-	if !rev.Since.IsZero() {
-		keep.SinceMs = new(rev.Since.UnixMilli())
-	}
-	if rev.KeepCancelled {
-		keep.SinceMs = new(int64(math.MaxInt64))
-	}
-	var planned ledger.Plan
-	if by == byFounders {
-		planned, err = r.Ledger.PlanFoundersRevocation(rev.Key, keep)
-	} else {
-		planned, err = r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
-	}
-	p := plan{bodies: mapped(planned.Revocations, func(body op.Revocation) op.Body { return body }), warning: planned.Warning}
-	if planned.Remaining > 0 {
-		p.unfinished = fmt.Sprintf("the key has more grants than one proposal can end, and this leaves %d, live or cancelled; "+
-			"after submitting it, propose again for as long as a proposal says so", planned.Remaining)
-	} else if len(p.bodies) > 1 {
-		p.unfinished = "the key has more grants than one proposal can name; those that this leaves out are revoked already, and keep their cuts"
-	}
-	return p, err
-}
-
 // Positions finds operations in the log.
 func (r *Replica) Positions(ids []op.ID) (positions []Pos, err error) {
 	for _, id := range ids {
@@ -323,6 +260,10 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	var last Pos
 	if len(staged) > 0 {
 		last = staged[len(staged)-1]
+	}
+	if err := r.noteDisputes(a.Revoke, plan.cut, last); err != nil {
+		r.Ledger.Abort()
+		return Result{}, err
 	}
 	warning := strings.Trim(plan.warning+"; "+a.Warning, "; ")
 	result := r.answer(a.RequestID, last, isAction|int64(len(staged)), nil, warning)
@@ -389,6 +330,8 @@ type Effect struct {
 	CancelledOps []op.ID `json:"cancelled_ops"`
 	RevivedOps   []op.ID `json:"revived_ops"`
 
+	// Cut is what a revocation would keep.
+	Cut *Cut `json:"cut,omitempty"`
 	// Steps is what a schema change does, in words.
 	Steps []string `json:"steps,omitempty"`
 	// Warning says so if a revocation would keep less than was asked.
@@ -445,12 +388,16 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
 		return Effect{}, err
 	}
+	cut, err := r.describeCut(plan.cut)
+	if err != nil {
+		return Effect{}, err
+	}
 	if err := r.postponeCostly(plan.bodies...); err != nil {
-		return Effect{Warning: plan.warning}, err
+		return Effect{Cut: cut, Warning: plan.warning}, err
 	}
 	e, err := r.Ledger.Preview(plan.bodies...)
 	effect := r.EffectOf(e)
-	effect.Steps, effect.Warning = plan.steps, plan.warning
+	effect.Cut, effect.Steps, effect.Warning = cut, plan.steps, plan.warning
 	return effect, err
 }
 

@@ -46,7 +46,7 @@ func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 	}}, `rows in ""`, `grants in ""`, `rows in "north"`, `rows in "south"`, `grants in "north"`, `grants in "south"`)
 	expect(Action{Rename: &Rename{Key: ledgertest.Signer("vic").Key(), Name: "Victor"}}, `rows in "north"`)
 	expect(Action{Rename: &Rename{Key: ledgertest.Signer("sue").Key(), Name: "Susan"}}, `rows in ""`)
-	expect(Action{Revoke: &Revocation{Key: ledgertest.Signer("sid").Key()}}, `revocation in "south"`)
+	expect(Action{Revoke: &Revocation{Key: ledgertest.Signer("sid").Key(), KeepAll: true}}, `revocation in "south"`)
 
 	// Under rules 2 only the names stay in their groups. Sue's first name is in the root, and must be changed there too.
 	expect(Action{Schema: "RULES 2"}, `schema in ""`)

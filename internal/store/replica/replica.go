@@ -82,6 +82,7 @@ type Replica struct {
 	Postpones bool
 
 	folder          disk.FS
+	choices         choices
 	requests        *requests
 	droppedReceipts map[op.RequestTag]keptReceipt
 	answers         []answer // to the staged writes
@@ -152,6 +153,9 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	}
 	if err == nil {
 		err = r.requests.recover(r.Ledger)
+	}
+	if err == nil {
+		err = r.loadChoices()
 	}
 	if err != nil {
 		r.Log.Close()

@@ -471,7 +471,7 @@ func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]Grant{{Key: clerk.Key(), Role: "clerk", Scope: "south"}}, limit.Grants)}))
 	must(0, a.commit())
 	for _, stays := range []bool{true, false} {
-		p, err := a.Propose(epoch, Action{Revoke: &Revocation{Key: clerk.Key()}})
+		p, err := a.Propose(epoch, Action{Revoke: &Revocation{Key: clerk.Key(), KeepAll: true}})
 		if err != nil || stays && p.Warning == "" {
 			t.Fatalf("warning %q, error %v", p.Warning, err)
 		}

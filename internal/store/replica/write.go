@@ -22,6 +22,8 @@ type Result struct {
 	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
 	// Ops lists the operations of an action, of which Op is the last.
 	Ops []op.ID `json:"-"`
+	// Disputed is what DisputedBy says of a revocation. The node sets it.
+	Disputed []op.ID `json:"-"`
 	// Warning says so if a revocation kept less than was asked, or a counter was not recounted.
 	Warning string
 }

@@ -73,6 +73,7 @@ func (a *act) revoke(args []string) []string {
 	if args[4] != "" {
 		r.Since = a.labelled(args[4]).at
 	}
+	r.KeepAll = args[2]+args[3]+args[4] == ""
 	if args[0] == "" {
 		return a.do(replica.Action{Revoke: r})
 	}

@@ -113,7 +113,8 @@ func expectedRow(t *schema.Table, c op.Change, old []op.Value) []op.Value {
 // revokeSomeone revokes a key. If the default cut is refused, it leaves the key's cancelled work out, and then names it.
 func (d *delivery) revokeSomeone() {
 	key := pick(d.rng, d.g.actors...).Key()
-	if isRefused := d.revoke(replica.Revocation{Key: key, KeepNone: d.rng.IntN(2) == 0}); isRefused {
+	isThief := d.rng.IntN(2) == 0
+	if isRefused := d.revoke(replica.Revocation{Key: key, KeepNone: isThief, KeepAll: !isThief}); isRefused {
 		if d.revoke(replica.Revocation{Key: key, KeepLive: true}) || d.revoke(replica.Revocation{Key: key, KeepCancelled: true}) {
 			panic("a cut that says what to do with cancelled work was refused")
 		}

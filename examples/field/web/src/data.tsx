@@ -211,6 +211,12 @@ export const nameOf = ({ key, name }: { key: string; name?: string | null }) => 
 
 export const count = (n: number, thing: string) => `${n.toLocaleString("en")} ${thing}${n === 1 ? "" : "s"}`;
 
+/** A time of day, with the date unless that is today. */
+export function clock(ms: number | bigint): string {
+  const date = new Date(Number(ms));
+  return date.toDateString() === new Date().toDateString() ? date.toLocaleTimeString() : date.toLocaleString();
+}
+
 export function ago(ms: number): string {
   const minutes = Math.floor((Date.now() - ms) / 60_000);
   if (minutes < 1) return "just now";

@@ -11,7 +11,7 @@ import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
 const alertLabels: Partial<Record<Alert["kind"], string>> = {
-  suspended: "On hold", forked: "Copied", low_allowance: "Needs a top-up", rival_top_ups: "Topped up twice", heavy_writer: "Writing a lot", carrier: "Suspicious",
+  suspended: "On hold", forked: "Copied", disputed_cut: "Check what was undone", low_allowance: "Needs a top-up", rival_top_ups: "Topped up twice", heavy_writer: "Writing a lot", carrier: "Suspicious",
 };
 
 export function People() {
@@ -53,7 +53,7 @@ export function People() {
 function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person; alert?: Alert; namesakes: number; onClose(): void }) {
   const db = useTidewatch(), { me } = useWorld();
   const [attempt, problem, busy] = useAttempt();
-  const [step, setStep] = useState<"rename" | "revoke">();
+  const [step, setStep] = useState<"rename" | "revoke" | "move">();
   const [warning, setWarning] = useState<string>(); // of the last top-up
   const [namedBy, setNamedBy] = useState<string>();
   useEffect(() => {
@@ -70,12 +70,14 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
       {namesakes > 0 && <p className="banner bad">Another device has this name. Check the key with its owner.</p>}
       {!step && alert && <p className="banner warn">This phone {alert.message}.</p>}
       {step === "revoke" && <Revoke person={p} />}
+      {step === "move" && <Revoke person={p} move sinceMs={alert?.since_ms} />}
       {step === "rename" && (
         <Form action="Save name" onSubmit={({ name }) => db.rename(p.key, name!).then(() => setStep(undefined))}>
           <label>Name<input name="name" defaultValue={p.name ?? ""} required maxLength={60} /></label>
         </Form>
       )}
       {!step && !p.live && <Revoked person={p} />}
+      {!step && !p.live && outranks(me.role, p.role) && <Reconsider person={p} onMove={() => setStep("move")} />}
       {!step && left !== null && <><h3>Allowance left</h3><Meter share={left} tone={left < 0.5 ? "warn" : "good"} label="Allowance left" /></>}
       {problem}
       {!step && warning && <p className="banner warn">Note: {warning}.</p>}
@@ -96,6 +98,32 @@ function Revoked({ person }: { person: Person }) {
   const { roles, mayHaveMore } = useRolesLeft(person.key);
   if (roles) return <p className="banner warn">This role has ended, but the device still works as {roles}.</p>;
   return <p className="banner off">This device can no longer read or write{mayHaveMore && " in the groups that you follow"}.</p>;
+}
+
+/** Offers to move the cut of a revoked phone, or to withdraw its revocations. */
+function Reconsider({ person, onMove }: { person: Person; onMove(): void }) {
+  const db = useTidewatch();
+  const [attempt, problem, busy] = useAttempt();
+  const [isAsking, setAsking] = useState(false);
+  const standing = useRows<{ op: string }>("SELECT DISTINCT op FROM tidewatch_revocations WHERE key = ? AND scope = ? AND status = 'live'", [person.key, person.scope]);
+  async function withdraw() {
+    for (const { op } of standing) await db.withdraw(op);
+  }
+  if (!isAsking) {
+    return (
+      <div className="buttons">
+        <button onClick={onMove}>Change what was undone</button>
+        <button onClick={() => setAsking(true)}>It was a mistake</button>
+      </div>
+    );
+  }
+  return (
+    <>
+      <p className="banner warn">Whoever has this phone can then read and write again, and all that was undone comes back.</p>
+      {problem}
+      <button className="danger" disabled={busy} onClick={() => attempt(withdraw)}>Let this phone back in</button>
+    </>
+  );
 }
 
 function InviteSheet({ onClose }: { onClose(): void }) {

@@ -1,10 +1,10 @@
 // Dealing with a phone that is stolen, lost or leaving.
 
 import { useEffect, useState } from "react";
-import { type Cut, type Effect, type Ticket, TidewatchError } from "tidewatch/index";
+import { type Cut, type Effect, type Entry, type ProposedCut, type Ticket, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { ago, count, nameOf, type Person, useRolesLeft, useWorld } from "./data";
+import { ago, clock, count, nameOf, type Person, useRolesLeft, useWorld } from "./data";
 import { describe } from "./describe";
 import { useAttempt } from "./parts";
 import { TicketCode } from "./people";
@@ -20,17 +20,22 @@ type Reason = keyof typeof reasons;
 
 /** Whether a cut has been refused because it leaves something open that only a person can decide. */
 function needsChoice(cut: Cut, error: unknown): boolean {
-  const isOpen = "keep_through" in cut ? !("cancel_unordered" in cut) : Object.keys(cut).length === 0;
+  const isOpen = "keep_through" in cut ? !("cancel_unordered" in cut) : "keep_all" in cut;
   return isOpen && error instanceof TidewatchError && error.code === "constraint";
 }
 
 const isForbidden = (error: unknown): error is TidewatchError => error instanceof TidewatchError && error.code === "forbidden";
 
-export function Revoke({ person }: { person: Person }) {
+const keepsWork = (cut: Cut) => Boolean(cut.keep_all || cut.keep_live || cut.keep_cancelled);
+
+/** With `move`, it replaces the cut of a phone that is revoked already. `sinceMs` is then the time of a disputed cut. */
+export function Revoke({ person, move, sinceMs }: { person: Person; move?: true; sinceMs?: number }) {
   const db = useTidewatch();
   const [attempt, problem, busy] = useAttempt();
-  const [reason, setReason] = useState<Reason>();
-  const [cut, setCut] = useState<Cut>();
+  const [reason, setReason] = useState<Reason | undefined>(move && "stolen");
+  const [cut, setCut] = useState<Cut | undefined>(sinceMs ? { since: new Date(sinceMs) } : undefined);
+  const [dispute, setDispute] = useState<ProposedCut>(); // of the time that was last chosen
+  const [isOutdated, setOutdated] = useState(false);
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
   const [effect, setEffect] = useState<Effect & { partial?: true }>();
   const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
@@ -43,20 +48,24 @@ export function Revoke({ person }: { person: Person }) {
   useEffect(() => {
     setEffect(undefined);
     setForbidden(undefined);
+    setOutdated(false);
     let current = true;
     // A phone that has left out some of its groups may revoke only in the others.
     async function tryOut(cut: Cut) {
       try {
-        return await db.dryRun({ revoke: { key: person.key, ...cut } });
+        return await db.dryRun({ revoke: { key: person.key, ...cut, move } });
       } catch (error) {
         if (!isForbidden(error)) throw error;
-        return { ...await db.dryRun({ revoke: { key: person.key, ...cut, partial: true } }), partial: true as const };
+        return { ...await db.dryRun({ revoke: { key: person.key, ...cut, move, partial: true } }), partial: true as const };
       }
     }
     async function preview(cut: Cut) {
       try {
         const effect = await tryOut(cut);
-        if (current) setEffect(effect);
+        if (!current) return;
+        // Where the clocks disagree, there is nothing to confirm until a person has chosen.
+        if (effect.cut!.disputed.length > 0) setDispute(effect.cut);
+        else setEffect(effect);
       } catch (error) {
         if (!current) return;
         if (needsChoice(cut, error)) setRefused((first) => first ?? cut);
@@ -68,6 +77,7 @@ export function Revoke({ person }: { person: Person }) {
     return () => void (current = false);
   }, [cut]);
 
+  if (done && move) return <p className="banner good">The phone is still shut out, and {outcome(effect!, "is", "are")}.</p>;
   if (done) {
     return (
       <>
@@ -88,7 +98,7 @@ export function Revoke({ person }: { person: Person }) {
     // There is no default: keeping everything would keep a thief's work.
     const choose = (chosen: Reason) => {
       setReason(chosen);
-      if (chosen !== "stolen") setCut({});
+      if (chosen !== "stolen") setCut({ keep_all: true });
     };
     return (
       <>
@@ -102,10 +112,18 @@ export function Revoke({ person }: { person: Person }) {
     );
   }
   async function revoke() {
-    const revocation = { key: person.key, ...cut, partial: effect?.partial };
+    const revocation = { key: person.key, tips: effect!.cut!.tips, partial: effect!.partial, move };
+    if (keepsWork(cut!)) {
+      // What was shown is signed, so work that has arrived since must be shown first.
+      const now = await db.dryRun({ revoke: { key: person.key, ...cut!, partial: revocation.partial, move } });
+      if (String(now.cut!.tips) !== String(revocation.tips)) {
+        setOutdated(true);
+        return setEffect({ ...now, partial: revocation.partial });
+      }
+    }
     let whyNoTicket;
     try {
-      if (reason !== "leaving") {
+      if (reason !== "leaving" && !move) {
         const replaced = await db.replace({ ...revocation, seconds: 12 * 3600 });
         return setDone({ ticket: replaced.ticket ? replaced : undefined, warning: replaced.warning });
       }
@@ -122,53 +140,108 @@ export function Revoke({ person }: { person: Person }) {
   }
   function chooseAfresh(cut?: Cut) {
     setRefused(undefined);
+    setDispute(undefined);
     setCut(cut);
   }
   const lastHonest = refused?.keep_through as string | undefined;
   return (
     <>
-      {reason === "stolen" && <ChooseCut person={person} undone={effect?.cancelled_ops ?? []} onChoose={chooseAfresh} />}
+      {reason === "stolen" && <ChooseCut person={person} undone={effect?.cancelled_ops ?? []} move={move} onChoose={chooseAfresh} />}
+      {dispute && <ChooseDisputed proposed={dispute} onChoose={(cut) => { setRefused(undefined); setCut(cut); }} />}
       {lastHonest && <ChooseUnordered key={lastHonest} person={person} lastHonest={lastHonest} onChoose={setCut} />}
       {refused && !lastHonest && <ChooseCancelled onChoose={setCut} />}
       {problem}
       {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
       {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
-      {effect && (
+      {isOutdated && <p className="banner warn">More of their work has just arrived, and will be kept too. Confirm again.</p>}
+      {effect && cut && keepsWork(cut) && <LastSync cut={effect.cut!} />}
+      {effect && move && <p className="banner warn">The phone stays shut out, and {outcome(effect, "will be", "will be")}.</p>}
+      {effect && !move && (
         <p className={`banner ${effect.cancelled || stillWorks ? "warn" : "off"}`}>
           {effect.cancelled ? `${count(effect.cancelled, "change")} will be undone on every device` : "Nothing here will be undone"}
           {stillWorks ? `, but this phone still ${stillWorks}` : `, and nothing more from this phone will count${mayWorkElsewhere ? " in the groups that you follow" : ""}.`}
         </p>
       )}
       <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>
-        {effect?.partial ? "Revoke it in my groups only" : "Revoke this phone"}
+        {move ? "Keep just this work" : effect?.partial ? "Revoke it in my groups only" : "Revoke this phone"}
       </button>
     </>
   );
 }
 
-const shown = 6;
+function outcome({ cancelled, revived }: Effect, one: string, many: string) {
+  const say = (n: number, fate: string) => n > 0 && `${count(n, "change")} ${n === 1 ? one : many} ${fate}`;
+  return [say(revived, "brought back"), say(cancelled, "undone")].filter(Boolean).join(" and ") || "the same work stays";
+}
+
+/** A cut can keep only what has arrived. */
+function LastSync({ cut }: { cut: ProposedCut }) {
+  if (cut.linked) return <p className="banner good">Their phone is in reach, and all its work is here.</p>;
+  return (
+    <p className="banner warn">
+      {cut.last_sync_ms ? `Their work has reached this phone up to ${clock(cut.last_sync_ms)}, ${ago(cut.last_sync_ms)}` : "None of their work has reached this phone"}.
+      Whatever they have not sent will be undone, so have them sync first if they can.
+    </p>
+  );
+}
+
+/** Says what some operations did, and when. */
+function useDescribed(ops: string[]) {
+  const { shelters } = useWorld();
+  return (useExplained(ops) ?? []).map((op) => {
+    const { what, where } = describe(op, shelters);
+    return { op: op.op, what, note: [where, `says ${clock(op.time_ms)}`, `arrived ${clock(op.received_ms)}`].filter(Boolean).join(" · ") };
+  });
+}
+
+const page = 20;
 
 /** A phone's latest changes, newest first. */
-function useRecent(person: Person) {
-  const db = useTidewatch(), { shelters } = useWorld();
+function useRecent(person: Person, most = page, refresh = 0) {
+  const db = useTidewatch();
   const [ops, setOps] = useState<string[]>([]);
   useEffect(() => {
     (async () => {
       const latest = [];
       for await (const { op, kind } of db.log({ author: person.key })) {
-        if (kind !== "merge" && latest.push(op) === shown) break;
+        if (kind !== "merge" && latest.push(op) === most) break;
       }
       setOps(latest);
     })().catch(() => {}); // a time can still be chosen
-  }, [person.key]);
-  return (useExplained(ops) ?? []).map((op) => {
-    const { what, where } = describe(op, shelters);
-    return { op: op.op, what, note: [where, ago(op.received_ms)].filter(Boolean).join(" · ") };
-  });
+  }, [person.key, most, refresh]);
+  return useDescribed(ops);
 }
 
-function ChooseCut({ person, undone, onChoose }: { person: Person; undone: string[]; onChoose(cut?: Cut): void }) {
-  const recent = useRecent(person);
+/** Asks about the changes that say that they were made on one side of the chosen time, and arrived on the other. */
+function ChooseDisputed({ proposed, onChoose }: { proposed: ProposedCut; onChoose(cut: Cut): void }) {
+  const [most, setMost] = useState(page);
+  const disputed = useDescribed(proposed.disputed.slice(0, most).map(({ op }: Entry) => op));
+  const choice = (label: string, note: string, cut: Cut) => (
+    <label className="row">
+      <input type="radio" name="disputed" aria-label={label} onChange={() => onChoose(cut)} />
+      <span className="grow">{label}<small>{note}</small></span>
+    </label>
+  );
+  return (
+    <>
+      <h3>The clocks disagree about {count(proposed.disputed.length, "change")}</h3>
+      <p className="quiet">Each says that it was made on one side of that time, and arrived here on the other. A thief can claim any time. Pick the last that was really theirs.</p>
+      <ul className="list">
+        <li>{choice("Go by when they arrived", "Undo all that reached this phone after that time", { tips: proposed.tips })}</li>
+        {disputed.map(({ op, what, note }) => <li key={op}>{choice(`Keep up to: ${what}`, note, { keep_through: op })}</li>)}
+      </ul>
+      {proposed.disputed.length > most && <button onClick={() => setMost(most + page)}>Show later ones</button>}
+    </>
+  );
+}
+
+function ChooseCut({ person, undone, move, onChoose }: { person: Person; undone: string[]; move?: true; onChoose(cut?: Cut): void }) {
+  const db = useTidewatch();
+  const [attempt, problem] = useAttempt();
+  const [most, setMost] = useState(page);
+  const [imports, setImports] = useState(0);
+  const recent = useRecent(person, most, imports);
+  const take = (file?: File) => file && attempt(() => db.importOps(file).then(() => setImports(imports + 1)));
   // The form shows either a ticked choice or a time, and that is the cut which is sent.
   const [{ ticked, time = "" }, setShown] = useState<{ ticked?: string; time?: string }>({});
   function tick(id: string, cut: Cut) {
@@ -192,6 +265,9 @@ function ChooseCut({ person, undone, onChoose }: { person: Person; undone: strin
         {recent.map(({ op, what, note }) => <li key={op}>{choice(op, what, { keep_through: op }, note, undone.includes(op))}</li>)}
         <li>{choice("none", "None: undo everything", { keep_none: true })}</li>
       </ul>
+      {recent.length >= most && <button onClick={() => setMost(most + page)}>Show earlier changes</button>}
+      {move && <label>Add changes from a file that their phone has saved<input type="file" onChange={(e) => take(e.target.files?.[0])} /></label>}
+      {problem}
       <label>Or undo all that came after<input type="datetime-local" value={time} onChange={(e) => enter(e.target.value)} /></label>
     </>
   );

@@ -5,7 +5,7 @@ import { useEffect, useState } from "react";
 import type { Bookmark, Change, Explanation, Fates, Status } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { ago, count, type Me, nameOf, useUnanswered, useWorld } from "./data";
+import { ago, clock, count, type Me, nameOf, useUnanswered, useWorld } from "./data";
 import { describe, describeChange, placeOf, type RowChange } from "./describe";
 import { keep, kept } from "./kept";
 import { Meter, Sheet, useAttempt } from "./parts";
@@ -38,6 +38,7 @@ function SyncSheet({ onClose }: { onClose(): void }) {
   const db = useTidewatch(), { me, status: s } = useWorld();
   const [attempt, problem] = useAttempt();
   const peers = connected(s);
+  if (!me.live) return <Sheet title="This phone is shut out" onClose={onClose}><Stranded /></Sheet>;
   const lastSync = s.last_sync_ms === null ? "Never in sync yet" : `Last in sync ${ago(s.last_sync_ms)}`;
   return (
     <Sheet title={peers.length > 0 ? "Connected" : "You are offline"} note={s.synced ? undefined : lastSync} onClose={onClose}>
@@ -56,6 +57,43 @@ function SyncSheet({ onClose }: { onClose(): void }) {
         {s.paused ? "Go back online" : "Work offline, to save battery and data"}
       </button>
     </Sheet>
+  );
+}
+
+/** Lists the changes that a revocation has cancelled, and saves them for a coordinator who may yet keep them. */
+function Stranded() {
+  const db = useTidewatch(), { me, shelters, status } = useWorld();
+  const [attempt, problem, busy] = useAttempt();
+  const [ops, setOps] = useState<string[]>();
+  useEffect(() => void attempt(async () => {
+    const cancelled = [];
+    for await (const { op, kind } of db.log({ author: me.key, status: "cancelled" })) {
+      if (kind !== "merge") cancelled.push(op);
+    }
+    setOps(cancelled);
+  }), [status.cancelled]);
+  const latest = useExplained(ops?.slice(0, 50) ?? []) ?? [];
+  async function save() {
+    const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(await db.exportOps()), download: `${nameOf(me)}.ops` });
+    link.click();
+    setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
+  }
+  if (!ops?.length) return problem || (ops && <p className="banner off">None of your changes was cancelled.</p>);
+  return (
+    <>
+      <p className="banner warn">
+        {count(ops.length, "change")} from this phone {ops.length === 1 ? "was" : "were"} cancelled, and will not be sent.
+        To have that work kept, save it to a file, and give the file to your coordinator.
+      </p>
+      <ul className="list">
+        {latest.map((op) => {
+          const { what, where } = describe(op, shelters);
+          return <li className="row" key={op.op}><span className="grow">{what}<small>{[where, clock(op.time_ms)].filter(Boolean).join(" · ")}</small></span></li>;
+        })}
+      </ul>
+      {problem}
+      <button className="primary" disabled={busy} onClick={() => attempt(save)}>Save to a file</button>
+    </>
   );
 }
 

@@ -126,7 +126,7 @@ func TestAReplayTellsOfWritesThatALateMarkCancelledForATime(t *testing.T) {
 		}
 	}
 
-	revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key})).Op
+	revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key, KeepAll: true})).Op
 	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
 	must(0, phone.Resume())
 	wantAfter(*revocation, tidewatch.Live)

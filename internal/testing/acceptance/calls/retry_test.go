@@ -75,7 +75,7 @@ func TestARetryRepeatsItsWarningAfterARestart(t *testing.T) {
 	Spread(c, must(planter.Grant(ctx, tidewatch.Grant{Key: volunteer, Role: "observer", Scope: "south"})), lead)
 	warnings := func() [2]string {
 		topUp := must(lead.Do(ctx, tidewatch.Action{TopUp: &volunteer, RequestID: "top-up"}))
-		replaced, _, err := lead.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: volunteer}, RequestID: "replacement"})
+		replaced, _, err := lead.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: volunteer, KeepAll: true}, RequestID: "replacement"})
 		return [2]string{topUp.Warning, must(replaced, err).Warning}
 	}
 	first := warnings()

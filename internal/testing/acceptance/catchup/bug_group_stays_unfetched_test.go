@@ -50,7 +50,7 @@ func TestBugAFileForHoldingsLeavesAnEmptyGroupUnfetched(t *testing.T) {
 		must(0, lead.Export(t.Context(), &file, except))
 		must(c.Hub.Import(t.Context(), &file, 0, nil))
 	}
-	if _, err := c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key()}); err != nil {
+	if _, err := c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key(), KeepAll: true}); err != nil {
 		t.Errorf("the revocation is refused: %v", err)
 	}
 }

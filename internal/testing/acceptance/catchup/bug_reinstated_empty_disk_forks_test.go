@@ -18,7 +18,7 @@ func TestBugAReinstatedDeviceWithAnEmptyDiskWritesBeforeItsOwnWritesAreBack(t *t
 	Await(t, c.Hub, must(phone.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 1, 'own')`)))
 	key := phone.Key()
 	must(0, phone.Close())
-	revocation := *must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key}})).Op
+	revocation := *must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key, KeepAll: true}})).Op
 
 	phone = c.Open(keyOnly(t, dir), tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
 	wantAnswer(t, phone)

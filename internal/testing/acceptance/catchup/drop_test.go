@@ -92,7 +92,7 @@ func TestASubmittedProposalIsTheDevicesOwnToLookAfter(t *testing.T) {
 			laptop, dir := c.Enrol("lead", "*")
 			awaitOp(t, laptop, *must(AddTask(t, c.Hub, "north", decaying)).Op)
 			must(0, laptop.Pause())
-			proposal := must(c.Hub.Propose(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: thief}}))
+			proposal := must(c.Hub.Propose(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: thief, KeepAll: true}}))
 			revocation := *must(laptop.Submit(t.Context(), proposal.File)).Op
 			if count := must(laptop.Status()).Unacknowledged; count != 1 {
 				t.Errorf("the revocation is on this device alone, and %d operations are unacknowledged", count)
@@ -338,7 +338,7 @@ func dropCancelledWork(t *testing.T, isDroppedTwice bool) {
 	must(0, writer.Pause())
 	write := *must(writer.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
 	Carry(t, writer, laptop)
-	must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: writer.Key()}}))
+	must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: writer.Key(), KeepAll: true}}))
 	Carry(t, c.Hub, laptop)
 	drop := func() {
 		laptop = OnlyNorth(c, laptop, dir, c.Hub)
@@ -428,7 +428,7 @@ func TestADeviceThatHasLostItsGrantDropsWhatCameAfterItsRevocation(t *testing.T)
 	must(0, neighbour.Pause())
 	late := *must(neighbour.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
 	Carry(t, neighbour, phone)
-	revocation := *must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()})).Op
+	revocation := *must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true})).Op
 	awaitOp(t, c.Hub, revocation)
 	must(0, neighbour.Resume())
 	awaitOp(t, c.Hub, late)
@@ -451,7 +451,7 @@ func TestADropOutlastsTheLossOfTheListOfPeers(t *testing.T) {
 
 	laptop = c.Open(dir, tidewatch.Options{Offline: true})
 	WantCode(t, tidewatch.ErrCatchingUp, second(AddTask(t, laptop, "south", "return")))
-	WantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
+	WantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam, KeepAll: true})))
 	Link(laptop, c.Hub)
 	Eventually(t, "it can write", func() bool { return second(AddTask(t, laptop, "south", "return")) == nil })
 }
@@ -474,7 +474,7 @@ func TestADroppedGroupIsFetchedAgainThoughItsOldHeadIsCancelled(t *testing.T) {
 
 	laptop = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
 	Eventually(t, "the laptop may revoke", func() bool {
-		_, err := laptop.Revoke(t.Context(), tidewatch.Revocation{Key: volunteer.Key()})
+		_, err := laptop.Revoke(t.Context(), tidewatch.Revocation{Key: volunteer.Key(), KeepAll: true})
 		return err == nil
 	})
 }
@@ -506,7 +506,7 @@ func TestAGroupThatWasLeftOutStaysSoWithoutTheListOfPeers(t *testing.T) {
 			}
 			founder = c.Open(dir, tidewatch.Options{Offline: true})
 			must(founder.Import(t.Context(), &backup, 0, nil))
-			revocation := tidewatch.Revocation{Key: lead.Key()}
+			revocation := tidewatch.Revocation{Key: lead.Key(), KeepAll: true}
 			_, err := founder.Revoke(t.Context(), revocation)
 			WantCode(t, tidewatch.ErrForbidden, err)
 
@@ -534,7 +534,7 @@ func TestAFirstFileDoesNotFetchAGroupThatItsWriterLacked(t *testing.T) {
 
 	lead := c.Open(dir, tidewatch.Options{Offline: true})
 	Carry(t, north, lead)
-	revocation := tidewatch.Revocation{Key: south.Key()}
+	revocation := tidewatch.Revocation{Key: south.Key(), KeepAll: true}
 	_, err := lead.Revoke(t.Context(), revocation)
 	WantCode(t, tidewatch.ErrForbidden, err)
 
@@ -560,10 +560,10 @@ func TestADevicesOwnWriteDoesNotFetchAGroup(t *testing.T) {
 	must(0, lead.Close())
 
 	lead = c.Open(dir, tidewatch.Options{Offline: true})
-	revocation := tidewatch.Revocation{Key: south.Key()}
+	revocation := tidewatch.Revocation{Key: south.Key(), KeepAll: true}
 	_, err := lead.Revoke(t.Context(), revocation)
 	WantCode(t, tidewatch.ErrForbidden, err)
-	_, err = lead.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key(), Partial: true})
+	_, err = lead.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key(), KeepAll: true, Partial: true})
 	WantCode(t, tidewatch.ErrForbidden, err)
 
 	Carry(t, south, lead)
@@ -657,7 +657,7 @@ func TestANewGroupThatWasNeverFetchedCountsAsUnfollowed(t *testing.T) {
 	stricter := tidewatch.Action{Schema: `DROP POLICY manage ON tasks`}
 	_, err := c.Hub.Do(t.Context(), stricter)
 	WantCode(t, tidewatch.ErrForbidden, err)
-	_, err = c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: lead.Key(), Partial: true})
+	_, err = c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: lead.Key(), KeepAll: true, Partial: true})
 	WantCode(t, tidewatch.ErrForbidden, err)
 	must(c.Hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: lead.Key(), KeepLive: true, Partial: true}}))
 
@@ -678,7 +678,7 @@ func TestAHubThatFilesHaveFilledIsNotHeldUpByItsOwnEmptyGroup(t *testing.T) {
 	Carry(t, north, lead)
 	Carry(t, c.Hub, lead)
 	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"}))
-	must(lead.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key()}))
+	must(lead.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key(), KeepAll: true}))
 }
 
 // A lead's first file is from a device that has left the south out, and its second from one that has not.
@@ -691,7 +691,7 @@ func TestAFileBringsAGroupThatTheFirstFilesWriterHadLeftOut(t *testing.T) {
 	laptop = OnlyNorth(c, laptop, laptopDir, c.Hub)
 	lead := c.Open(dir, tidewatch.Options{Offline: true})
 	Carry(t, laptop, lead)
-	revocation := tidewatch.Revocation{Key: north.Key()}
+	revocation := tidewatch.Revocation{Key: north.Key(), KeepAll: true}
 	_, err := lead.Revoke(t.Context(), revocation)
 	WantCode(t, tidewatch.ErrForbidden, err)
 	Carry(t, c.Hub, lead)
@@ -717,7 +717,7 @@ func TestAFileWhoseOperationsAreRefusedFetchesNoGroup(t *testing.T) {
 	if report, _ := lead.Import(t.Context(), &file, 0, nil); report.Refused == 0 {
 		t.Fatalf("the import refused nothing: %+v", report)
 	}
-	revocation := tidewatch.Revocation{Key: south.Key()}
+	revocation := tidewatch.Revocation{Key: south.Key(), KeepAll: true}
 	_, err := lead.Revoke(t.Context(), revocation)
 	WantCode(t, tidewatch.ErrForbidden, err)
 	Carry(t, c.Hub, lead)
@@ -738,7 +738,7 @@ func TestAFileForAnothersHoldingsFetchesNoGroup(t *testing.T) {
 	must(0, c.Hub.Pause())
 	lead := c.Open(dir, tidewatch.Options{Offline: true})
 	Carry(t, laptop, lead)
-	revocation := tidewatch.Revocation{Key: south.Key()}
+	revocation := tidewatch.Revocation{Key: south.Key(), KeepAll: true}
 	WantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(t.Context(), revocation)))
 
 	must(AddTask(t, away, "south", "concurrent"))
@@ -775,7 +775,7 @@ func TestAPartThatWasAcceptedIsNotFetched(t *testing.T) {
 	must(0, importInto(c, newDir, exportOf(t, half)))
 	must(0, half.Close())
 
-	revocation := tidewatch.Revocation{Key: writer.Key()}
+	revocation := tidewatch.Revocation{Key: writer.Key(), KeepAll: true}
 	for _, dir := range []string{newDir, halfDir} {
 		lead := c.Open(dir, tidewatch.Options{Offline: true})
 		WantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(t.Context(), revocation)))

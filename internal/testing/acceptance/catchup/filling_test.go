@@ -388,13 +388,15 @@ func TestAGroupThatWasGainedCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T
 	c.Grant(sam, "coordinator", "south")
 	Await(t, other, must(c.Hub.Grant(t.Context(), tidewatch.Grant{Key: laptop.Key(), Role: "lead", Scope: "*"})))
 	Carry(t, other, laptop)
-	WantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
+	WantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam, KeepAll: true})))
 	must(0, laptop.Close())
 
 	laptop = c.Open(dir, tidewatch.Options{Offline: true})
-	WantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})))
+	WantCode(t, tidewatch.ErrForbidden, second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam, KeepAll: true})))
 	Link(laptop, c.Hub)
-	Eventually(t, "it can revoke", func() bool { return second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam})) == nil })
+	Eventually(t, "it can revoke", func() bool {
+		return second(laptop.Revoke(t.Context(), tidewatch.Revocation{Key: sam, KeepAll: true})) == nil
+	})
 }
 
 func exportOf(t *testing.T, db *tidewatch.DB) []byte {
@@ -920,7 +922,7 @@ func wantRepairToAwaitSouth(t *testing.T, isUnindexed bool, tasks ...string) {
 	newcomer := c.Open(newDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
 	wantNoAnswer(t, newcomer, 3*limit.CatchUpPatience)
 	WantCode(t, tidewatch.ErrCatchingUp, c.Hub.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
-	if second(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key()})) == nil {
+	if second(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key(), KeepAll: true})) == nil {
 		t.Fatal("it revokes a key whose work it has lost")
 	}
 
@@ -984,7 +986,7 @@ func repairWithoutACancelledOperation(t *testing.T, alsoDamage func(dir string))
 	must(0, importInto(c, thiefDir, exportOf(t, c.Hub)))
 	thief := c.Open(thiefDir, tidewatch.Options{Offline: true})
 	Await(t, c.Hub, must(member.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1, 'honest')`)))
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
 	must(thief.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 2, ?)`, decaying))
 	Carry(t, thief, c.Hub)
 	Carry(t, thief, member)
@@ -1022,7 +1024,7 @@ func TestARevokedDeviceThatIsRestoredSaysWhyItWaits(t *testing.T) {
 	Await(t, c.Hub, must(AddTask(t, phone, "south", "own")))
 	key := phone.Key()
 	must(0, phone.Close())
-	revocation := *must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key}})).Op
+	revocation := *must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key, KeepAll: true}})).Op
 
 	phone = c.Open(keyOnly(t, dir), tidewatch.Options{Peers: must(c.Hub.Status()).Addrs, Copied: true})
 	Eventually(t, "it says that it is revoked", func() bool { return strings.Contains(must(phone.Status()).Reason, "its key has been revoked") })

@@ -125,7 +125,7 @@ func TestAHandoverEndsThoughWhatWasHeldIsCancelled(t *testing.T) {
 	must(0, thief.Pause())
 	must(thief.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`))
 	Carry(t, thief, laptop)
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
 
 	laptop = OnlyNorth(c, laptop, dir, c.Hub)
 	awaitHandover(t, laptop)
@@ -184,7 +184,7 @@ func TestACancelledWriteInAGroupThatWasLeftIsSentOnceItIsRevived(t *testing.T) {
 	coordinator, _ := c.Enrol("coordinator", "south")
 	must(0, phone.Pause())
 	write := *must(phone.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`)).Op
-	revocation := *must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()})).Op
+	revocation := *must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true})).Op
 
 	phone = OnlyNorth(c, phone, dir, c.Hub)
 	AwaitOpWithin(t, 30*time.Second, phone, revocation)

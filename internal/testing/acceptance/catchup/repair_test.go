@@ -182,7 +182,7 @@ func TestARepairRecoversAWriteWhoseLostParentsAreCancelled(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	phone, dir := EnrolClerk(t, founder)
-	revoked := must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	revoked := must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
 	const parents = 5
 	for i := range parents {
 		addNote(t, thief, i, fmt.Sprint(decaying, i, strings.Repeat(".", 100_000)))
@@ -226,7 +226,7 @@ func TestAnothersStrandedOperationDoesNotProlongARepair(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	phone, dir := EnrolClerk(t, founder)
-	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
 	for i, body := range []string{decaying, "stranded"} {
 		addNote(t, thief, i, body)
 		Carry(t, thief, phone)
@@ -381,7 +381,7 @@ func TestARepairFetchesLostParentsOverASlowLink(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	phone, dir := EnrolClerk(t, founder)
-	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
 	const parents = 2
 	for i := range parents {
 		must(thief.Exec(t.Context(), `INSERT INTO notes VALUES (?, ? || hex(randomblob(150000)))`, i, fmt.Sprint(decaying, i)))

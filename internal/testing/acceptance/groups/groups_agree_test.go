@@ -200,7 +200,7 @@ func TestAGroupThatIsNotFollowedReadsAsEmptyInEveryTable(t *testing.T) {
 	laptop, dir := c.Enrol("lead", "*")
 	must(0, laptop.Close())
 
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief, KeepAll: true}))
 	laptop = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs, Follow: []string{"north"}})
 	must(0, laptop.Ready(t.Context()))
 	if rows := must(laptop.Query(t.Context(), `SELECT scope, status FROM tidewatch_grants WHERE key = ?`, thief)); len(rows.Rows) > 0 {

@@ -141,7 +141,7 @@ func TestANarrowedDeviceHearsTheLastOfItsRevocations(t *testing.T) {
 	phone, _ := c.Enrol("volunteer", "south", "south")
 	promoted := must(c.Hub.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "coordinator", Scope: "south"}))
 	must(phone.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*promoted.Op}}))
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	Within(t, 20*time.Second, "the phone follows no group", func() bool { return len(TasksOf(t, phone).Groups) == 0 })
 }
 
@@ -152,7 +152,7 @@ func TestARevokedDeviceAsksForItsOtherGroupOnANewLink(t *testing.T) {
 	c.Grant(phone.Key(), "coordinator", "north")
 	Within(t, 20*time.Second, "the phone follows both groups", Follows(t, phone, "north", "south"))
 	must(0, phone.Pause())
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	var file bytes.Buffer
 	must(0, c.Hub.Export(t.Context(), &file, must(phone.Holdings())))
 	must(phone.Import(t.Context(), &file, 0, nil))
@@ -185,7 +185,7 @@ func TestARestoredDeviceWaitsForTheGroupThatItWasMovedTo(t *testing.T) {
 	must(0, os.CopyFS(backup, os.DirFS(dir)))
 
 	fill(c, "south", 2500)
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	c.Grant(phone.Key(), "volunteer", "south")
 	must(c.Hub.Exec(t.Context(), `UPDATE tasks SET title = hex(randomblob(90)) WHERE org = 'south' AND CAST(id AS INTEGER) % 4 = 0`))
 	phone = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
@@ -212,7 +212,7 @@ func TestADeviceHearsThatItsRevocationIsInForceAgain(t *testing.T) {
 			lead, _ := c.Enrol("lead", "*")
 			phone, _ := c.Enrol("coordinator", "south")
 			Await(t, lead, must(c.Hub.Exec(ctx, `UPDATE shelters SET capacity = 80`)))
-			revoked := must(lead.Revoke(ctx, tidewatch.Revocation{Key: phone.Key()}))
+			revoked := must(lead.Revoke(ctx, tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 			Await(t, phone, revoked)
 
 			undo := tidewatch.Action{Revoke: &tidewatch.Revocation{Key: lead.Key(), KeepNone: true}}
@@ -246,7 +246,7 @@ func TestADeviceThatHasDeclinedAGroupHearsOfALaterGrant(t *testing.T) {
 	phone, _ := c.Enrol("volunteer", "north")
 	must(0, phone.Pause())
 	c.Grant(phone.Key(), "volunteer", "south")
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	must(0, phone.Resume())
 	Within(t, Convergence, "the phone follows no group", func() bool { return len(TasksOf(t, phone).Groups) == 0 })
 
@@ -260,14 +260,14 @@ func TestADeviceThatWasRevokedBeforeHearsOfItsNextRevocation(t *testing.T) {
 	c := NewCounty(t)
 	phone, _ := c.Enrol("volunteer", "south")
 	followsNone := func() bool { return len(TasksOf(t, phone).Groups) == 0 }
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	Within(t, Convergence, "the phone follows no group", followsNone)
 	c.Grant(phone.Key(), "coordinator", "south")
 	Within(t, Convergence, "the phone follows the south", Follows(t, phone, "south"))
 
 	must(0, phone.Pause())
 	c.Grant(phone.Key(), "volunteer", "north")
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	secret := must(AddTask(t, c.Hub, "south", "secret"))
 	must(0, phone.Resume())
 	Within(t, Convergence, "the phone follows no group again", followsNone)

@@ -183,7 +183,7 @@ func TestARevokedDeviceStopsFollowingAndKeepsItsData(t *testing.T) {
 	c := NewCounty(t)
 	phone, _ := c.Enrol("volunteer", "south")
 	before := must(phone.Status()).Position
-	revoked := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	revoked := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	must(AddTask(t, c.Hub, "south", "secret"))
 	Eventually(t, "the phone follows and shows no group", func() bool {
 		rows := TasksOf(t, phone)
@@ -246,7 +246,7 @@ func TestADeviceLosesOneOfTwoGroupsAndDropsIt(t *testing.T) {
 	})
 
 	must(0, phone.Pause())
-	revoked := must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	revoked := must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	must(c.Hub.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*revoked.Op}}))
 	must(AddTask(t, c.Hub, "south", "secret"))
 	must(AddTask(t, c.Hub, "north", "second"))
@@ -325,7 +325,7 @@ func TestAnExportForAFormerMemberEndsWithItsRevocation(t *testing.T) {
 	c := NewCounty(t)
 	phone, _ := c.Enrol("volunteer", "south")
 	must(0, phone.Pause())
-	revocation := *must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key()}})).Op
+	revocation := *must(c.Hub.Do(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), KeepAll: true}})).Op
 	must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'secret', 'Hall', 50, 1, 100, 'open')`))
 	must(AddTask(t, c.Hub, "south", "secret"))
 
@@ -376,13 +376,13 @@ func TestTheDefaultCutIsRefusedWhereItWouldKeepNothingOfAGroup(t *testing.T) {
 	leaver, _ := c.Enrol("coordinator", "south")
 	founder := OnlyNorth(c, c.Hub, dir)
 
-	revocation := tidewatch.Revocation{Key: leaver.Key()}
+	revocation := tidewatch.Revocation{Key: leaver.Key(), KeepAll: true}
 	_, err := founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})
 	WantCode(t, tidewatch.ErrForbidden, err)
 	revocation.Partial = true // Without this, every cut is refused.
 	_, err = founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})
 	WantCode(t, tidewatch.ErrForbidden, err)
-	revocation.KeepLive = true
+	revocation.KeepAll, revocation.KeepLive = false, true
 	if result := must(founder.Do(t.Context(), tidewatch.Action{Revoke: &revocation})); result.Warning == "" {
 		t.Error("the chosen cut does not warn")
 	}
@@ -396,7 +396,7 @@ func TestALivePastViewFollowsTheDevicesGroups(t *testing.T) {
 	Eventually(t, "the phone has both groups", func() bool {
 		return len(TasksOf(t, phone).Rows) == 2 && must(phone.Status()).Position == must(c.Hub.Status()).Position
 	})
-	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))
 	c.Grant(phone.Key(), "volunteer", "south")
 	Eventually(t, "the phone has left the north", func() bool { return slices.Equal(TasksOf(t, phone).Groups, []string{"south"}) })
 
@@ -437,7 +437,7 @@ func TestATimeFromBeforeTheFolderWasFilledWarns(t *testing.T) {
 	Carry(t, c.Hub, newcomer)
 	for db, warns := range map[*tidewatch.DB]bool{c.Hub: false, newcomer: true} {
 		effect := must(db.DryRun(t.Context(), tidewatch.Action{Revoke: &revocation}))
-		if strings.Contains(effect.Warning, "first filled") != warns {
+		if strings.Contains(effect.Warning, "on one side of that time") != warns || (len(effect.Cut.Disputed) == 1) != warns {
 			t.Errorf("it cancels %d operations, and its warning is %q", effect.Cancelled, effect.Warning)
 		}
 	}

@@ -25,7 +25,7 @@ func TestARevokedMemberReadsNoMoreOfTheRootInAnotherGroup(t *testing.T) {
 			must(0, stolen.DropPeer(c.Hub.Key()))
 			must(0, stolen.Close())
 
-			must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: key}))
+			must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: key, KeepAll: true}))
 			later := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'secret', 'Secret', 50, 1, 100, 'open')`))
 			must(north.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
 			must(0, c.Hub.Close())
@@ -56,7 +56,7 @@ func TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn(t *testing.T) {
 		written := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', ?, 'Hall', 50, 1, 100, 'open')`, id))
 		must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*written.Op}}))
 	}
-	revocation := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: key}))
+	revocation := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: key, KeepAll: true}))
 	awaitRow(relay, "first")
 	north = c.Open(northDir, tidewatch.Options{Peers: must(relay.Status()).Addrs})
 	awaitRow(north, "second")
@@ -87,11 +87,11 @@ func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.
 	must(0, south.DropPeer(c.Hub.Key()))
 	must(0, south.Close())
 	Await(t, coordinator, must(AddTask(t, c.Hub, "south", "second")))
-	Await(t, c.Hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key})))
+	Await(t, c.Hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key, KeepAll: true})))
 	Await(t, north, must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
 	must(0, north.Close())
 
-	retirement := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key()}))
+	retirement := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key(), KeepAll: true}))
 	if must(c.Hub.Explain(t.Context(), *retirement.Op)).Notices == 0 {
 		t.Error("the retirement keeps no notice")
 	}
@@ -124,7 +124,7 @@ func TestAMemberWhoHasLostItsFirstGroupIsLetInByAnotherGrant(t *testing.T) {
 	must(0, moved.DropPeer(c.Hub.Key()))
 	must(0, moved.Close())
 	Await(t, coordinator, must(AddTask(t, c.Hub, "south", "second")))
-	Await(t, c.Hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key})))
+	Await(t, c.Hub, must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: key, KeepAll: true})))
 	later := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
 	Await(t, north, later)
 	must(0, coordinator.Close())

@@ -55,7 +55,7 @@ func TestAHandoverLeavesARowOnWhichAnotherGroupMayRest(t *testing.T) {
 	for _, action := range []string{"ON DELETE CASCADE ON UPDATE CASCADE", "ON DELETE SET NULL ON UPDATE SET NULL"} {
 		t.Run(action, func(t *testing.T) {
 			c, vera, north := northOfShifts(t, action, "ON DELETE CASCADE")
-			_, ticket, err := north.Replace(t.Context(), tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: vera}})
+			_, ticket, err := north.Replace(t.Context(), tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: vera, KeepAll: true}})
 			must(c.Open(t.TempDir(), tidewatch.Options{}).Join(t.Context(), must(ticket, err)))
 			Carry(t, north, c.Hub)
 			WantRows(t, `[[1]]`, must(c.Hub.Query(t.Context(), `SELECT count(*) FROM shifts JOIN people USING (who)`)))

@@ -17,7 +17,7 @@ func TestBugATicketReadmitsARevokedKeyThatNeverHeardOfItsGrant(t *testing.T) {
 	dir := t.TempDir()
 	key := must(tidewatch.DeviceKey(dir))
 	c.Grant(key, "volunteer", "south")
-	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key}))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key, KeepAll: true}))
 	later := must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
 	must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
 

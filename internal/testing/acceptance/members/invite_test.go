@@ -244,7 +244,7 @@ func TestAChosenNameStaysMarkedUntilItIsCorrected(t *testing.T) {
 	wantAsked("after a join", true)
 	must(0, os.Remove(filepath.Join(dir, "invites.json")))
 	wantAsked("after the tickets are voided", true)
-	_, ticket, err := inviter.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: impostor}})
+	_, ticket, err := inviter.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: impostor, KeepAll: true}})
 	successor := join(must(ticket, err))
 	wantAsked("after a replacement", true)
 	must(inviter.Rename(ctx, successor, "Vera"))
@@ -263,7 +263,7 @@ func TestAReplacementDoesNotVouchForAnothersNaming(t *testing.T) {
 	Carry(t, inviter, thief)
 	must(thief.Rename(ctx, impostor, "Vera"))
 	Carry(t, thief, inviter)
-	_, ticket, err := inviter.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: impostor}})
+	_, ticket, err := inviter.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: impostor, KeepAll: true}})
 	must(newDevice().Join(ctx, must(ticket, err)))
 	if first := must(inviter.Named(ctx, "Vera"))[0]; !first.Asked || first.Status != "live" {
 		t.Errorf("the name now counts as the inviter's choice: %+v", first)
@@ -337,7 +337,7 @@ func TestAKeyThatWasRevokedInAnotherGroupSpendsNoTicket(t *testing.T) {
 	c, ctx := NewCounty(t), t.Context()
 	inviter, _ := c.Enrol("coordinator", "north")
 	revoked, _ := c.Enrol("volunteer", "south")
-	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: revoked.Key()}))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: revoked.Key(), KeepAll: true}))
 	Eventually(t, "the device has read its revocation", func() bool { return len(TasksOf(t, revoked).Groups) == 0 })
 
 	ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
@@ -354,7 +354,7 @@ func TestATicketDoesNotReadmitAKeyThatHasNotHeardOfItsRevocation(t *testing.T) {
 	revoked, dir := c.Enrol("volunteer", "south")
 	key := revoked.Key()
 	must(0, revoked.Close())
-	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key}))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key, KeepAll: true}))
 	later := must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
 	must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
 
@@ -372,7 +372,7 @@ func TestATicketAdmitsAKeyWhoseRevocationDoesNotEndItsMembership(t *testing.T) {
 			inviter, _ := c.Enrol("coordinator", "north")
 			southerner, _ := c.Enrol("coordinator", "south")
 			device, _ := c.Enrol("volunteer", "south")
-			revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: device.Key()}))
+			revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: device.Key(), KeepAll: true}))
 			if reason == "withdrawn" {
 				must(c.Hub.Do(ctx, tidewatch.Action{Withdraw: revocation.Op}))
 			} else {
@@ -400,7 +400,7 @@ func TestATicketDoesNotReadmitARevokedKeyThatHasLostItsLog(t *testing.T) {
 	revoked, dir := c.Enrol("volunteer", "south")
 	key := revoked.Key()
 	must(0, revoked.Close())
-	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key}))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: key, KeepAll: true}))
 	later := must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
 	must(inviter.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
 

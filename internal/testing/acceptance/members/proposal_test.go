@@ -205,7 +205,7 @@ func TestAMarkThatNeverComesIsShownAndRefused(t *testing.T) {
 func TestAProposalRestsOnNoGrantButTheFounders(t *testing.T) {
 	c := newCouncil(t, examples.Flood)
 	accomplice, thief := c.forger("steward", "*"), c.forger("lead", "a")
-	file := c.doctored(tidewatch.Action{Revoke: &tidewatch.Revocation{Key: thief.Key()}}, func(d *op.Draft) {
+	file := c.doctored(tidewatch.Action{Revoke: &tidewatch.Revocation{Key: thief.Key(), KeepAll: true}}, func(d *op.Draft) {
 		d.Uses = append(d.Uses, accomplice.Uses...)
 	}, accomplice.Signer)
 	if _, err := tidewatch.Cosign(c.second, file); !errors.Is(err, tidewatch.ErrBadRequest) {

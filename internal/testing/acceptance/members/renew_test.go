@@ -41,7 +41,7 @@ func TestARenewalMakesNoThiefsGrantLast(t *testing.T) {
 			wantWarning(must(lead.TopUp(ctx, volunteer)))
 			wantRoles(c, lead, volunteer, `[["volunteer" "north"]]`)
 
-			result, ticket, err := lead.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: volunteer}})
+			result, ticket, err := lead.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: volunteer, KeepAll: true}})
 			wantWarning(must(result, err))
 			successor := c.Open(t.TempDir(), tidewatch.Options{})
 			must(successor.Join(ctx, ticket))
@@ -55,7 +55,7 @@ func TestAThiefsGrantCannotStandInForAnEnrolment(t *testing.T) {
 	accomplice := must(tidewatch.DeviceKey(t.TempDir()))
 	c.Grant(accomplice, "volunteer", "north")
 	thief, _ := c.Enrol("lead", "north")
-	must(thief.Revoke(ctx, tidewatch.Revocation{Key: accomplice}))
+	must(thief.Revoke(ctx, tidewatch.Revocation{Key: accomplice, KeepAll: true}))
 	Spread(c, must(thief.Grant(ctx, tidewatch.Grant{Key: accomplice, Role: "coordinator", Scope: "north"})), c.Hub)
 	if _, err := c.Hub.TopUp(ctx, accomplice); !errors.Is(err, tidewatch.ErrForbidden) {
 		t.Errorf("a top-up gives the error %v", err)
@@ -69,7 +69,7 @@ func TestADeviceWithRowsInTwoGroupsCanBeReplaced(t *testing.T) {
 		c.Grant(lost, "volunteer", group)
 		must(c.Hub.Exec(ctx, `INSERT INTO assignments (org, task, volunteer) VALUES (?, 'first', ?)`, group, lost))
 	}
-	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 	WantRows(t, `[[2]]`, must(c.Hub.Query(ctx, `SELECT count(*) FROM assignments WHERE volunteer = ?`, phone.Key())))
@@ -78,7 +78,7 @@ func TestADeviceWithRowsInTwoGroupsCanBeReplaced(t *testing.T) {
 func TestNoTicketLetsARevokedKeyBackIn(t *testing.T) {
 	c, ctx := NewTown(t), t.Context()
 	copied, _ := c.Enrol("volunteer", "north")
-	_, replacement, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: copied.Key()}})
+	_, replacement, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: copied.Key(), KeepAll: true}})
 	invitation := must(c.Hub.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
 	for _, ticket := range []tidewatch.Ticket{must(replacement, err), invitation} {
 		if _, err := copied.Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
@@ -157,7 +157,7 @@ func TestAReplacementHandsOverColumnsThatACheckTies(t *testing.T) {
 	c.Grant(lost, "member", "north")
 	must(c.Hub.Exec(ctx, `INSERT INTO plain VALUES ('tied', ?1, ?1), ('open', ?1, 'other')`, lost))
 	must(c.Hub.Exec(ctx, `INSERT INTO keyed VALUES (?1, ?1)`, lost))
-	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 
@@ -179,7 +179,7 @@ func TestAReplacementHandsOverColumnsThatAPolicyComparesThroughAFunction(t *test
 	c.Grant(lost, "member", "*")
 	must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES (1, ?1, NULL), (2, NULL, ?1)`, lost))
 	must(c.Hub.Exec(ctx, `INSERT INTO people VALUES (?)`, lost))
-	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 	const owned = `SELECT count(*) FROM tasks, people WHERE coalesce(assignee, creator) = ?1 AND key = ?1`
@@ -213,7 +213,7 @@ func TestAReplacementHandsOverRowsThatPointAtOneAnother(t *testing.T) {
 				must(c.Hub.Exec(ctx, `INSERT INTO marks VALUES (?, ?, 'full', '1')`, org, lost))
 				must(c.Hub.Exec(ctx, `INSERT INTO pins VALUES (?, 'pin', ?, 'full')`, org, lost))
 			}
-			_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+			_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 			phone := c.Open(t.TempDir(), tidewatch.Options{})
 			must(phone.Join(ctx, must(ticket, err)))
 

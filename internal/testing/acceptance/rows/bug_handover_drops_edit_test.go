@@ -33,7 +33,7 @@ func TestBugAHandoverDropsAConcurrentEditToARowWhoseKeyItChanges(t *testing.T) {
 	carry(c.Hub, other)
 	must(other.Exec(ctx, `UPDATE remarks SET text = 'edited'`))
 
-	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 	carry(other, c.Hub)

@@ -287,7 +287,7 @@ func TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained(t *testin
 	}
 	insertWhileRegaining := func(id string) error {
 		Carry(t, device, hub)
-		must(hub.Revoke(ctx, tidewatch.Revocation{Key: device.Key()}))
+		must(hub.Revoke(ctx, tidewatch.Revocation{Key: device.Key(), KeepAll: true}))
 		grant("north")
 		tx := must(device.Begin(ctx))
 		defer tx.Rollback()

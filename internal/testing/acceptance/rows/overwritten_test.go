@@ -390,7 +390,7 @@ func aRevivedDelete(t *testing.T, onceCancelled func(me *tidewatch.DB)) (me *tid
 		defer device.Close()
 		stranger := device.Key()
 		must(me.Grant(ctx, tidewatch.Grant{Key: stranger, Role: "member", Scope: "*"}))
-		must(me.Revoke(ctx, tidewatch.Revocation{Key: stranger}))
+		must(me.Revoke(ctx, tidewatch.Revocation{Key: stranger, KeepAll: true}))
 	}
 	winner := must(other.Exec(ctx, `DELETE FROM t`)).Op
 	Carry(t, other, me)

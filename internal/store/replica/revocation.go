@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Revocation ends a key's grants. The root package's Revocation describes its fields.
+type Revocation struct {
+	Key           op.Key
+	Tips          []op.ID
+	KeepThrough   []op.ID
+	KeepNone      bool
+	Since         time.Time
+	KeepAll       bool
+	KeepLive      bool
+	KeepCancelled bool
+
+	CancelUnordered bool
+	Partial         bool
+	Move            bool
+}
+
+// check refuses a revocation that does not choose its cut in exactly one way.
+func (rev *Revocation) check(now time.Time) error {
+	ways := count(rev.Tips != nil, len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepAll, rev.KeepLive, rev.KeepCancelled)
+	switch {
+	case ways == 0 && rev.KeepThrough != nil:
+		return fmt.Errorf(`%w: "keep_through" names no operation; to keep nothing, give "keep_none": true`, ErrBadRequest)
+	case ways == 0:
+		return fmt.Errorf("%w: nothing was revoked; choose which of the key's work stays. If it was stolen, give since (a time), "+
+			"keep_through (its last honest operation) or keep_none. If it is leaving and did no harm, give keep_all", ErrBadRequest)
+	case ways > 1:
+		return fmt.Errorf("%w: give only one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled", ErrBadRequest)
+	case rev.CancelUnordered && len(rev.KeepThrough) == 0:
+		return fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
+	case rev.Since.After(now.Add(limit.ClientClockLead)):
+		return fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
+			ErrBadRequest, rev.Since.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// keepOf puts a revocation's choice in the ledger's terms.
+func (r *Replica) keepOf(rev Revocation) (keep ledger.Keep, err error) {
+	keep = ledger.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial, Move: rev.Move}
+	switch {
+	case len(rev.Tips) > 0:
+		keep.Tips, err = r.Positions(rev.Tips)
+	case rev.Tips != nil:
+		keep.None = true
+	case len(rev.KeepThrough) > 0:
+		keep.Through, err = r.Positions(rev.KeepThrough)
+	case !rev.Since.IsZero():
+		keep.SinceMs = new(rev.Since.UnixMilli())
+	case rev.KeepCancelled, rev.KeepAll && rev.Move: // A move is made for the sake of what the old cut has cancelled.
+		keep.SinceMs = new(ledger.EndOfTime)
+	}
+	return keep, err
+}
+
+func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (plan, error) {
+	if err := rev.check(now); err != nil {
+		return plan{}, err
+	}
+	if rev.Move && by == byFounders {
+		return plan{}, fmt.Errorf("%w: a proposal cannot move a cut; propose the new revocation, and then the withdrawal of the old one", ErrBadRequest)
+	}
+	keep, err := r.keepOf(rev)
+	if err != nil {
+		return plan{}, err
+	}
+	var planned ledger.Plan
+	if by == byFounders {
+		planned, err = r.Ledger.PlanFoundersRevocation(rev.Key, keep)
+	} else {
+		planned, err = r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
+	}
+	p := plan{bodies: slices.Concat(bodiesOf(planned.Revocations), bodiesOf(planned.Withdrawals)), cut: &planned.Cut, warning: planned.Warning}
+	if planned.Remaining > 0 {
+		p.unfinished = fmt.Sprintf("the key has more grants than one proposal can end, and this leaves %d, live or cancelled; "+
+			"after submitting it, propose again for as long as a proposal says so", planned.Remaining)
+	} else if len(p.bodies) > 1 {
+		p.unfinished = "the key has more grants than one proposal can name; those that this leaves out are revoked already, and keep their cuts"
+	}
+	return p, err
+}
+
+func bodiesOf[B op.Body](bodies []B) []op.Body {
+	return mapped(bodies, func(body B) op.Body { return body })
+}
+
+// A Cut is what a dry run proposes to keep. The root package's Cut describes its fields.
+type Cut struct {
+	Tips       []op.ID
+	Disputed   []Entry
+	LastSyncMs int64
+	IsLinked   bool // The node sets this.
+}
+
+func (r *Replica) describeCut(proposed *ledger.Cut) (*Cut, error) {
+	if proposed == nil {
+		return nil, nil
+	}
+	c := &Cut{Tips: mapped(proposed.Tips, r.Log.ID), LastSyncMs: proposed.LatestMs}
+	saved := &Snapshot{view: r.Ledger.View(), log: r.Log.Snapshot()}
+	for _, p := range proposed.Disputed {
+		e, err := saved.describe(p)
+		if err != nil {
+			return nil, err
+		}
+		c.Disputed = append(c.Disputed, e.Entry)
+	}
+	return c, nil
+}
+
+// A Dispute records that this device signed a cut by time, and that nobody had looked at the operations which it disputes.
+// It is open while that revocation stands, so a move of the cut closes it, on whichever device that is made.
+type Dispute struct {
+	Revocation op.ID   `json:"revocation"`
+	Key        op.Key  `json:"key"`
+	SinceMs    int64   `json:"since_ms"`
+	Ops        []op.ID `json:"ops"`
+}
+
+// noteDisputes makes a staged revocation's dispute durable, if it has one. That goes before the revocation's own save.
+func (r *Replica) noteDisputes(rev *Revocation, cut *ledger.Cut, staged Pos) (err error) {
+	if rev == nil || rev.Move || len(cut.Disputed) == 0 {
+		return nil
+	}
+	next := r.choices
+	next.Disputes = append(r.OpenDisputes(), Dispute{r.Log.ID(staged), rev.Key, rev.Since.UnixMilli(), mapped(cut.Disputed, r.Log.ID)})
+	return r.saveChoices(next)
+}
+
+// OpenDisputes lists the disputes whose revocations stand.
+func (r *Replica) OpenDisputes() []Dispute {
+	view := r.Ledger.View()
+	return slices.DeleteFunc(slices.Clone(r.choices.Disputes), func(d Dispute) bool {
+		p := r.Log.Find(d.Revocation)
+		return p == 0 || p > view.Len || view.Cancelled.Has(p) || view.Lapsed.Has(p)
+	})
+}
+
+// DisputedBy lists the operations that a revocation by this device disputed.
+func (r *Replica) DisputedBy(revocation op.ID) []op.ID {
+	for _, d := range r.choices.Disputes {
+		if d.Revocation == revocation {
+			return d.Ops
+		}
+	}
+	return nil
+}
