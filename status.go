@@ -82,7 +82,8 @@ type Allowance struct {
 
 // An Alert is something that a person should look at.
 type Alert struct {
-	// Kind is upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer or carrier.
+	// Kind is upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer, carrier,
+	// failing_text or dropped_unique.
 	Kind string `json:"kind"`
 	// Key is the device that it is about, which may be this one.
 	Key            Key    `json:"key"`

@@ -1254,7 +1254,7 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer, carrier]}
+        kind: {type: string, enum: [upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer, carrier, failing_text, dropped_unique]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}

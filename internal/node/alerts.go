@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -19,7 +20,9 @@ const alertWait = 250 * time.Millisecond
 
 // An alertCache keeps the last report.
 type alertCache struct {
-	watch alert.Watch // only the goroutine that makes a report uses it
+	// Only the goroutine that makes a report uses these.
+	watch       alert.Watch
+	schemaWatch alert.SchemaWatch
 
 	mu       sync.Mutex
 	making   chan struct{} // closed once the report that is being made is there; nil if none is
@@ -64,14 +67,16 @@ func (n *Node) refreshAlerts(wanted replica.Pos) <-chan struct{} {
 	c.making = make(chan struct{})
 	n.busy.Go(func() {
 		var began time.Time
+		var catalog *schema.Catalog
 		report, _ := locked(n, func() (alert.Report, error) {
-			began = time.Now()
+			began, catalog = time.Now(), n.replica.Ledger.Catalog()
 			report := c.watch.Look(n.replica.Ledger, n.key, began)
 			for _, d := range n.replica.OpenDisputes() {
 				report.Add(alert.Disputed(d.Key, d.SinceMs, len(d.Ops)))
 			}
 			return report, nil
 		})
+		report.Alerts = append(report.Alerts, c.schemaWatch.Look(catalog, n.key)...)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		close(c.making)

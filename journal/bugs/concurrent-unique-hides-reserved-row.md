@@ -1,6 +1,6 @@
 # concurrent-unique-hides-reserved-row: a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), on real processes. That fix left it, and did not cause it.
 
@@ -11,4 +11,6 @@ A member then hid a founder's row under `sys.`, by giving a row of its own the s
 
 **What was tried.** Nothing was built, for lack of time. The merge could do without a `UNIQUE` that leaves out a key column which a concurrent policy reads. That would change which rows show, and so the protocol.
 
-**Test.** `TestBugAMemberCannotHideAReservedRowByAConcurrentUnique` in bug_concurrent_unique_hides_row_test.go is expected to fail.
+**Fix.** Under rules 2 a merge drops a `UNIQUE` that leaves out a key column which a concurrent policy reads, and the alert `dropped_unique` says so. A raise does the same for a clash from before it. See [merging-schemas.md](../merging-schemas.md).
+
+**Test.** `TestAMemberCannotHideAReservedRowByAConcurrentUnique` and `TestARaiseDropsAUniqueThatRules1HaveKept` in internal/testing/acceptance/schemas/concurrent_test.go.

@@ -1,6 +1,6 @@
 # offset-stars-shift-values: a new text shifts values if two tables change alike and it puts their stars in different places
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [position-escapes-check](position-escapes-check.md). That fix left it, and did not cause it.
 
@@ -11,4 +11,6 @@
 **What was tried.** A build widened each table by itself if the text has a `*` beside a comma. That view then failed clearly, but `SELECT * FROM t, pad UNION ALL SELECT * FROM pad, h` still shifted, since a join offsets a `*` too. It was not kept.
 Never widening together would, by reading, stop both. It would also fail each new trigger that copies rows to a history table whenever both tables concurrently gain a column. A sound fix has to compare the place of each `*`.
 
-**Test.** `TestBugANewViewShiftsNoValueBetweenOffsetStars` in bug_offset_stars_test.go, which is expected to fail.
+**Fix.** Under rules 2 no merge mends a text. One that takes columns by position from a table that was changed concurrently fails, with an alert, until it is created again. Changes that were made under rules 1 keep their old verdicts, this one included, since a stricter check would fail texts that work. See [merging-schemas.md](../merging-schemas.md).
+
+**Test.** `TestANewViewShiftsNoValueBetweenOffsetStars` in internal/testing/acceptance/schemas/concurrent_test.go.

@@ -1,6 +1,6 @@
 # second-migration-fails-text: an older trigger fails if two founders each make its table anew, and one then changes that again
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the fix of [twice-remade-fails-text](twice-remade-fails-text.md), on real processes. That fix left it, and did not cause it.
 
@@ -13,4 +13,6 @@ It did not mend the rename, and nor did a second build with the same rule for wh
 In two pairs a trigger that inserts by position went from the clear failure to writing into the winner's reordered columns. That is what it does on the winner's own device, and already does after a single remake by the loser.
 The first build was not kept. It loosens the rule whose earlier loosening let a name fall to an outer query, and it was not tried on views that are made anew twice, or on three founders. The present failure is clear and loses nothing.
 
-**Test.** `TestBugAnOlderTriggerOutlivesTwoRemakesByEachFounder` in bug_second_migration_fails_text_test.go, which is expected to fail.
+**Fix.** Under rules 2 a text works if all that it uses is as some author has seen it. The table that keeps the name is as its own author left it, so the trigger works. Under rules 1 it still fails clearly, and now with an alert. See [merging-schemas.md](../merging-schemas.md).
+
+**Test.** `TestAnOlderTriggerOutlivesTwoRemakesByEachFounder` in internal/testing/acceptance/schemas/concurrent_test.go.

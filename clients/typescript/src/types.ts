@@ -285,7 +285,8 @@ export interface Peer {
 
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
-  kind: "upgrade_needed" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "rival_top_ups" | "heavy_writer" | "carrier";
+  kind: "upgrade_needed" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "rival_top_ups" | "heavy_writer" | "carrier"
+    | "failing_text" | "dropped_unique";
   key: Key;
   name?: string;
   enrolled_by?: Key;

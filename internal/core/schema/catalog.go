@@ -75,6 +75,8 @@ type Catalog struct {
 	// the rules that concurrent versions can break together. See Diff.
 	lenient bool
 
+	droppedUniques []DroppedUnique
+
 	partitioned bool   // some table of the genesis has PARTITION BY
 	rules       uint32 // see Rules
 }
@@ -102,6 +104,7 @@ type Table struct {
 	added      int       // how many columns it has ever had
 	checks     []check
 	pending    []pendingKey
+	scopings   []scoping // of every policy that it has ever had
 	options    tableOptions
 	keyOptions keyOptions
 

@@ -63,7 +63,9 @@ func newCompiler(past *Catalog, id op.ID, depth uint32) *compiler {
 	if past != nil {
 		v.past = past.versions
 	}
-	return &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
+	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
+	v.rules = c.catalog.rules
+	return c
 }
 
 // compileUnder takes the rules number from past, unless that is nil.
@@ -90,10 +92,14 @@ func compileLeniently(text string) *compiler {
 
 // read compiles the statements of a text.
 func (c *compiler) read(text string) {
+	c.version.rules = c.catalog.rules // A genesis has just stated them.
 	c.parser = parser{text: text, tokens: lex(text)}
 	c.referents = c.catalog.allReferents()
-	c.stars = c.catalog.starGraph()
-	c.noteDoubts()
+	stale := c.catalog.Stale()
+	if c.respells() {
+		c.stars = c.catalog.starGraph()
+		c.noteDoubts()
+	}
 	for c.peek().kind != tokenEnd {
 		if c.accept(";") {
 			continue
@@ -104,8 +110,15 @@ func (c *compiler) read(text string) {
 		}
 	}
 	c.flush()
-	c.keepOriginals()
+	if c.respells() {
+		c.keepOriginals()
+	} else {
+		c.keepBases(stale)
+	}
 }
+
+// respells reports whether a merge mends the texts that this version bears on. See basis.go.
+func (c *compiler) respells() bool { return c.version.rules < 2 }
 
 // flush checks the declarations that have been read. It goes kind by kind, so a statement
 // may mention what is declared further down. Only roles must come in order, which rules
@@ -129,7 +142,9 @@ func (c *compiler) flush() {
 	c.bindForeignKeys(nil)
 	forEach(s.fullTexts, c.fullText)
 	forEach(s.views, c.view)
-	forEach(s.views, c.respellView)
+	if c.respells() {
+		forEach(s.views, c.respellView)
+	}
 	forEach(s.triggers, c.trigger)
 	forEach(s.policies, func(d policyDecl) { lookUpTable(c.catalog, d.table).lay() })
 	c.policies(s.drops, s.policies)

@@ -153,6 +153,9 @@ func (c *compiler) trigger(d triggerDecl) {
 	trigger.ID = c.declare(d.name, "trigger", c.catalog.hasTrigger(d.name.text), len(c.catalog.Triggers), limit.SchemaTables)
 	referents := trigger.referentsIn(c.catalog)
 	c.referents[trigger.ID] = referents
+	if !c.respells() {
+		referents = nil
+	}
 	c.edit(func(c *Catalog) {
 		added := trigger
 		c.respelling(referents).applyTo(&added)

@@ -26,7 +26,9 @@ type Migration struct {
 func Diff(current *Catalog, text string) (_ Migration, err error) {
 	defer catch(text, &err)
 	if p := (parser{text: text, tokens: lex(text)}); p.seesAny("ALTER", "DROP") {
-		compile(current, op.ID(current.hash), 0, text).requireParents()
+		change := compile(current, op.ID(current.hash), 0, text)
+		change.refuseNearCounters(current)
+		change.requireParents()
 		return Migration{Text: text, Steps: p.outline()}, nil
 	}
 	d := differ{current: current, end: len(text)}
@@ -37,6 +39,7 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 		d.wanted = compileLeniently(text)
 		d.requireNoNewPendingKey()
 	}
+	d.wanted.refuseNearCounters(current)
 	d.roles()
 	d.derived()
 	d.tables()

@@ -34,14 +34,21 @@ func refuse(offset int, hint, format string, args ...any) {
 	panic(&Error{offset: offset, Message: fmt.Sprintf(format, args...), Hint: hint})
 }
 
+// lineEnds has lines counted as an editor counts them.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// ErrorAt blames the byte at an offset in a text.
+func ErrorAt(text string, offset int, message, hint string) error {
+	before := lineEnds.Replace(text[:offset])
+	line, column := 1+strings.Count(before, "\n"), 1+utf8.RuneCountInString(before[strings.LastIndexByte(before, '\n')+1:])
+	return &Error{Line: line, Column: column, Message: message, Hint: hint, offset: offset}
+}
+
 func catch(text string, err *error) {
 	switch e := recover().(type) {
 	case nil:
 	case *Error:
-		before := text[:e.offset]
-		e.Line = 1 + strings.Count(before, "\n")
-		e.Column = 1 + utf8.RuneCountInString(before[strings.LastIndexByte(before, '\n')+1:])
-		*err = e
+		*err = ErrorAt(text, e.offset, e.Message, e.Hint)
 	default:
 		panic(e)
 	}

@@ -15,6 +15,7 @@ type Index struct {
 	// all that go into a unique value.
 	Columns []int
 
+	author     *Version
 	parts      []indexPart
 	where      *expr // or nil
 	unique     bool
@@ -232,6 +233,7 @@ func partFor(column token) indexPart {
 
 func (c *compiler) index(d indexDecl) {
 	t, index := lookUpTable(c.catalog, d.table), d.Index
+	index.author = c.version
 	name := token{text: d.Name, at: d.at}
 	if d.constraint {
 		index.beforeKey = c.isNew(t.ID) && d.at < t.keyOptions.at
@@ -317,8 +319,7 @@ func requireSoundUnique(t *Table, ix *Index, at int) {
 		scopes = append(scopes, t.Columns[t.PartitionColumn()].ID)
 	}
 	for _, id := range append(scopes, t.scopes()...) {
-		isHeld := func(p indexPart) bool { return p.plain() == id && p.root.collation == binaryCollation }
-		if name := t.anyColumnByID(id).Name; !slices.ContainsFunc(ix.parts, isHeld) {
+		if name := t.anyColumnByID(id).Name; !ix.holdsExactly(id) {
 			refuse(at, "add "+name+" to the UNIQUE's columns",
 				"a UNIQUE on %s leaves out %s, which decides who may write or hold a row: anyone could hide another's row by taking its value", t.Name, name)
 		}
@@ -330,17 +331,22 @@ func requireSoundUnique(t *Table, ix *Index, at int) {
 func (t *Table) scopes() (ids []ColumnID) {
 	for _, p := range t.Policies {
 		for _, d := range p.definitions {
-			for _, r := range []rule{d.using, d.check} {
-				if r.expr == nil {
-					continue
-				}
-				r.root.walk(func(n *node) {
-					if n.op == opColumn && r.places[n.slot].key >= 0 {
-						ids = append(ids, r.columns[n.slot])
-					}
-				})
-			}
+			ids = append(ids, d.scopes()...)
 		}
+	}
+	return ids
+}
+
+func (d definition) scopes() (ids []ColumnID) {
+	for _, r := range []rule{d.using, d.check} {
+		if r.expr == nil {
+			continue
+		}
+		r.root.walk(func(n *node) {
+			if n.op == opColumn && r.places[n.slot].key >= 0 {
+				ids = append(ids, r.columns[n.slot])
+			}
+		})
 	}
 	return ids
 }

@@ -19,6 +19,7 @@ type Version struct {
 	Depth uint32
 	Raise uint32 // the rules number, if the version is a raise, and otherwise 0
 
+	rules      uint32 // under which it was written: those of its past, or those that a genesis states
 	past       []*Version
 	edits      []edit
 	barrier    bool
@@ -38,6 +39,16 @@ type edit func(*Catalog)
 // compareVersions is a total order in which ancestors come first.
 func compareVersions(a, b *Version) int {
 	return cmp.Or(cmp.Compare(a.Depth, b.Depth), a.Op.Compare(b.Op))
+}
+
+// follows reports whether another version is in v's past.
+func (v *Version) follows(other *Version) bool {
+	_, found := slices.BinarySearchFunc(v.past, other, compareVersions)
+	return found
+}
+
+func (v *Version) isConcurrentWith(other *Version) bool {
+	return v != other && !v.follows(other) && !other.follows(v)
 }
 
 // Merge makes the catalog of a set of versions, which must hold the past of
@@ -61,10 +72,15 @@ func merge(versions []*Version, keepsDropped bool) *Catalog {
 	c.addRole(Role{ID: Founder, Name: "founder"})
 	c.addNames()
 	var ids []op.ID
-	for _, v := range c.versions {
+	hasConcurrent := false
+	for i, v := range c.versions {
 		ids = append(ids, v.Op)
 		for _, apply := range v.edits {
 			apply(c)
+		}
+		hasConcurrent = hasConcurrent || len(v.past) < i
+		if hasConcurrent && c.rules >= 2 {
+			c.dropUnsoundUniques()
 		}
 	}
 	c.hash = HashOfVersions(ids...)

@@ -6,7 +6,7 @@ import (
 )
 
 // A view or a trigger is kept as text. If a concurrent version takes a name that the text uses, the thing that its
-// author meant shows under a suffix, and SQLite would find the other. So the merge respells such names.
+// author meant shows under a suffix, and SQLite would find the other. So the merge of versions under rules 1 respells such names.
 // It does not parse the text, but follows its scopes: see scope.go. SQLite has the last word: see original.go.
 
 // A referent is what a name in a view or a trigger meant to its author.

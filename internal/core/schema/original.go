@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// Concurrent versions can change what the names in a view or a trigger mean, and the respelling reads SQL with a parser
+// Under rules 1, concurrent versions can change what the names in a view or a trigger mean, and the respelling reads SQL with a parser
 // of its own, which can be wrong. So each keeps the text that its last author saw, and each replica has SQLite compare the two.
 // That Trial is held in the catalog where the versions meet. The next version's author sees the outcome, and its verdict stands.
 
@@ -35,6 +35,8 @@ type provenance struct {
 	released []referent
 	// renamed has each name that a RENAME has put into the text.
 	renamed []referent
+	// seen has the bases that authors under rules 2 have seen. The fields above serve rules 1.
+	seen []basis
 }
 
 // isInDoubt reports whether d, with its present referents, differs from its original.
@@ -254,10 +256,14 @@ func (s TrialSide) InFullText(name string) bool {
 	return slices.ContainsFunc(s.FullTexts, func(index string) bool { return belongsTo(name, index) })
 }
 
-// Trials yields those that the catalog's views and triggers must pass. There are none unless other versions may have changed one's text or its meaning.
+// Trials yields those that the catalog's views and triggers must pass. There are none unless versions under rules 1 may have changed one's text or its meaning.
 func (c *Catalog) Trials(yield func(Trial) bool) {
-	trials := append(c.openTrials(), c.positionTrials()...)
-	for _, v := range c.versions {
+	if len(c.dependents()) == 0 {
+		return
+	}
+	old := c.underRules1()
+	trials := append(old.openTrials(), old.positionTrials()...)
+	for _, v := range old.versions {
 		if v.pastTrials != nil {
 			trials = append(trials, v.pastTrials()...)
 		}

@@ -14,6 +14,7 @@ type parser struct {
 	tokens  []token
 	next    int
 	nesting int
+	columns []columnDecl // every definition that it has read
 }
 
 // reserved words are names only in quotes.

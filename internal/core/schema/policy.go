@@ -96,6 +96,8 @@ func (c *compiler) dropPolicy(t *Table, id policyID) {
 func (c *compiler) policy(d policyDecl) {
 	t := lookUpTable(c.catalog, d.table)
 	define, old := c.definition(t, d), t.policy(d.name.text)
+	scoped := scoping{c.version, define(t).scopes()}
+	c.editTable(t, func(t *Table) { t.scopings = append(t.scopings, scoped) })
 	if d.replace && old != nil && !slices.ContainsFunc(old.definitions, func(d definition) bool { return d.version == c.version.Op }) {
 		c.replacePolicy(t, old, define)
 		return

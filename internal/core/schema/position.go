@@ -18,8 +18,7 @@ func (c *Catalog) positionTrials() (trials []Trial) {
 	byAuthor := map[*Version]catalogs{}
 	for _, d := range c.dependents() {
 		author := d.provenanceOf().author
-		isConcurrent := func(v *Version) bool { return v != author && !v.follows(author) && !author.follows(v) }
-		if !slices.ContainsFunc(changers, isConcurrent) || !slices.ContainsFunc(d.texts(), mayUsePositions) {
+		if !slices.ContainsFunc(changers, author.isConcurrentWith) || !slices.ContainsFunc(d.texts(), mayUsePositions) {
 			continue
 		}
 		pair, isMerged := byAuthor[author]
@@ -35,12 +34,6 @@ func (c *Catalog) positionTrials() (trials []Trial) {
 		trials = append(trials, pair.known.trialsOfCounts(d.id(), pair.met)...)
 	}
 	return trials
-}
-
-// follows reports whether another version is in v's past.
-func (v *Version) follows(other *Version) bool {
-	_, found := slices.BinarySearchFunc(v.past, other, compareVersions)
-	return found
 }
 
 // losesNumberedColumn is for the catalog in which a text was created.

@@ -28,10 +28,12 @@ const (
 	RivalTopUps   = "rival_top_ups"
 	HeavyWriter   = "heavy_writer"
 	Carrier       = "carrier"
+	FailingText   = "failing_text"
+	DroppedUnique = "dropped_unique"
 )
 
-// Kinds lists them, the gravest first.
-var Kinds = []string{UpgradeNeeded, Suspended, Forked, CancelledWork, DisputedCut, LowAllowance, RivalTopUps, HeavyWriter, Carrier}
+// Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
+var Kinds = []string{UpgradeNeeded, Suspended, Forked, CancelledWork, DisputedCut, LowAllowance, RivalTopUps, HeavyWriter, Carrier, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {

@@ -100,7 +100,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	if rules, ok := a.Raise(); ok {
 		return r.planRaise(rules), nil
 	}
-	m, err := schema.Diff(r.Ledger.Catalog(), a.Schema)
+	m, err := sandbox.Diff(r.Ledger.Catalog(), a.Schema)
 	if err != nil || m.Text == "" {
 		return plan{}, err
 	}

@@ -185,7 +185,7 @@ func (r *Replica) openTables(folder disk.FS, o tables.Options, rebuild bool) (_ 
 
 // Found starts a database in a folder that holds none. It fills in the nonce.
 func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.ID, error) {
-	if err := schema.Check(g.Schema); err != nil {
+	if err := cmp.Or(sandbox.Proofread(nil, g.Schema), schema.Check(g.Schema)); err != nil {
 		return op.ID{}, err
 	}
 	if err := sandbox.CheckSchema(g.Schema); err != nil {

@@ -153,7 +153,7 @@ func (s *Snapshot) VetSchema(ctx context.Context, text string) error {
 	if _, raises := (&Action{Schema: text}).Raise(); raises {
 		return nil
 	}
-	m, err := schema.Diff(s.view.Catalog, text)
+	m, err := sandbox.Diff(s.view.Catalog, text)
 	if err != nil || m.Text == "" {
 		return err
 	}

@@ -47,11 +47,11 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path, lack string) (err erro
 			return fmt.Errorf("copying %s: %w", table.Name, err)
 		}
 	}
-	rest, misspelt, err := sandbox.WithoutMisspelt(catalog, rest)
+	rest, unusable, err := sandbox.WithoutFailing(catalog, rest)
 	if err != nil {
 		return err
 	}
-	omissions := append(catalog.Omissions(failing), misspelt...)
+	omissions := append(catalog.Omissions(failing), unusable...)
 	for _, d := range rest { // Triggers come after the rows, which must not set them off.
 		err := db.Exec(d.SQL)
 		if errors.Is(err, sqlite3.ERROR) || errors.Is(err, sqlite3.CONSTRAINT) {

@@ -40,9 +40,12 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 	}
 	statements, rest := Split(st.SQL + "\n;")
 	if len(statements) != 1 || rest != "" || len(st.Params)+len(st.Named) > 0 {
-		return fmt.Errorf("%w: send one whole statement at a time, with no parameters if it changes the schema", ErrSyntax)
+		return cmp.Or(refuseHiddenLines(st.SQL), fmt.Errorf("%w: send one whole statement at a time, with no parameters if it changes the schema", ErrSyntax))
 	}
 	text := statements[0]
+	if err := Proofread(s.catalog, text); err != nil {
+		return err
+	}
 	next, err := Extend(s.catalog, text)
 	if err != nil || next == s.catalog {
 		return err
@@ -249,23 +252,23 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 	return checkMeanings(current, next)
 }
 
-// checkMeanings fails if a view or a trigger would be misspelt in the next catalog, and is not yet.
+// checkMeanings fails if a view or a trigger would fail in the next catalog, and does not yet.
 func checkMeanings(current, next *schema.Catalog) error {
-	was, err := findMisspelt(current)
+	was, err := findFailing(current)
 	if err != nil {
 		return err
 	}
-	now, err := findMisspelt(next)
+	now, err := findFailing(next)
 	if err != nil {
 		return err
 	}
 	for _, v := range next.Views {
-		if now[v.ID] && !was[v.ID] {
+		if now[v.ID] != "" && was[v.ID] == "" {
 			return changedMeaning("view", v.Name)
 		}
 	}
 	for _, t := range next.Triggers {
-		if now[t.ID] && !was[t.ID] {
+		if now[t.ID] != "" && was[t.ID] == "" {
 			return changedMeaning("trigger", t.Name)
 		}
 	}

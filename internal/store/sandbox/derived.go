@@ -37,23 +37,23 @@ func DropDerived(db *sqlite3.Conn) error {
 }
 
 // CreateDerived gives a database that has none a catalog's views and triggers, and calls
-// FeedFullTexts. What this SQLite cannot read is left out, and what is misspelt fails when it is used.
+// FeedFullTexts. What this SQLite cannot read is left out, and what may have changed its meaning fails when it is used.
 func CreateDerived(db *sqlite3.Conn, catalog *schema.Catalog) error {
-	misspelt, err := findMisspelt(catalog)
+	reasons, err := findFailing(catalog)
 	if err != nil {
 		return err
 	}
 	var statements []string
 	for _, v := range catalog.Views {
-		if misspelt[v.ID] {
-			statements = append(statements, failingView(v))
+		if reason := reasons[v.ID]; reason != "" {
+			statements = append(statements, failingView(v, reason))
 		} else {
 			statements = append(statements, "CREATE VIEW "+Quote(v.Name)+" "+v.Rest)
 		}
 	}
 	for _, t := range catalog.Triggers {
-		if misspelt[t.ID] {
-			statements = append(statements, failingTrigger(catalog, t))
+		if reason := reasons[t.ID]; reason != "" {
+			statements = append(statements, failingTrigger(catalog, t, reason))
 		} else {
 			statements = append(statements, createTrigger(catalog, t))
 		}

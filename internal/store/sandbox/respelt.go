@@ -16,11 +16,10 @@ import (
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A merge respells a view or a trigger whose names have come to mean other things. Here SQLite checks that work. It compiles
+// A merge of versions under rules 1 respells a view or a trigger whose names have come to mean other things. Here SQLite checks that work. It compiles
 // the new text under the present names, and the author's text under the author's. Unless the programs are the same, the text is not used.
 
 // trialHeapBytes bounds the memory of one side of a trial.
@@ -31,9 +30,6 @@ const trialSteps = 1 << 20
 
 // keptVerdicts is how many trials' verdicts a process remembers.
 const keptVerdicts = 1 << 14
-
-// misspeltReason says why such a view or trigger cannot be used. It follows the name.
-const misspeltReason = "could not be respelt after changes to the schema; drop it and create it again"
 
 // findMisspelt gives the ids of the views and triggers that cannot be shown to mean what their authors meant.
 func findMisspelt(catalog *schema.Catalog) (ids map[[16]byte]bool, err error) {
@@ -313,42 +309,6 @@ func (b *budget) authorize(sqlite3.AuthorizerActionCode, string, string, string,
 		return sqlite3.AUTH_DENY
 	}
 	return sqlite3.AUTH_OK
-}
-
-// WithoutMisspelt takes out of some definitions of a catalog those that are misspelt, and lists them.
-func WithoutMisspelt(catalog *schema.Catalog, definitions []schema.Definition) (kept []schema.Definition, omitted []schema.Omission, err error) {
-	misspelt, err := findMisspelt(catalog)
-	for _, d := range definitions {
-		isView := strings.HasPrefix(d.SQL, "CREATE VIEW") && misspelt[catalog.View(d.Name).ID]
-		isTrigger := strings.HasPrefix(d.SQL, "CREATE TRIGGER") && misspelt[catalog.Trigger(d.Name).ID]
-		if isView || isTrigger {
-			omitted = append(omitted, schema.Omission{Definition: d, Reason: "it is left out, since it " + misspeltReason})
-		} else {
-			kept = append(kept, d)
-		}
-	}
-	return kept, omitted, err
-}
-
-// failingView stands in for a misspelt view. SQLite's error for it quotes the name of the table that it lacks.
-func failingView(v *schema.View) string {
-	return "CREATE VIEW " + Quote(v.Name) + " AS SELECT * FROM " + Quote("the view "+v.Name+" "+misspeltReason)
-}
-
-// failingTrigger stands in for a misspelt trigger. It fires for every column, since the list of those may be misspelt too.
-func failingTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
-	event, timing := "UPDATE", "BEFORE"
-	for word := range tokens(t.Event) {
-		if word.is("INSERT", "UPDATE", "DELETE") {
-			event = word.text
-			break
-		}
-	}
-	if catalog.View(catalog.Target(t)) != nil {
-		timing = "INSTEAD OF"
-	}
-	message := literal(op.Text("the trigger " + t.Name + " " + misspeltReason))
-	return fmt.Sprintf("CREATE TRIGGER %s %s %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", Quote(t.Name), timing, event, Quote(catalog.Target(t)), message)
 }
 
 var errNoProgram = errors.New("SQLite cannot compile it")

@@ -27,24 +27,35 @@ var (
 // trigger what it does in plain SQLite. A merge must leave its answer as it was, or make it fail.
 func TestViewsAndTriggersKeepTheirMeaningInRandomHistories(t *testing.T) {
 	for seed := *firstHistory; seed < *firstHistory+*historyCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			h := &schemaHistory{T: t, rng: rand.New(rand.NewPCG(seed, 0)), onlyAdds: seed%4 == 0}
-			first := h.compile(nil, `CREATE TABLE sink (value);
+		for _, rules := range []string{"1", "2", "raised"} {
+			t.Run(fmt.Sprint(seed, " under rules ", rules), func(t *testing.T) {
+				t.Parallel()
+				h := &schemaHistory{T: t, rng: rand.New(rand.NewPCG(seed, 0)), onlyAdds: seed%4 == 0}
+				genesis := op.Genesis{Rules: 1, Schema: `CREATE TABLE sink (value);
 				CREATE TABLE t (id INTEGER PRIMARY KEY, a DEFAULT 'ta', b DEFAULT 'tb');
 				CREATE TABLE u (id INTEGER PRIMARY KEY, b DEFAULT 'ub', m DEFAULT 'um');
-				CREATE VIEW n AS SELECT * FROM t`)
-			founders := []*schema.Catalog{first, first, first}
-			for range 40 {
-				i, other := h.rng.IntN(len(founders)), h.rng.IntN(len(founders))
-				if h.rng.IntN(5) == 0 {
-					h.Logf("%d hears from %d", i, other)
-					founders[i] = h.merge(founders[i], founders[other])
-				} else {
-					founders[i] = h.change(i, founders[i])
+				CREATE VIEW n AS SELECT * FROM t`}
+				if rules == "2" {
+					genesis.Rules = 2
 				}
-			}
-		})
+				version, err := schema.CompileGenesis(op.ID(sha256.Sum256([]byte("0"))), 0, genesis)
+				h.check(err)
+				first := schema.Merge([]*schema.Version{version})
+				founders := []*schema.Catalog{first, first, first}
+				for step := range 40 {
+					if rules == "raised" && step == 15 {
+						founders[0] = h.raise(founders[0])
+					}
+					i, other := h.rng.IntN(len(founders)), h.rng.IntN(len(founders))
+					if h.rng.IntN(5) == 0 {
+						h.Logf("%d hears from %d", i, other)
+						founders[i] = h.merge(founders[i], founders[other])
+					} else {
+						founders[i] = h.change(i, founders[i])
+					}
+				}
+			})
+		}
 	}
 }
 
@@ -52,7 +63,7 @@ type schemaHistory struct {
 	*testing.T
 	rng   *rand.Rand
 	steps int
-	// onlyAdds leaves out drops, renames and the queries in which a new column can capture a name. No text may then fail in a merge.
+	// onlyAdds leaves out drops, renames and the queries in which a new column can capture a name. Under rules 1, no text may then fail in a merge.
 	onlyAdds bool
 }
 
@@ -76,6 +87,16 @@ func (h *schemaHistory) compile(past *schema.Catalog, text string) *schema.Catal
 		return nil
 	}
 	return schema.Merge(append(versions, v))
+}
+
+// raise must leave every answer as it was.
+func (h *schemaHistory) raise(c *schema.Catalog) *schema.Catalog {
+	h.steps++
+	raised := h.compile(c, schema.RaiseText(2))
+	if before, after := h.answersOf(c), h.answersOf(raised); !maps.Equal(before, after) {
+		h.Fatalf("the raise has turned %v into %v", before, after)
+	}
+	return raised
 }
 
 var randomQueries = []string{
@@ -149,12 +170,12 @@ const failed, misspelt = "fails", "is misspelt"
 
 // answers has what each view gives and each trigger writes, by its name.
 func (h *schemaHistory) answers(db *sqlite3.Conn, c *schema.Catalog) map[string]string {
-	isMisspelt, err := findMisspelt(c)
+	reasons, err := findFailing(c)
 	h.check(err)
 	all := map[string]string{}
 	ask := func(name string, id [16]byte, write, query string) {
 		all[name] = failed
-		if isMisspelt[id] {
+		if reasons[id] != "" {
 			all[name] = misspelt
 			h.check(db.Exec("DROP VIEW IF EXISTS " + name))
 			return
@@ -175,7 +196,7 @@ func (h *schemaHistory) answers(db *sqlite3.Conn, c *schema.Catalog) map[string]
 		h.check(stmt.Close())
 	}
 	isN := func(v *schema.View) bool { return v.Name == "n" }
-	if i := slices.IndexFunc(c.Views, isN); i >= 0 && isMisspelt[c.Views[i].ID] {
+	if i := slices.IndexFunc(c.Views, isN); i >= 0 && reasons[c.Views[i].ID] != "" {
 		h.check(db.Exec("DROP VIEW n"))
 	}
 	for _, v := range c.Views {
@@ -281,7 +302,7 @@ func (h *schemaHistory) merge(a, b *schema.Catalog) *schema.Catalog {
 		h.Logf("  %s: %s gives %q, and gave %q and %q", name, text, got[name], wanted, other)
 		isChangedTwice := isInA && isInB && other != was
 		fails := func(answer string) bool { return answer == failed || answer == misspelt }
-		if h.onlyAdds && got[name] == misspelt {
+		if h.onlyAdds && merged.Rules() == 1 && got[name] == misspelt {
 			h.Fatalf("%s is misspelt", name)
 		}
 		if isChangedTwice || fails(got[name]) || fails(wanted) || strings.HasPrefix(text, "AS SELECT * ") {

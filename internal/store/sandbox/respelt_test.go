@@ -10,6 +10,15 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
+func underRules1(t *testing.T, text string) *schema.Catalog {
+	t.Helper()
+	v, err := schema.CompileGenesis(op.ID{1}, 0, op.Genesis{Rules: 1, Schema: text})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return schema.Merge([]*schema.Version{v})
+}
+
 // Allocations stand for the work, since they do not depend on how fast the machine is.
 func TestAnUnrelatedSchemaChangeRepeatsNoTrial(t *testing.T) {
 	const views, allocationsPerView = 50, 1000
@@ -24,7 +33,7 @@ func TestAnUnrelatedSchemaChangeRepeatsNoTrial(t *testing.T) {
 	for i := range views {
 		change += fmt.Sprintf("CREATE VIEW of_@%d AS SELECT line FROM t;", i)
 	}
-	versions := []*schema.Version{compile(nil, 1, 0, "CREATE TABLE t (id INTEGER PRIMARY KEY)")}
+	versions := underRules1(t, "CREATE TABLE t (id INTEGER PRIMARY KEY)").Versions()
 	first := schema.Merge(versions)
 	versions = append(versions, compile(first, 2, 1, strings.ReplaceAll(change, "@", "a")), compile(first, 3, 1, strings.ReplaceAll(change, "@", "b")))
 	merged := schema.Merge(versions)
@@ -56,7 +65,7 @@ func TestAJoinByNameOutlivesAThirdColumnWithThatName(t *testing.T) {
 		return schema.Merge(append(past.Versions(), v))
 	}
 	const add = "ALTER TABLE t ADD m;"
-	base := extend(schema.Merge(nil), 1, 0, "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE log (m)")
+	base := underRules1(t, "CREATE TABLE t (id INTEGER PRIMARY KEY); CREATE TABLE log (m)")
 	first, second := extend(base, 2, 1, add), extend(base, 3, 1, add)
 	third := extend(base, 4, 1, add+"CREATE VIEW v AS SELECT m FROM t JOIN log USING (m)")
 	met := extend(third, 5, 2, "CREATE TABLE other (n)", second)

@@ -28,6 +28,9 @@ func (c *conn) screen(sql string, kind Kind) error {
 	if strings.IndexByte(sql, 0) >= 0 {
 		return fmt.Errorf("%w: the statement holds a NUL byte", ErrSyntax)
 	}
+	if err := refuseHiddenLines(sql); err != nil {
+		return err
+	}
 	switch first := firstToken(sql); kind {
 	case Pragma:
 		if !c.isOutline {
@@ -39,6 +42,9 @@ func (c *conn) screen(sql string, kind Kind) error {
 		}
 	case Read:
 		if first.text != "" && !first.is("SELECT", "VALUES", "WITH", "EXPLAIN") {
+			if err := refusePasted(nil, first.text); err != nil {
+				return fmt.Errorf("%w: in %.40q, %w", ErrSyntax, first.text, err)
+			}
 			return fmt.Errorf("%w: a statement cannot start with %.40q", ErrSyntax, first.text)
 		}
 		// SQLite carries many pragmas out while it compiles them, and so also when it explains them.

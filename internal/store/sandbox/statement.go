@@ -74,21 +74,31 @@ func hasWord(sql string, words ...string) bool {
 // Split cuts a script into the statements that a semicolon ends, and the rest,
 // which is empty if it holds only white space and comments. The semicolons in the
 // body of a trigger end nothing.
+// A comment that hides a line stays with what follows it, so that running that fails.
 func Split(script string) (statements []string, rest string) {
 	var current []token
-	for t := range tokens(script) {
-		switch {
-		case !t.is(";") || isOpenTrigger(current):
-			current = append(current, t)
-		case len(current) > 0:
-			statements = append(statements, script[current[0].start:t.start])
-			current = current[:0]
+	ended := 0 // the offset after the last semicolon that ended a statement
+	through := func(end int) string {
+		start := end
+		if len(current) > 0 {
+			start = current[0].start
 		}
+		if refuseHiddenLines(script[ended:start]) != nil {
+			start = ended
+		}
+		return script[start:end]
 	}
-	if len(current) > 0 {
-		rest = script[current[0].start:]
+	for t := range tokens(script) {
+		if !t.is(";") || isOpenTrigger(current) {
+			current = append(current, t)
+			continue
+		}
+		if statement := through(t.start); statement != "" {
+			statements = append(statements, statement)
+		}
+		current, ended = current[:0], t.end()
 	}
-	return statements, rest
+	return statements, through(len(script))
 }
 
 // isOpenTrigger reports whether tokens begin a CREATE TRIGGER, and stop short of its "; END".

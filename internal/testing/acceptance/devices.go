@@ -19,11 +19,11 @@ import (
 )
 
 // InitUnderRules is tidewatch.Init for a database that begins under an earlier rules number.
-func InitUnderRules(dir, schema string, rules uint32) tidewatch.ID {
+func InitUnderRules(dir, schema string, rules uint32, otherFounders ...tidewatch.Key) tidewatch.ID {
 	must(tidewatch.DeviceKey(dir))
 	folder := must(disk.Dir(dir))
 	signer := must(replica.ReadKey(folder))
-	genesis := op.Genesis{Rules: rules, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: schema}
+	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: 1, Schema: schema}
 	id := must(replica.Found(folder, signer, genesis, time.Now()))
 	must(0, node.NoteFounding(folder))
 	return id

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"strings"
 	"testing"
@@ -157,7 +158,7 @@ func TestANewCheckIsNotRewordedToFailTheDefault(t *testing.T) {
 }
 
 func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
-	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
+	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
 	Play(t, a, `INSERT INTO one VALUES (1)`)
 	exchange(t, a, b)
 	queries := []string{
@@ -188,7 +189,7 @@ func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
 }
 
 func TestAViewKeepsItsOwnHoweverItNamesIt(t *testing.T) {
-	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
+	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
 	queries := []string{
 		`SELECT body FROM search('word')`,
 		`SELECT highlight(search, 0, '', '') FROM search WHERE search MATCH 'word'`,
@@ -342,7 +343,7 @@ func TestDroppingAForeignKeyLeavesAloneWhatOtherConstraintsDo(t *testing.T) {
 // mergedTwins has two founders play one transcript apart, each with its own letter for "@", and gives a replica that has both.
 func mergedTwins(t *testing.T, transcript string) *tidewatch.DB {
 	t.Helper()
-	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (line TEXT)`)
+	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (line TEXT)`)
 	Play(t, a, strings.ReplaceAll(transcript, "@", "a"))
 	Play(t, b, strings.ReplaceAll(transcript, "@", "b"))
 	exchange(t, a, b)
@@ -547,7 +548,7 @@ func TestARenameLeavesViewsAndTriggersWhatTheyAre(t *testing.T) {
 	} {
 		t.Run(second, func(t *testing.T) {
 			t.Parallel()
-			a, b := twoFounders(t, `CREATE TABLE sales (id TEXT PRIMARY KEY, amount INT, note TEXT, memo TEXT);
+			a, b := twoFoundersUnder(t, 1, `CREATE TABLE sales (id TEXT PRIMARY KEY, amount INT, note TEXT, memo TEXT);
 				CREATE TABLE totals (id INT PRIMARY KEY, n COUNTER);
 				CREATE VIEW notes AS SELECT note, memo FROM sales;
 				CREATE TRIGGER total AFTER INSERT ON sales BEGIN UPDATE totals SET n = n + new.amount; END;
@@ -574,7 +575,7 @@ func TestARenameReachesAViewThatAMergeHasRespelt(t *testing.T) {
 // It gives a replica that has both, and what each view gave on its author's device.
 func twinLines(t *testing.T, query string) (merged *tidewatch.DB, before map[string]string) {
 	t.Helper()
-	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (n INTEGER PRIMARY KEY, line TEXT); CREATE TABLE plain (word TEXT)`)
+	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (n INTEGER PRIMARY KEY, line TEXT); CREATE TABLE plain (word TEXT)`)
 	Play(t, a, "INSERT INTO one VALUES (1), (2)\nINSERT INTO log VALUES (7, 'a1'), (8, 'b1'), (9, 'b2')\nINSERT INTO plain VALUES ('a15')")
 	exchange(t, a, b)
 	before = map[string]string{}
@@ -706,7 +707,7 @@ func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
 		change += number.Replace("ALTER TABLE t# ADD line TEXT; CREATE VIEW of_@# AS SELECT line FROM t#;")
 		reading += number.Replace("SELECT a.line, b.line FROM of_a# a, of_b# b => []\n")
 	}
-	a, b := twoFounders(t, tables)
+	a, b := twoFoundersUnder(t, 1, tables)
 	must(a.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "a")}))
 	must(b.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "b")}))
 	exchange(t, a, b)
@@ -714,15 +715,30 @@ func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
 }
 
 // inEitherOrder has two founders play a transcript each while apart, and then checks the merge. It does so once with each sorting later.
+// The check is for rules 1. Under rules 2 a text may fail clearly instead.
 func inEitherOrder(t *testing.T, schema, first, second, check string) {
 	t.Helper()
-	for later := range 2 {
-		a, b := twoFounders(t, schema+"; CREATE TABLE padding (n)")
-		Play(t, []*tidewatch.DB{a, b}[later], strings.Repeat("INSERT INTO padding VALUES (1)\n", 6))
-		Play(t, a, first)
-		Play(t, b, second)
-		exchange(t, a, b)
-		Play(t, a, check)
+	for db := range mergedInEitherOrder(t, 1, schema, first, second) {
+		Play(t, db, check)
+	}
+	for db := range mergedInEitherOrder(t, 2, schema, first, second) {
+		playUnlessStale(t, db, check)
+	}
+}
+
+// mergedInEitherOrder yields a replica in which one founder's changes sort first, and then one in which the other's do.
+func mergedInEitherOrder(t *testing.T, rules uint32, schema, first, second string) iter.Seq[*tidewatch.DB] {
+	return func(yield func(*tidewatch.DB) bool) {
+		for later := range 2 {
+			a, b := twoFoundersUnder(t, rules, schema+"; CREATE TABLE padding (n)")
+			Play(t, []*tidewatch.DB{a, b}[later], strings.Repeat("INSERT INTO padding VALUES (1)\n", 6))
+			Play(t, a, first)
+			Play(t, b, second)
+			exchange(t, a, b)
+			if !yield(a) {
+				return
+			}
+		}
 	}
 }
 
@@ -966,7 +982,7 @@ func TestARespeltTriggerReadsALaterViewThatSelectsAll(t *testing.T) {
 }
 
 func TestAViewThatARenameHasMissedReadsNoOtherColumn(t *testing.T) {
-	a, b := twoFounders(t, twoColumns)
+	a, b := twoFoundersUnder(t, 1, twoColumns)
 	Play(t, a, `CREATE VIEW v AS SELECT a FROM t`)
 	Play(t, b, `INSERT INTO t VALUES (1, 'aa', 'bb')
 		ALTER TABLE t RENAME a TO x
@@ -1001,7 +1017,7 @@ func TestTheCheckOfARespellingGivesUpOnATextThatIsSlowToCompile(t *testing.T) {
 	for i := range 10 {
 		schema += fmt.Sprintf("; CREATE VIEW v%d AS SELECT (SELECT n FROM v%d) + (SELECT n FROM v%[2]d) AS n", i+1, i)
 	}
-	a, b := twoFounders(t, schema)
+	a, b := twoFoundersUnder(t, 1, schema)
 	for _, db := range []*tidewatch.DB{a, b} {
 		Play(t, db, "ALTER TABLE t ADD line TEXT\nCREATE TRIGGER g AFTER UPDATE ON t BEGIN SELECT new.line FROM v10; END")
 	}
@@ -1165,7 +1181,7 @@ const usersAndBans = `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE 
 
 // The ban may be refused, but must not delete a user who is not banned.
 func TestAnEditUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
-	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
 	Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
 	Play(t, b, `DROP VIEW base
@@ -1252,7 +1268,7 @@ func TestANewTriggerFailsIfItTakesReorderedColumnsByPosition(t *testing.T) {
 
 // The ban may be refused, but must not delete a user who is not banned.
 func TestATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
-	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
 	Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
 	Play(t, b, `DROP VIEW base
@@ -1440,7 +1456,7 @@ func TestACopyIsFollowedThroughUpdatesAndOlderTables(t *testing.T) {
 
 // The new view may fail, but must not give one column's values under the other's name.
 func TestANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
-	a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+	a, b := twoFoundersUnder(t, 1, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
 	Play(t, a, `INSERT INTO t VALUES (1, 'aa', 'bb')
 		CREATE VIEW named (a, b) AS SELECT * FROM base`)
 	Play(t, b, `DROP VIEW base
@@ -1498,7 +1514,7 @@ func TestAnOlderTextOutlivesWhatBothFoundersMakeAnew(t *testing.T) {
 
 // The second founder does not know of the trigger, so its view cannot vouch for it.
 func TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew(t *testing.T) {
-	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
 	Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END
 		DROP VIEW base
@@ -1542,7 +1558,7 @@ func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T
 
 // The new view may fail, but must not sort by another column.
 func TestANewViewSortsByTheColumnThatItsAuthorNumbered(t *testing.T) {
-	a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+	a, b := twoFoundersUnder(t, 1, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
 	Play(t, a, `INSERT INTO t VALUES (1, 'first', 'z'), (2, 'second', 'y')
 		CREATE VIEW v AS SELECT * FROM base ORDER BY 1 LIMIT 1`)
 	Play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT b, a, id FROM t")
@@ -1603,7 +1619,7 @@ func TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses(t *
 func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
 	for padding := range 6 {
 		for _, afterwards := range []string{"", "\nALTER TABLE sweeps ADD email TEXT"} {
-			a, b := twoFounders(t, usersAndBans+`; CREATE TABLE sweeps (n INT);
+			a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE TABLE sweeps (n INT);
 				CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base;
 				CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
 			Play(t, a, "DROP VIEW whole\nCREATE VIEW whole AS SELECT * FROM base WHERE TRUE\nINSERT INTO users VALUES ('ann')\nINSERT INTO banned VALUES (1, 'bob')"+afterwards)

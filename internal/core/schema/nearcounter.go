@@ -1,0 +1,58 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// CheckDraft is Compile for a text that is yet to be signed. It also refuses a type that almost says COUNTER, as Diff does.
+// That decides no validity, so a signed text keeps its meaning. Current is nil for a genesis. Errors are *Error.
+func CheckDraft(current *Catalog, text string) (err error) {
+	defer catch(text, &err)
+	var id op.ID
+	if current != nil {
+		id = current.hash
+	}
+	compile(current, id, 0, text).refuseNearCounters(current)
+	return nil
+}
+
+// refuseNearCounters refuses a type that almost says COUNTER. That would make an ordinary column, which loses concurrent additions.
+func (p *parser) refuseNearCounters(current *Catalog) {
+	for _, d := range p.columns {
+		words := strings.FieldsFunc(fold(d.typeName), func(r rune) bool { return r < utf8.RuneSelf && (r < 'a' || r > 'z') })
+		if sameName(d.typeName, "COUNTER") || !slices.ContainsFunc(words, resemblesCounter) || current.declares(d) {
+			continue
+		}
+		refuse(d.name.at, "write COUNTER by itself, or INTEGER for an ordinary number, and check that no comma is missing",
+			"the type of %s is %.80q, which is not COUNTER, so concurrent additions to it would be lost", d.name.text, d.typeName)
+	}
+}
+
+// declares reports whether the catalog, which may be nil, already has a column with that name and type.
+func (c *Catalog) declares(d columnDecl) bool {
+	if c == nil || c.Table(d.table.text) == nil {
+		return false
+	}
+	column := c.Table(d.table.text).anyColumn(d.name.text)
+	return column != nil && sameName(column.TypeName(), d.typeName)
+}
+
+func resemblesCounter(word string) bool {
+	return word == "count" || strings.Contains(word, "counter") || isOneSlipApart([]rune(word), []rune("counter"))
+}
+
+// isOneSlipApart reports whether at most one letter is added, left out, changed or swapped with the next.
+func isOneSlipApart(a, b []rune) bool {
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	isSwap := len(a) == 2 && slices.Equal(b, []rune{a[1], a[0]})
+	return len(a) <= 1 && len(b) <= 1 || isSwap
+}
