@@ -91,10 +91,6 @@ func (db *DB) changeConditions(change func(*conditions)) error {
 	return nil
 }
 
-// SaveCopied makes sure that the folder has recorded what follows from [Options.Copied], such as that its tickets are void.
-// Open does that, but goes on without it on a full disk. Set Copied at each Open until this has succeeded.
-func (db *DB) SaveCopied() error { return db.wrap(db.node.Load().SaveCopied()) }
-
 // IsPartlyRestored reports whether the folder was copied, restored or began empty, and has yet to catch up with its
 // peers, or has done so only with [Options.Follow]. A write with [Options.Offline] may then fork the device's key.
 func (db *DB) IsPartlyRestored() bool { return db.node.Load().IsPartlyRestored() }

@@ -31,6 +31,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -67,6 +68,7 @@ func DeviceKey(dir string) (Key, error) {
 		if lock, err = replica.Lock(dir); err == nil {
 			defer lock.Close()
 			signer, err = replica.EnsureKey(folder)
+			local.MarkOrigin(dir)
 		}
 	}
 	if err != nil {
@@ -96,6 +98,7 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 	id, err := replica.Found(folder, signer, genesis, time.Now())
 	if err == nil {
 		err = node.NoteFounding(folder)
+		local.MarkOrigin(dir)
 	}
 	return id, wrap(err)
 }
@@ -157,19 +160,13 @@ type Options struct {
 	// work on a folder, or in an app that starts in the background. The gain was not measured. See
 	// journal/catching-up-and-repair.md.
 	Offline bool
-	// Copied says that the folder is a copy, or was restored, and so may lack what this device
-	// wrote later. If it knows of peers, it then waits for them however long that takes,
-	// as it waits for one when its log has been damaged.
+	// Copied says that the folder was restored in a way that Open cannot detect, as from a snapshot of the
+	// whole disk. Like a copy that Open detects, it then waits for its peers however long that takes.
 	//
 	// That keeps a restored device from forking its key. It is off because the device takes no write while it is cut
-	// off. Set it after a restore, until [DB.Ready] and [DB.SaveCopied] have succeeded. The gain was not measured. See
+	// off. Set it for the first Open after such a restore. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied bool
-	// HasLatestTickets says that no ticket of such a folder has been used since it was copied, so that they stay open.
-	//
-	// It gains the use of those tickets, and is off because a copy may bring back a used one. Set it only on such
-	// evidence as the command has. The gain was not measured. See journal/bugs/chmod-voids-open-tickets.md.
-	HasLatestTickets bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
 	//
 	// It gains the use of a restored device that can reach no peer, and is off because of that fork. Set it when the
@@ -180,9 +177,6 @@ type Options struct {
 	// that the last such change has kept. Set it only if that work is lost for good: it may be cancelled if it turns up,
 	// which is why this is off. The gain was not measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
-	// AfterOwnSave, if set, is called when operations of this device's own have been saved, before anybody
-	// learns of them. It is for keeping a record by which to set Copied, and must not use the DB.
-	AfterOwnSave func()
 	// Logger hears what the replica does. Nil discards it.
 	Logger *slog.Logger
 }
@@ -203,6 +197,11 @@ type DB struct {
 
 	conditions sharedConditions
 
+	// isUnmarkedCopy is set from the Open of a copy until keepMarked has marked the folder.
+	isUnmarkedCopy atomic.Bool
+	// hasWritten is set once an operation of this device's own has been saved since Open.
+	hasWritten atomic.Bool
+
 	dir        string
 	life       context.Context
 	end        context.CancelFunc
@@ -214,7 +213,8 @@ type DB struct {
 // open.
 //
 // A replica that knows of peers fails calls with [ErrCatchingUp] until it has
-// what they have, or has given up on them. [DB.Ready] waits for that.
+// what they have, or has given up on them. [DB.Ready] waits for that. A folder
+// that has been copied or restored does not give up: see [Options.AcceptOldDisk].
 func Open(dir string, o Options) (*DB, error) {
 	if _, err := os.Stat(dir); err != nil && o.DB == (ID{}) {
 		return nil, errorf(ErrNotFound, "there is no replica in %s: found a database, or give the id of one to fetch", dir)
@@ -231,18 +231,30 @@ func Open(dir string, o Options) (*DB, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	db := &DB{dir: dir}
+	isDetectedCopy := detectCopy(dir, folder, signer.Key())
+	if o.Copied && !isDetectedCopy {
+		local.MarkAsCopy(dir)
+	}
+	db.isUnmarkedCopy.Store(o.Copied || isDetectedCopy)
+	afterOwnSave := func() {
+		local.Pulse(dir)
+		db.hasWritten.Store(true)
+	}
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
-		NoDialling: o.NoDialling, Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: o.AfterOwnSave,
-		GiveUpLostWork: o.GiveUpLostWork, HasLatestTickets: o.HasLatestTickets,
+		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
+		GiveUpLostWork: o.GiveUpLostWork, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
 	}
 	os.RemoveAll(filepath.Join(dir, scratchFolder))
-	db := &DB{dir: dir}
 	db.node.Store(n)
+	if !db.IsCopy() {
+		local.MarkOrigin(dir)
+	}
 	db.life, db.end = context.WithCancel(context.Background())
 	db.close = sync.OnceValue(func() error {
 		db.end()
@@ -256,6 +268,7 @@ func Open(dir string, o Options) (*DB, error) {
 		return wrap(err)
 	})
 	db.supervised.Go(func() { db.supervise(o.Logger) })
+	db.supervised.Go(func() { db.keepMarked(db.life, o.Offline) })
 	return db, nil
 }
 

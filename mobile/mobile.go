@@ -53,8 +53,8 @@ type Options struct {
 	// tidewatch.Options.Offline says what this gains, why it is off and when to turn it on. See
 	// journal/catching-up-and-repair.md.
 	Paused bool
-	// Copied says that the folder was restored from a backup. The replica then waits for a peer
-	// however long that takes, as it does when its log has been damaged, unless AcceptOldDisk is set.
+	// Copied says that the folder was restored in a way that Open cannot detect. The replica then waits for a peer
+	// however long that takes, as it does for a copy that Open detects or a damaged log, unless AcceptOldDisk is set.
 	//
 	// tidewatch.Options says what each gains, why it is off and when to turn it on. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.

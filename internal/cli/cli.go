@@ -181,47 +181,26 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
-	client.NoteRestore(g.dir)
-	o.Copied, o.HasLatestTickets = client.IsCopy(g.dir), client.HasLatestTickets(g.dir)
-	o.AfterOwnSave = func() { client.Pulse(g.dir) }
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
-	switch {
-	case err != nil || c.Local == nil:
-	case client.IsCopy(g.dir):
+	if err == nil && c.Local != nil {
 		g.guardCopy(c)
-	case c.Local.IsPartlyRestored():
-		client.MarkOrigin(g.dir)
-		g.guardCopy(c)
-	default:
-		client.MarkOrigin(g.dir)
 	}
 	return c, err
 }
 
-// guardCopy has a client confirm its first write from a folder that was copied. The folder
-// counts as a copy until something has been saved after that, which a dry run does not do.
-// If it may have peers, it does until it has caught up with them: they may hold later writes in other groups.
+// guardCopy has a client confirm its first write, if the folder was copied and has yet to make up for that.
 func (g *globals) guardCopy(c *client.Client) {
-	position := func() int64 {
-		s, _ := c.Local.Status() // If this fails, the only harm is another warning.
-		return s.Position
+	if !c.Local.IsCopy() && !c.Local.IsPartlyRestored() {
+		return
 	}
-	var confirmedAt atomic.Int64
+	var isConfirmed atomic.Bool
 	c.BeforeWrite = func(ctx context.Context) error {
-		if confirmedAt.Load() != 0 {
+		if isConfirmed.Load() {
 			return nil
 		}
 		err := g.confirmCopy(ctx, c.Local)
-		if err == nil {
-			confirmedAt.Store(position())
-		}
+		isConfirmed.Store(err == nil)
 		return err
-	}
-	c.BeforeClose = func() {
-		hasWritten := confirmedAt.Load() != 0 && position() > confirmedAt.Load()
-		if hasWritten && !c.Local.IsPartlyRestored() && c.Local.SaveCopied() == nil {
-			client.MarkOrigin(g.dir)
-		}
 	}
 }
 
@@ -230,7 +209,7 @@ const copyWarning = "this folder has been copied or restored. If the original ha
 
 // confirmCopy asks before the first write from a folder that was copied, or warns if it cannot ask.
 func (g *globals) confirmCopy(ctx context.Context, db *tidewatch.DB) error {
-	if !client.IsCopy(g.dir) && !db.IsPartlyRestored() {
+	if !db.IsCopy() && !db.IsPartlyRestored() {
 		return nil
 	}
 	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync. If the folder is the latest, run serve once with --accept-old-disk.\n", copyWarning)

@@ -51,7 +51,6 @@ threshold, it takes that many of them to act: see propose.`,
 				return err
 			}
 			client.PrepareToServe(g.dir)
-			client.MarkOrigin(g.dir)
 			return g.showf(map[string]any{"db": db, "key": key}, "database %s\nfounder  %s\n", db, key)
 		},
 	}
@@ -69,13 +68,9 @@ func idCommand(g *globals) *cobra.Command {
 		Example: "  tidewatch id --dir phone",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			isNew := g.needKey() != nil
 			key, err := tidewatch.DeviceKey(g.dir)
 			if err != nil {
 				return err
-			}
-			if isNew {
-				client.MarkOrigin(g.dir)
 			}
 			return g.showf(map[string]any{"key": key}, "%s\n", key)
 		},

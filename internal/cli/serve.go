@@ -139,34 +139,6 @@ func (f *serveFlags) apiConfig(dir string) (c api.Config, err error) {
 	return c, nil
 }
 
-// markWhenReady marks a folder as in use here, though a copy only once it has caught up and saved that it was one. Call the
-// result before closing it: that marks it again, so that a copy which was made meanwhile is known for one.
-func markWhenReady(db *tidewatch.DB, dir string, isCopy bool) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var marking sync.WaitGroup
-	marking.Go(func() {
-		if isCopy && db.Ready(ctx) != nil {
-			return
-		}
-		for isCopy && db.SaveCopied() != nil {
-			if ctx.Err() != nil {
-				return
-			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Second):
-			}
-		}
-		client.MarkOrigin(dir)
-		<-ctx.Done()
-		client.MarkOrigin(dir)
-	})
-	return func() {
-		cancel()
-		marking.Wait()
-	}
-}
-
 func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.parse(g); err != nil {
 		return err
@@ -193,9 +165,6 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		_ = server.listen(f.api) // whoever has the folder may have the port too, so this is tried again
 	}
 
-	client.NoteRestore(g.dir)
-	f.options.Copied, f.options.HasLatestTickets = client.IsCopy(g.dir), client.HasLatestTickets(g.dir)
-	f.options.AfterOwnSave = func() { client.Pulse(g.dir) }
 	db, err := g.open(ctx, f.options)
 	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {
 		return errors.New("--db: the folder holds no database, and to fetch one takes its whole id, as status shows it on a member")
@@ -206,10 +175,9 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.checkPrefix(db); err != nil {
 		return err
 	}
-	if f.options.Copied {
+	if db.IsCopy() {
 		logger.Warn(copyWarning + "; use only one of the two, and give any other device a key of its own")
 	}
-	defer markWhenReady(db, g.dir, f.options.Copied)()
 	folder, err := disk.Dir(g.dir)
 	if err != nil {
 		return err

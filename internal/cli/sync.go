@@ -55,9 +55,6 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 	if err != nil {
 		return err
 	}
-	if c.Local != nil && c.Local.SaveCopied() == nil { // A running serve marks the folder itself.
-		client.MarkOrigin(g.dir)
-	}
 	return g.showf(s, "In sync with %s. This device holds %s.\n", terminal.Count(members(s), "peer"), terminal.Count(s.Position, "operation"))
 }
 

@@ -33,8 +33,6 @@ type Client struct {
 
 	// BeforeWrite, if set, is asked before each call that could sign an operation, and may forbid it.
 	BeforeWrite func(context.Context) error
-	// BeforeClose, if set, is called while the replica is still open.
-	BeforeClose func()
 
 	http        *http.Client
 	addr, token string
@@ -49,9 +47,6 @@ func New(addr, token string) *Client {
 
 // Close lets go of the connections, and of the replica if it is Local.
 func (c *Client) Close() error {
-	if c.BeforeClose != nil {
-		c.BeforeClose()
-	}
 	c.http.CloseIdleConnections()
 	if c.close == nil {
 		return nil

@@ -17,14 +17,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 )
-
-// BookFile has the tickets. It is replaced, and never written in place.
-const BookFile = "invites.json"
-
-// MarkFile is where the folder's owner may note which BookFile is the latest. The book empties it
-// in place before each save, so that a backup by hard links keeps no mark that fits its old tickets.
-const MarkFile = "origin-tickets"
 
 // ErrTooMany means that the book is full of tickets that are still good.
 var ErrTooMany = errors.New("too many unused tickets")
@@ -424,9 +418,9 @@ func (b *Book) load() error {
 	if b.filed {
 		names, err := b.folder.List()
 		if err != nil {
-			return fmt.Errorf("looking for %s: %w", BookFile, err)
+			return fmt.Errorf("looking for %s: %w", local.TicketsFile, err)
 		}
-		if !slices.Contains(names, BookFile) {
+		if !slices.Contains(names, local.TicketsFile) {
 			b.entries, b.filed = nil, false
 		}
 	}
@@ -434,12 +428,12 @@ func (b *Book) load() error {
 		return nil
 	}
 	var entries map[op.ID]entry
-	text, err := disk.ReadFile(b.folder, BookFile)
+	text, err := disk.ReadFile(b.folder, local.TicketsFile)
 	if err == nil {
 		err = json.Unmarshal(text, &entries)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("reading %s, which can be deleted to void every ticket: %w", BookFile, err)
+		return fmt.Errorf("reading %s, which can be deleted to void every ticket: %w", local.TicketsFile, err)
 	}
 	b.entries, b.filed = map[op.ID]*entry{}, err == nil
 	for id, e := range entries {
@@ -458,18 +452,18 @@ func (b *Book) save() error {
 		return err
 	}
 	if err := b.emptyMark(); err != nil {
-		return fmt.Errorf("emptying %s, which can be deleted: %w", MarkFile, err)
+		return fmt.Errorf("emptying %s, which can be deleted: %w", local.TicketsMarkFile, err)
 	}
-	err = disk.WriteFile(b.folder, BookFile, text)
+	err = disk.WriteFile(b.folder, local.TicketsFile, text)
 	b.filed = b.filed || err == nil
 	return err
 }
 
 func (b *Book) emptyMark() error {
-	if found, err := disk.Exists(b.folder, MarkFile); !found {
+	if found, err := disk.Exists(b.folder, local.TicketsMarkFile); !found {
 		return err
 	}
-	mark, err := b.folder.Open(MarkFile)
+	mark, err := b.folder.Open(local.TicketsMarkFile)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,10 +63,10 @@ func TransactionOf(sql string) (tx tidewatch.Transaction) {
 	return tx
 }
 
-// BackUp copies the folder of a replica that is closed.
+// BackUp copies the folder of a replica that is closed. Open does not take the result for a copy.
 func BackUp(t *testing.T, dir string) string {
 	backup := filepath.Join(t.TempDir(), "backup")
-	must(0, os.CopyFS(backup, os.DirFS(dir)))
+	must(0, CopyUnnoticed(backup, dir))
 	return backup
 }
 

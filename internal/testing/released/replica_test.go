@@ -14,7 +14,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
-	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
@@ -34,7 +33,6 @@ func open(t *testing.T, name, dir string, o tidewatch.Options) *replica {
 	t.Helper()
 	o.NoDiscovery, o.NoDialling = true, true
 	o.Listen, o.AnyPort = ports.Listen(), true
-	o.Copied = client.IsCopy(dir)
 	db, err := tidewatch.Open(dir, o)
 	if err != nil {
 		t.Fatalf("opening %s: %v", name, err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"iter"
-	"os"
 	"slices"
 	"testing"
 
@@ -48,7 +47,7 @@ func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 	var branches [][]byte
 	for range 5 {
 		copied := t.TempDir() + "/copy"
-		must(0, os.CopyFS(copied, os.DirFS(dir)))
+		must(0, CopyUnnoticed(copied, dir))
 		twin := c.Open(copied, tidewatch.Options{Offline: true})
 		must(AddTask(t, twin, "south", copied))
 		var file bytes.Buffer
@@ -111,7 +110,7 @@ func TestAReplayTellsOfWritesThatALateMarkCancelledForATime(t *testing.T) {
 	must(0, phone.Pause())
 	branchFor := func(db *tidewatch.DB) tidewatch.ID {
 		copied := t.TempDir() + "/copy"
-		must(0, os.CopyFS(copied, os.DirFS(dir)))
+		must(0, CopyUnnoticed(copied, dir))
 		twin := c.Open(copied, tidewatch.Options{Offline: true})
 		written := must(AddTask(t, twin, "south", copied))
 		Carry(t, twin, db)

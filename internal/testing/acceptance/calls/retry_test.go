@@ -147,7 +147,7 @@ func TestARetryFindsItsWriteOnAnotherBranch(t *testing.T) {
 	device, dir := c.Enrol("coordinator", "south")
 	must(0, device.Close())
 	copied := t.TempDir() + "/copy"
-	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	must(0, CopyUnnoticed(copied, dir))
 	offline := tidewatch.Options{Offline: true, AcceptOldDisk: true}
 	device, restored := c.Open(dir, offline), c.Open(copied, offline)
 	tx := Request("once", `UPDATE tasks SET title = title || '!'`)
@@ -165,7 +165,7 @@ func TestAFetchedWritesAnswerOutlastsAnIdleRetryAndADrop(t *testing.T) {
 	device, dir := c.Enrol("lead", "*")
 	must(0, device.Close())
 	copied := t.TempDir() + "/copy"
-	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	must(0, CopyUnnoticed(copied, dir))
 	offline := tidewatch.Options{Offline: true, AcceptOldDisk: true}
 	device, restored := c.Open(dir, offline), c.Open(copied, offline)
 	must(AddTask(t, device, "south", "new"))

@@ -2,7 +2,6 @@ package catchup_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -81,7 +80,7 @@ func TestANarrowedDeviceSendsAgainWhatARestoredPeerHadAcknowledged(t *testing.T)
 	must(0, c.Hub.Close())
 	must(0, peer.Close())
 	backup := filepath.Join(t.TempDir(), "backup")
-	must(0, os.CopyFS(backup, os.DirFS(peerDir)))
+	must(0, CopyUnnoticed(backup, peerDir))
 	peer = c.Open(peerDir, tidewatch.Options{Offline: true})
 	Link(phone, peer)
 	write := *must(AddTask(t, phone, "south", "evacuate")).Op

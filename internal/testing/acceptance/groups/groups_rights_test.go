@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -182,7 +181,7 @@ func TestARestoredDeviceWaitsForTheGroupThatItWasMovedTo(t *testing.T) {
 	phone, dir := c.Enrol("volunteer", "north")
 	must(0, phone.Close())
 	backup := t.TempDir() + "/backup"
-	must(0, os.CopyFS(backup, os.DirFS(dir)))
+	must(0, CopyUnnoticed(backup, dir))
 
 	fill(c, "south", 2500)
 	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepAll: true}))

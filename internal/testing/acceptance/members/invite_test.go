@@ -133,7 +133,7 @@ func addrsOf(t *testing.T, db *tidewatch.DB) []string {
 func restoredInviter(t *testing.T) (backup string, ticket tidewatch.Ticket, first *tidewatch.DB) {
 	dir, backup := t.TempDir(), t.TempDir()
 	inviter, ticket := newInviter(t, dir)
-	if err := errors.Join(inviter.Close(), os.CopyFS(backup, os.DirFS(dir)), os.Chmod(filepath.Join(backup, "key"), 0o600)); err != nil {
+	if err := errors.Join(inviter.Close(), CopyUnnoticed(backup, dir), os.Chmod(filepath.Join(backup, "key"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	inviter = onLoopback(t, dir, tidewatch.Options{})

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -602,7 +601,7 @@ func TestAStreamThatResumesBetweenTwoFetchedGroupsMissesNoOverwrite(t *testing.T
 	device, dir := c.Enrol("lead", "*")
 	must(0, device.Close())
 	copied := t.TempDir() + "/copy"
-	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	must(0, CopyUnnoticed(copied, dir))
 	offline := tidewatch.Options{Offline: true, AcceptOldDisk: true}
 	device, restored := c.Open(dir, offline), c.Open(copied, offline)
 	mine := *must(device.Exec(ctx, `UPDATE tasks SET title = 'mine' WHERE org = 'north'`)).Op

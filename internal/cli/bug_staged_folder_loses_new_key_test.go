@@ -1,4 +1,4 @@
-package client
+package cli
 
 import (
 	"fmt"
@@ -18,7 +18,6 @@ func TestBugACopiedFolderLosesANewKeyFileThatWasWrittenByHand(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	MarkOrigin(staging)
 	if err := os.CopyFS(dir, os.DirFS(staging)); err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +25,11 @@ func TestBugACopiedFolderLosesANewKeyFileThatWasWrittenByHand(t *testing.T) {
 	if err := os.WriteFile(note, fmt.Appendln(nil, key), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	NoteRestore(dir)
+	db, err := tidewatch.Open(dir, tidewatch.Options{Offline: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
 	if _, err := os.Stat(note); err != nil {
 		t.Errorf("the owner's word is gone: %v", err)
 	}

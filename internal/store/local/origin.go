@@ -1,4 +1,4 @@
-package client
+package local
 
 import (
 	"crypto/rand"
@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // originFile says where a folder was last in use. A copy of a folder may be older than
@@ -54,22 +53,19 @@ func NoteRestore(dir string) {
 	if isLogPutBack || isPulseRewritten(dir) {
 		_ = os.Chmod(filepath.Join(dir, stampFile), 0o600) // This changes its identity, even on a full disk.
 	}
-	// A copy from before the folder was first opened has only a key, which the original may have used since.
-	if lastPart == "" && IsCopy(dir) {
-		forgetNewKey(dir)
-	}
 }
 
-// forgetNewKey makes a folder that says its key is new like one in which a key has been put.
-func forgetNewKey(dir string) {
+// MarkAsCopy has a folder count as a copy until it is next marked, on its owner's word. Its tickets count as old too.
+func MarkAsCopy(dir string) {
 	folder, err := disk.Dir(dir)
 	if err != nil {
 		return
 	}
-	signer, err := replica.ReadKey(folder)
-	if err == nil && replica.IsNewKey(folder, signer.Key()) && replica.ForgetNewKey(folder) == nil {
-		MarkOrigin(dir)
+	if origin(dir) == "" {
+		_ = rewrite(folder, stampFile, rand.Text())
 	}
+	_ = rewrite(folder, originFile, strings.Repeat("0", hex.EncodedLen(sha256.Size))+"\n")
+	_ = folder.Remove(TicketsMarkFile)
 }
 
 // MarkOrigin notes that a folder is in use here. If it is cut off part of the way, the folder is
