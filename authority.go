@@ -274,7 +274,7 @@ func (db *DB) Cosign(ctx context.Context, dir string, file []byte) (Proposal, er
 
 // NeedsReview reports whether what the proposal does depends on a history that its file does not show.
 func (p Proposal) NeedsReview() bool {
-	return p.Schema != "" || len(p.Marks)+p.Notices+len(p.Spares) > 0
+	return p.Schema != "" || len(p.Marks)+len(p.Spares) > 0
 }
 
 // ForceCosign is [Cosign] without that refusal, for someone who has seen [DB.ReviewProposal] elsewhere.

@@ -102,7 +102,6 @@ var codes = []struct {
 	{invite.ErrOtherBuild, ErrBadRequest},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrRevoked, ErrForbidden},
-	{invite.ErrBareKey, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},

@@ -50,8 +50,7 @@ type Content struct {
 	Revokes   []ID        `json:"revokes,omitempty"` // the grants' ids
 	Cut       []ID        `json:"cut,omitempty"`     // the last operations that a revocation keeps
 	Marks     []Mark      `json:"marks,omitempty"`
-	Notices   int         `json:"notices,omitempty"` // how many notices of revocations in groups a revocation keeps
-	Spares    []ID        `json:"spares,omitempty"`  // the writes that a schema change lists, so as not to cancel them
+	Spares    []ID        `json:"spares,omitempty"` // the writes that a schema change lists, so as not to cancel them
 	Withdraws *ID         `json:"withdraws,omitempty"`
 	Schema    string      `json:"schema,omitempty"`
 	Founders  []Key       `json:"founders,omitempty"`
@@ -89,7 +88,7 @@ func contentOf(c replica.Content) Content {
 	})
 	grants := mapped(c.Grants, func(g replica.Grant) Grant { return Grant(g) })
 	marks := mapped(c.Marks, func(m replica.Mark) Mark { return Mark(m) })
-	return Content{changes, grants, c.Revokes, c.Cut, marks, c.Notices, c.Spares, c.Withdraws, c.Schema, c.Founders, c.Threshold}
+	return Content{changes, grants, c.Revokes, c.Cut, marks, c.Spares, c.Withdraws, c.Schema, c.Founders, c.Threshold}
 }
 
 // An Explanation is an Op, what it did, and by whose authority.

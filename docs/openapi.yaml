@@ -1073,7 +1073,6 @@ components:
               author: {$ref: "#/components/schemas/Hex"}
               seq: {type: integer, format: int64}
               op: {$ref: "#/components/schemas/Hex"}
-        notices: {type: integer, description: "How many notices, and grants and withdrawals in groups, a revocation lists as kept."}
         spares: {$ref: "#/components/schemas/Hexes"}
         withdraws: {$ref: "#/components/schemas/Hex"}
         schema: {type: string}

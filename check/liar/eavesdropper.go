@@ -158,7 +158,7 @@ func (e *Eavesdropper) samples(start wire.Buffer, number uint64) wire.Buffer {
 
 func (t *Tap) askForEverything(ctx context.Context) error {
 	e := t.eavesdropper
-	t.send(nil, wire.Buffer{noteAsk}, noNotices)
+	t.send(nil, wire.Buffer{noteAsk})
 	steps := []func() error{
 		func() error { return t.wantAncestors(ctx, e.Wanted) },
 		func() error { return t.request(ctx, e.samples(wire.Buffer{tagLocate}, 1)) },

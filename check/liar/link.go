@@ -68,7 +68,7 @@ func (r *received) add(tag byte, fields wire.Reader) {
 		r.named = r.named || fields.Uint() > 0
 	case tagStart, tagCheckpoints, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted, tagSigned:
 		r.named = true
-	case tagWantLost, tagConfirm, tagNotice, tagOffer:
+	case tagWantLost, tagConfirm, tagOffer:
 		r.named = true
 	case tagAncestors, tagLost:
 		if tag == tagAncestors {

@@ -49,8 +49,8 @@ const (
 	tagProbe
 	tagStanding
 	tagSigned
-	tagHeard
-	tagNotice
+	_
+	_
 	tagDropped
 	tagNarrowed
 	tagOffer
@@ -108,8 +108,6 @@ var layouts = map[byte]string{
 	tagInsider:       "i",
 	tagGranted:       "[b]",
 	tagProbe:         "u",
-	tagHeard:         "[88]",
-	tagNotice:        "iiub88u1[88][88]ii",
 	tagStanding:      "uuusssss",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",
@@ -122,9 +120,6 @@ var layouts = map[byte]string{
 func wantAncestors(ids []wire.ID) wire.Buffer {
 	return wire.Buffer{tagWantAncestors}.IDs(ids).Uint(0).Count(0)
 }
-
-// noNotices says that the reader has heard of no revocation in any group, and so asks for them all.
-var noNotices = wire.Buffer{tagHeard, 0}
 
 // wantLost asks for operations as a reader does that has lost them to damage.
 func wantLost(ids []wire.ID) wire.Buffer { return wire.Buffer{tagWantLost}.IDs(ids) }

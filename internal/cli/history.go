@@ -288,9 +288,6 @@ func printContent(w io.Writer, c tidewatch.Content) {
 	for _, m := range c.Marks {
 		line("in the group %q, keep through the operation %s, number %d of %s", m.Group, m.Op, m.Seq, m.Author)
 	}
-	if c.Notices > 0 {
-		line("list %d of the notices, grants and withdrawals in groups as kept", c.Notices)
-	}
 	if len(c.Spares) > 0 {
 		line("spare %s, whatever its policies say: %s", terminal.Count(len(c.Spares), "operation"), shorts(c.Spares))
 	}

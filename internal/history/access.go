@@ -19,11 +19,8 @@ func (h *History) Nonce() [16]byte { return h.ledger.Nonce() }
 
 // Generation changes whenever Follows or Access may have.
 func (h *History) Generation() uint64 {
-	return h.ledger.Generation() + h.ledger.Undoings() + h.lingerings + h.notices.Changes()
+	return h.ledger.Generation() + h.ledger.Undoings() + h.lingerings
 }
-
-// Notices is what is known of the revocations in groups, which Access heeds. The sync engine keeps it up to date.
-func (h *History) Notices() *ledger.Notices { return h.notices }
 
 // Linger is the ledger's, for a caller whose sync engine may be running.
 func (h *History) Linger(groups []string) {
@@ -100,8 +97,6 @@ type Access struct {
 	// not a member and has no Until may read nothing.
 	Until  Index
 	Reason string // why it may not read, or not to the end
-	// Noticed is set if it may read nothing because of a revocation in a group that is not followed here.
-	Noticed bool
 	// Lost has each other group in which a grant of the key's was ended, and what ended it.
 	Lost map[string]Index
 }
@@ -125,8 +120,8 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	if h.Len() == 0 {
 		return Access{Reason: ReasonEmpty}
 	}
-	a, isNoticed := h.notices.AccessBy(peer, credentials)
-	access := Access{Member: a.Member, Groups: a.Groups, All: a.All, Until: h.IndexOf(a.Until), Reason: a.Reason, Noticed: isNoticed}
+	a := h.readers.Access(peer, credentials)
+	access := Access{Member: a.Member, Groups: a.Groups, All: a.All, Until: h.IndexOf(a.Until), Reason: a.Reason}
 	if !a.Member && a.Until != 0 {
 		// A former member may read the root, and the group in which it was revoked.
 		group := h.log.PartitionOf(h.log.Entry(a.Until).Author)
@@ -134,9 +129,6 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 		if group != schema.Root {
 			access.Groups = []string{group}
 		}
-	}
-	for group, revocation := range h.ledger.LostGroups(peer) {
-		access.noteLost(group, h.IndexOf(revocation))
 	}
 	for group, cause := range a.Lost {
 		access.noteLost(group, h.IndexOf(cause))
@@ -148,28 +140,46 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	return access
 }
 
-// Credentials is the full forms of the operations that show this device to be a member, in causal order.
-func (h *History) Credentials() [][]byte { return h.encode(h.ledger.Credentials(h.own)) }
-
-// SpareCredentials is Credentials for each of a few other grants of this device's.
-func (h *History) SpareCredentials() (spares [][][]byte) {
-	for _, chain := range h.ledger.SpareCredentials(h.own) {
-		spares = append(spares, h.encode(chain))
+// Credentials has, for each of a few of this device's grants, the full forms of the operations that show it, in causal order.
+func (h *History) Credentials() (credentials [][][]byte) {
+	for _, chain := range h.readers.Credentials(h.own) {
+		credentials = append(credentials, h.encode(chain))
 	}
-	return spares
+	return credentials
 }
 
-// Granted is Credentials for a peer's grant in a group. It is nil if the grant comes before from.
-func (h *History) Granted(peer op.Key, group string, from Index) [][]byte {
-	chain := h.ledger.CredentialsIn(peer, group)
-	if len(chain) == 0 || h.IndexOf(chain[len(chain)-1]) < from {
+// CredentialsIn is those of this device's grant in a group, unless that was made in the root.
+func (h *History) CredentialsIn(group string) [][]byte {
+	chain, isInRoot := h.readers.CredentialsIn(h.own, group)
+	if isInRoot {
 		return nil
 	}
 	return h.encode(chain)
 }
 
+// Granted is the operations that made a peer's grant in a group. It is nil if the grant comes before from.
+//
+// A grant in the root reaches the peer anyway, which then asks again for what it has passed over. So it is left out if it is
+// large: the grants for hundreds of groups may all rest on one such operation.
+func (h *History) Granted(peer op.Key, group string, from Index) [][]byte {
+	const mostBytes = 8 << 10
+	chain, isInRoot := h.readers.CredentialsIn(peer, group)
+	if len(chain) == 0 || h.IndexOf(chain[len(chain)-1]) < from {
+		return nil
+	}
+	encoded := h.encode(chain)
+	if isInRoot && len(slices.Concat(encoded...)) > mostBytes {
+		return nil
+	}
+	return encoded
+}
+
 // Expect takes in what a peer's Granted gave for this device.
-func (h *History) Expect(credentials []op.Verified) { h.ledger.Expect(credentials) }
+func (h *History) Expect(credentials []op.Verified) {
+	if len(credentials) > 0 {
+		h.ledger.Expect(h.readers.GroupsGranted(h.own, credentials))
+	}
+}
 
 func (h *History) encode(positions []Pos) (encoded [][]byte) {
 	for _, p := range positions {

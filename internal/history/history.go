@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -38,7 +39,7 @@ type History struct {
 	log    *oplog.Log
 	own    op.Key
 
-	notices *ledger.Notices
+	readers *access.Judge
 
 	order   *order
 	pager   pager
@@ -82,7 +83,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 		ShowEvery: limit.ShowEvery,
 
 		ledger: l, log: log, own: own, mostHeads: limit.ShownHeads,
-		notices: ledger.NewNotices(l),
+		readers: access.New(l.Roster()),
 		order:   newOrder(folder, log.Len()),
 		pager:   pager{folder: folder},
 		locator: locator{first: Index(log.Len()) + 1},

@@ -216,7 +216,7 @@ func (n *Node) checkDrop(group string) error {
 		return fmt.Errorf("%w: this device follows the group %q, and would fetch it again; first name the groups to keep with --follow",
 			schema.ErrConstraint, group)
 	}
-	if !l.Access(n.key).Member {
+	if !l.Membership(n.key).Member {
 		return fmt.Errorf("%w: this device holds no grant any more; delete its whole folder instead", schema.ErrConstraint)
 	}
 	return nil

@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -73,16 +71,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if except.IsZero() && isHalfFilled {
 		return errNoBackupOfPart
 	}
-	credentials, err := except.VerifyCredentials()
-	if err != nil {
-		return err
-	}
 	export, err := locked(n, func() (*replica.Export, error) {
-		if except.Key != nil {
-			if access := n.history.Access(*except.Key, limit.Rules, credentials); access.Noticed {
-				return nil, fmt.Errorf("%w: the device %s may read nothing here: %s", schema.ErrForbidden, except.Key.Short(), access.Reason)
-			}
-		}
 		export, err := n.replica.PlanExport(except)
 		if err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -135,21 +133,17 @@ func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {
 
 // enrol answers a request from anyone at all, who has proved that it holds peer.
 func (n *Node) enrol(peer op.Key, request []byte) []byte {
-	secret, name, claims, isWellFormed := readEnrolRequest(request)
-	if !isWellFormed || !peer.Usable() {
+	if len(request) < len(invite.Secret{}) || !peer.Usable() {
 		return invite.Reply(invite.Enrolment{}, invite.ErrWrong)
 	}
+	secret, name := invite.Secret(request), string(request[len(invite.Secret{}):])
 	if replica.CheckName(name) != nil {
 		name = "" // an honest device has checked it
 	}
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
-		// The claims take time to check, so that is done only for someone who has a ticket.
 		refusal := n.invites.Refuse(secret, peer)
-		if refusal != nil && (!errors.Is(refusal, invite.ErrRevoked) || n.wasRevoked(peer, claims)) {
+		if refusal != nil && (!errors.Is(refusal, invite.ErrRevoked) || n.wasRevoked(peer)) {
 			return invite.Enrolment{}, refusal
-		}
-		if refusal != nil && isBareKey(request) && n.mayHideRevocation(peer) {
-			return invite.Enrolment{}, invite.ErrBareKey
 		}
 		return n.invites.Redeem(time.Now(), secret, peer, name, n.honour)
 	})
@@ -164,50 +158,8 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 	return invite.Reply(e, err)
 }
 
-// enrolRequest is the secret and the name, and then a zero byte and the claims if this device has any.
-// The zero byte comes alone if the key is bare: it may have had grants, and the log holds none of them.
-func (n *Node) enrolRequest(secret invite.Secret, name string) []byte {
-	request := append(secret[:], name...)
-	claims, _ := locked(n, func() ([]ledger.Claim, error) { return n.replica.Ledger.Claims(n.key), nil })
-	holdsGrant, _ := locked(n, func() (bool, error) { return len(claims) > 0 || n.replica.Ledger.HoldsOwnGrant(), nil })
-	isBare := !holdsGrant && !replica.IsNewKey(n.folder, n.key)
-	if len(claims) > 0 || isBare {
-		request = append(request, 0)
-	}
-	for _, c := range claims {
-		request = append(request, c[:]...)
-	}
-	return request
-}
-
-func readEnrolRequest(request []byte) (secret invite.Secret, name string, claims []ledger.Claim, isWellFormed bool) {
-	const claimBytes = len(ledger.Claim{})
-	if len(request) < len(secret) {
-		return secret, "", nil, false
-	}
-	text, rest, _ := bytes.Cut(request[len(secret):], []byte{0})
-	if len(rest)%claimBytes != 0 || len(rest)/claimBytes > limit.TicketClaims {
-		return secret, "", nil, false
-	}
-	for c := range slices.Chunk(rest, claimBytes) {
-		claims = append(claims, ledger.Claim(c))
-	}
-	return invite.Secret(request), string(text), claims, true
-}
-
-// isBareKey reports whether a well-formed request has the zero byte, and no claim.
-func isBareKey(request []byte) bool {
-	_, claims, hasZero := bytes.Cut(request[len(invite.Secret{}):], []byte{0})
-	return hasZero && len(claims) == 0
-}
-
-func (n *Node) mayHideRevocation(k op.Key) bool {
-	may, _ := locked(n, func() (bool, error) { return n.history.Notices().MayHideRevocation(k), nil })
-	return may
-}
-
-func (n *Node) wasRevoked(k op.Key, claims []ledger.Claim) bool {
-	revoked, _ := locked(n, func() (bool, error) { return n.history.Notices().WasRevoked(k, claims), nil })
+func (n *Node) wasRevoked(k op.Key) bool {
+	revoked, _ := locked(n, func() (bool, error) { return n.replica.Ledger.Roster().WasRevoked(k), nil })
 	return revoked
 }
 
@@ -301,12 +253,12 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket, name string) (invite.E
 		if t.Inviter == n.key {
 			return e, fmt.Errorf("%w: this device issued the ticket; use it on the new device", replica.ErrBadRequest)
 		}
-		// An inviter of another group cannot see a revocation that this device has read. To repeat a join makes no grant.
+		// The inviter may not have heard of a revocation that this device has read. To repeat a join makes no grant.
 		isRepeat := slices.Contains(readJoined(n.folder).Tickets, t.Secret.ID())
-		if !isRepeat && n.wasRevoked(n.key, nil) {
+		if !isRepeat && n.wasRevoked(n.key) {
 			return e, invite.ErrRevoked
 		}
-		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, n.enrolRequest(t.Secret, name))
+		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, append(t.Secret[:], name...))
 		if err != nil && time.Now().After(t.Expires) {
 			return e, t.Expired()
 		} else if err != nil {

@@ -102,7 +102,7 @@ func (m *members) update(l *ledger.Ledger) (done bool) {
 func (m *members) apply(l *ledger.Ledger, keys []op.Key, changed changedKeys) {
 	founders, _ := l.Founders()
 	for _, key := range keys {
-		if scope := l.Scope(key); scope != "" || changed[key] {
+		if scope := l.Roster().Scope(key); scope != "" || changed[key] {
 			m.set(key, scope)
 		} else {
 			m.byKey.Delete(key)

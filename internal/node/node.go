@@ -138,7 +138,6 @@ type Node struct {
 	peers   peerWatch
 	saves   saveCounts
 	groups  groupWatch
-	notices noticeKeeper
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
 	// warnedOfOlderPeer is when the log last said that a peer runs an older build. Anyone can cause that warning.
@@ -240,7 +239,6 @@ func (n *Node) begin() error {
 		return err
 	}
 	n.logger.Info("opened", "db", n.replica.Ledger.DB(), "key", n.key, "position", log.Len())
-	n.recallNotices(n.config.Signer)
 	n.watchPeers(repair != nil && !repair.loss.Mended)
 	if !n.config.Offline {
 		if err := n.Resume(); err != nil {

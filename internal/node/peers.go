@@ -131,7 +131,7 @@ func (n *Node) watchPeers(damaged bool) {
 		n.peers.keepers[k] = true
 	}
 	n.recallAdded(saved.Added)
-	if access := n.replica.Ledger.AccessBy(n.key, nil); !access.Member && access.Until == 0 {
+	if l := n.replica.Ledger; !l.Membership(n.key).Member && !l.Roster().IsFormerMember(n.key) {
 		n.recallAdded(n.config.inviter) // the join was cut before the grant had arrived
 	}
 	isUnread := err != nil && !errors.Is(err, fs.ErrNotExist)
@@ -206,8 +206,7 @@ func (n *Node) watchPeers(damaged bool) {
 
 // isRevoked reports whether the log shows that a key has lost its last grant.
 func (n *Node) isRevoked(k op.Key) bool {
-	access := n.replica.Ledger.AccessBy(k, nil)
-	return !access.Member && access.Until != 0
+	return n.replica.Ledger.Roster().IsFormerMember(k)
 }
 
 // recallAdded dials again the addresses that were added in earlier runs. One that is

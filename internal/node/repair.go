@@ -270,7 +270,7 @@ func (r *repair) mustPutOff() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l, lost := r.replica.Ledger, r.groups.lost
-	isNarrowedHub := r.following.Load().Partitioned && len(l.Narrowed()) > 0 && l.Access(r.key).All
+	isNarrowedHub := r.following.Load().Partitioned && len(l.Narrowed()) > 0 && l.Membership(r.key).All
 	isOpen := r.loss.IsPutOff || r.readiness.get().damaged && !r.config.AcceptOldDisk
 	return isNarrowedHub && isOpen && (lost.All || len(lost.Groups)+len(r.groups.stranded) > 0)
 }

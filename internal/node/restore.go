@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -88,7 +89,7 @@ func (n *Node) noteKeyInUse() error {
 	n.mu.Lock()
 	isDue := n.peers.hasNewKey && n.history.Logged() > 0
 	if isDue {
-		own := n.replica.Ledger.AccessBy(n.key, nil)
+		own := n.history.Access(n.key, limit.Rules, nil)
 		isDue = own.Member || own.Until != 0
 	}
 	n.mu.Unlock()
@@ -169,7 +170,7 @@ func (n *Node) reviewRestore(s readyState) {
 	}
 	if only := n.replica.Ledger.Narrowed(); len(only) > 0 && !n.config.AcceptOldDisk {
 		w.noteVouched(only)
-		if granted := n.replica.Ledger.Access(n.key); granted.All || !w.hasVouched(granted.Groups) {
+		if granted := n.replica.Ledger.Membership(n.key); granted.All || !w.hasVouched(granted.Groups) {
 			return
 		}
 	}

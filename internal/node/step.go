@@ -44,7 +44,6 @@ func (n *Node) step() *transport.Mesh {
 	n.reviewCostly()
 	now := time.Now()
 	n.send(now)
-	n.reviewNotices()
 	if err := n.history.Err(); err != nil {
 		n.fail(err)
 		return nil

@@ -16,7 +16,7 @@ func (n *Node) credentialsFor(peer op.Key) []byte {
 	if n.life.Err() != nil {
 		return nil
 	}
-	return n.engine.EncodeCredentials(peer)
+	return n.engine.EncodeCredentials()
 }
 
 // vouch reports whether a caller's credentials show it to be a member.

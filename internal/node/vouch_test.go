@@ -25,7 +25,4 @@ func TestOnlyAMembersOwnCredentialsVouchForIt(t *testing.T) {
 	if judge.vouch(fresh, credentials) || judge.vouch(fresh, old) || judge.vouch(newcomer.key, credentials[:len(credentials)-1]) {
 		t.Error("another key's credentials, or broken ones, vouch for a caller")
 	}
-	if newcomer.credentialsFor(former.key) != nil {
-		t.Error("a former member is shown a later grant")
-	}
 }

@@ -1,6 +1,6 @@
 # both-seem-revoked: two reinstated devices that each take the other for revoked do not sync until a third brings the news
 
-**Status:** open.
+**Status:** fixed, but for one case that is a stated limit.
 
 **How it showed.** Both were revoked, and each has heard only of the withdrawal of its own revocation. Linked to each other alone, neither gets anything.
 
@@ -21,8 +21,9 @@ and to tell those is the leak itself. A withdrawal could carry a second signatur
 of the revoker, may be signed by a key that the sealer has never heard of. So it would not close this bug.
 Nor may a device show a lifter just because it is concurrent with its peer's revocation. That would serve the first test, but a device that has not heard of a revocation can write such an operation days later.
 
-**Test.** `TestBugTwoDevicesThatTakeEachOtherForRevokedNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail, as is the test beside it, where a cut is not held.
-`TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne` in opening_test.go holds the promise.
+**Fix.** The promise was changed: a device now shows its credentials to a revoked insider too, who could already have had them under a fresh key. So one side always goes first. If each of two devices was reinstated by a revocation whose cut the other lacks, neither can judge the other, and a key that is still revoked could show the same. Those two wait for a third device.
+
+**Test.** The two in internal/testing/sim/reinstated_test.go. `TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne` in opening_test.go holds what is left of the promise.
 
 **Cost.** None.
 

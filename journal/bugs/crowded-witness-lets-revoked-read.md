@@ -1,6 +1,6 @@
 # crowded-witness-lets-revoked-read: a witness whose room for notices is full says nothing of later revocations
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester with crafted operations, on real processes.
 
@@ -21,9 +21,9 @@ If a later round replaced an issuer's earlier notice, a thief with that issuer's
 A share for each branch of the tree of grants would stop the puppets, but would silence the honest coordinators under the same lead with them.
 To win the room back from a thief seems to need a list that its issuer signs afresh and that replaces all before it, as a certificate revocation list does. Even that list would have a last entry: a bounded list cannot tell every set of revoked grants from the live ones.
 
-**Test.** `TestBugALeadsPuppetsSilenceAWitness` in internal/core/ledger/bug_crowded_witness_lets_revoked_read_test.go is expected to fail. In notice_test.go, `TestMadeUpListsDoNotFillAWitnessesRoom` fails without the first part of the fix.
-`TestAThiefsRevocationsDoNotSilenceAWitnessAboutOthers`, which has the old reproduction, and `TestTurnedVerdictsDoNotFillAWitnessesRoom` fail without the shares, even with the larger room. `TestAWitnessTellsOfFifteenHundredRevocationsByOneCoordinator` fails without the larger room.
-The tester's 520 revocations on real processes now end with the volunteer refused.
+**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. Every device holds the revocation itself. Under rules 1 an outsider accepts no grant that was made in another group.
+
+**Test.** `TestALeadsPuppetsCannotKeepAnOutsiderFromHearingOfARevocation` in internal/access/outsider_test.go.
 
 **Cost.** A thief can have every device keep 32 MiB of notices, where it was 8, and can make the list in its own revocation four times as long. No format has changed.
 

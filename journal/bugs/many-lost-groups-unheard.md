@@ -1,6 +1,6 @@
 # many-lost-groups-unheard: a device that is revoked in over 64 groups does not hear of them all
 
-**Status:** open.
+**Status:** fixed under rules 2.
 
 **Found by.** The engineer who fixed [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md), in the simulator. It is the same without that fix.
 
@@ -10,4 +10,6 @@
 
 **What was tried.** The bound of 64 was lifted as an experiment. All 70 were then heard of within a minute, and all 200 within two, which is still over the promised 30 s. That was not kept: the grants are walked for each link at each change of access, and a granter can make and revoke any number for one key. A sound fix needs an index of revoked grants by key and group, and a list that covers several lost groups, each up to its own revocation. Neither was built.
 
-**Test.** `TestBugADeviceThatIsRevokedInSeventyGroupsHearsOfAll` in internal/testing/sim.
+**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. A former member reads the root up to its last revocation, and so has them all. Grants that were made in groups are still as described above.
+
+**Test.** `TestADeviceThatIsRevokedInSeventyGroupsHearsOfAll` in internal/testing/sim/manygroups_test.go, with the grants and revocations in the root.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [revoked-reads-root](revoked-reads-root.md) made a notice of the revocation itself, with the operations that made its author's grant. A group's operations may go only to its members.
 
-**Fix.** A [notice](../../docs/protocol.md#notices) is now a separate statement, with hashes in place of ids. Any follower of the group issues one if it may revoke that grant under a grant in the root, and the list does not yet say what its log does.
+**Fix.** A [notice](../membership-in-the-root.md#what-it-replaced) is now a separate statement, with hashes in place of ids. Any follower of the group issues one if it may revoke that grant under a grant in the root, and the list does not yet say what its log does.
 It falls with its issuer's grant, and the followers then say again what still stands. If the revocation is withdrawn or cancelled they say that too, in a later round. So doubtful notices and the message `Void` are gone.
 
 **Test.** The eavesdroppers of `TestScenarios` in check, whose judge is unchanged. `TestANoticeHasNothingOfItsGroupsOperations` is in internal/core/ledger/notice_test.go. The tests beside it have impostors,

@@ -1,6 +1,6 @@
 # reads-to-later-revocation: a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A lead revoked a coordinator, and a founder later repeated that. The first revocation was then withdrawn concurrently with the second, or fell with the lead's suspension, or became a leftover when the lead was revoked. In each case the coordinator could read up to the second, though it had never been a member again. The promise is that it reads nothing beyond its revocation.
 
@@ -12,7 +12,9 @@ A second attempt was built in the ledger. It gave the smaller answer, and the la
 
 What is left is a message by which a device can believe its own revocation without that operation's past, and which a liar cannot use to stop an honest device. That was not built.
 
-**Test.** `TestBugAFormerMemberReadsNothingBeyondItsFirstRevocation` in internal/core/ledger/bug_reads_to_later_revocation_test.go is expected to fail.
+**Fix.** The three exceptions are gone, so a former member reads only to where it last ceased to be a member. No limit both hides the later rows and convinces every log. So a device that its log does not convince is told by the refusal: it raises the alert `disowned`, and warns of each write. A liar can cause the alert, and cannot stop a write.
+
+**Test.** `TestAFormerMemberReadsOnlyToWhereItLastCeasedToBeOne` in internal/access/ended_test.go has the three stories, and `TestAFormerMemberReadsJustToItsLossOfMembership` has random ones.
 
 **Cost.** None known.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The grant and its revocation are both in the south. A device of the north held neither, so it could not tell this key from an honest member of the south.
 
-**Fix.** Every replica keeps a revocation list, passes it on, and heeds it when it judges credentials: see [Notices](../../docs/protocol.md#notices). An entry is a statement that a follower of the group signs,
+**Fix.** Every replica keeps a revocation list, passes it on, and heeds it when it judges credentials: see [Notices](../membership-in-the-root.md#what-it-replaced). An entry is a statement that a follower of the group signs,
 which has only hashes of the revocation and the grants. It counts only against a grant that its issuer may revoke, so a liar locks out nobody whom it could not revoke, and only until it is revoked itself. A reinstated device shows its withdrawal, as before.
 The list also covers a group whose log is held and no longer followed. It is bounded for each issuer and in all, and the room is shared down the tree of grants.
 

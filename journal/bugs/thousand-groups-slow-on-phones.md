@@ -1,6 +1,6 @@
 # thousand-groups-slow-on-phones: on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 
-**Status:** open.
+**Status:** fixed under rules 2.
 
 **Found by.** A tester who attacked the fix of [many-groups-slow-on-phones](many-groups-slow-on-phones.md), on real processes. No fix caused it.
 
@@ -10,4 +10,6 @@
 
 **What was tried.** Nothing was built, for lack of time. More room would only move the threshold, and give a liar more to have checked. Keeping a peer's grants from one link to the next might cure it, and would need a bound on what a liar can make a replica keep. That was only reasoned.
 
-**Test.** `TestBugTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines` in internal/testing/sim. It fails with "after 30s a volunteer holds 1103 operations of 2203".
+**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. One grant opens the root, and the peer fetches the rest from there. A grant that was made in the root is never shown for the sake of its group. Grants that were made in groups are still as described above.
+
+**Test.** `TestTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines` in internal/testing/sim/manygroups_test.go, with the grants in the root.

@@ -1,6 +1,6 @@
 # ticket-readmits-unused-key: another group's ticket lets a revoked key back in, from a folder that never heard of its grant
 
-**Status:** open. It is what the fix of [ticket-readmits-bare-key](ticket-readmits-bare-key.md) leaves.
+**Status:** fixed under rules 2.
 
 **Found by.** The author of that fix, with a test.
 
@@ -12,4 +12,6 @@
 If those showed that the key was revoked, any member could test any key against any group, and [groups.md](../../docs/groups.md) promises that only someone who is shown the grant can recognise a notice.
 To refuse every key that may have been revoked would refuse every new device. What is left is a secret that the key's holder puts in each grant, which a grant by key, made without the holder, cannot have.
 
-**Test.** `TestBugATicketReadmitsARevokedKeyThatNeverHeardOfItsGrant` in bug_ticket_readmits_unused_key_test.go is expected to fail.
+**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. The inviter holds the revocation. Under rules 1 an inviter of another group cannot see it, and admits a key that has not heard of it, as it would a new key with the same ticket.
+
+**Test.** `TestATicketDoesNotReadmitARevokedKeyThatNeverHeardOfItsGrant` in internal/testing/acceptance/members/readmit_test.go.

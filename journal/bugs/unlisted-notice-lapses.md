@@ -1,6 +1,6 @@
 # unlisted-notice-lapses: a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 
-**Status:** open. It is what is left of [notice-lapses-with-issuer](notice-lapses-with-issuer.md) and [retired-granter-locks-out](retired-granter-locks-out.md).
+**Status:** fixed.
 
 **Found by.** A tester who checked changed tests, and saw that the first one's reproduction no longer had a retirement with no list.
 
@@ -12,5 +12,6 @@ It likewise refuses those whom the coordinator had enrolled. An honest revoker s
 **What was tried.** It was built that a notice is believed if its revocation is marked, and the test then passes. But a thief can name any operation that the cut will keep as its "revocation", and would so lock out its juniors for good:
 `TestARevocationKeepsNoFalseNotice` has that story and fails, as do two more tests, so it was not kept. The outsider holds the same in both stories, so no rule of its own can tell them apart. To refuse a revocation that cannot pay for its list would let a thief put that off with notices.
 
-**Test.** `TestBugARevokedKeyReadsAgainWhenItsRevokerRetires` in internal/core/ledger/bug_unlisted_notice_lapses_test.go is the old reproduction, word for word, and is expected to fail.
-`TestAHubRepeatsANoticeThatARetirementHasNotListed` holds that a follower mends it.
+**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. A cut in the root keeps a revocation as it does any operation. Under rules 1 an outsider accepts no grant that was made in another group.
+
+**Test.** `TestARevokedKeyStaysOutWhenItsRevokerRetires` in internal/access/outsider_test.go.

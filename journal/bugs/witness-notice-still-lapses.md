@@ -1,6 +1,6 @@
 # witness-notice-still-lapses: a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
 
-**Status:** open. It is what the fixes of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md) and [witness-falls-with-granter](witness-falls-with-granter.md) leave, and no fix caused it.
+**Status:** fixed.
 
 **Found by.** A tester who attacked the first of those, on real processes.
 
@@ -17,4 +17,6 @@ To let notices outlast only a granter's suspension was reasoned and not built. A
 P130 asks the outsider to refuse in the first, and P108 and P129 ask it to let the volunteer in in the second, as `TestARevokedThiefsNoticesFall` holds.
 To keep every notice until a follower denies it does not help: the founder is a follower, and would have to deny it in both histories or in neither.
 
-**Test.** `TestBugANoticeLapsesIfItsWitnessIsRetiredByOneWhoLacksTheRevocation` in internal/core/ledger/bug_witness_notice_still_lapses_test.go is expected to fail.
+**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. It does not matter who brought a revocation. Under rules 1 an outsider accepts no grant that was made in another group.
+
+**Test.** `TestARevokedKeyStaysOutWhenWhoeverBroughtTheNewsIsRetired` in internal/access/outsider_test.go.

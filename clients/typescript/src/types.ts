@@ -236,7 +236,6 @@ export interface Explanation extends Op {
   revokes?: Id[];
   cut?: Id[];
   marks?: { group: string; author: Key; seq: number; op: Id }[];
-  notices?: number;
   spares?: Id[];
   withdraws?: Id;
   schema?: string;

@@ -169,8 +169,8 @@ func (l *Ledger) familiarTo(own authority.Grant) func(authority.Grant) bool {
 }
 
 func (l *Ledger) whyNoGrant(k op.Key, partition string) string {
-	if a := l.Access(k); !a.Member {
-		return a.Reason
+	if !l.Membership(k).Member {
+		return l.Roster().WhyNoMember(k)
 	}
 	if l.source.schemas.partitioned() && !l.isFounder(k) {
 		return "this device holds no grant that works in " + describePartition(partition)

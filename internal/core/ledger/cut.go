@@ -163,7 +163,7 @@ func (r *markRoom) take(group string, count int) bool {
 func (r *markRoom) takeID() bool { return r.growTo(markRoom{r.marks, r.bytes + len(op.ID{})}) }
 
 func (r *markRoom) growTo(next markRoom) bool {
-	// The rest is for a schema's text or the kept notices, the revoked grants, the parents and the signatures.
+	// The rest is for a schema's text, the revoked grants, the parents and the signatures.
 	const mostBytes = limit.OpBytes - limit.SchemaBytes - 64<<10
 	if next.marks > limit.Marks || next.bytes > mostBytes {
 		return false

@@ -84,9 +84,6 @@ func (l *Ledger) following() Following {
 	return f
 }
 
-// isNewcomer reports whether the key has never been known to hold a grant.
-func (a Access) isNewcomer() bool { return !a.Member && a.Until == 0 }
-
 // Narrowed is the groups to which the device is narrowed, ascending, or nil if it is not.
 func (l *Ledger) Narrowed() []string {
 	if l.follower == nil || l.log.Len() > 0 && !l.source.schemas.partitioned() {
@@ -216,7 +213,7 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 	if l.follower == nil || l.log.Len() == 0 || !l.source.schemas.partitioned() {
 		return nil, true
 	}
-	a, only := l.Access(l.follower.key), l.follower.only
+	a, only := l.Membership(l.follower.key), l.follower.only
 	switch {
 	case len(only) == 0:
 		return a.Groups, a.All
@@ -305,20 +302,10 @@ func (l *Ledger) followsAllOf(scope string) bool {
 	return !slices.ContainsFunc(l.Groups(), func(group string) bool { return !followed.Has(group) })
 }
 
-// Expect takes in the operations that made a grant to this device, in causal order. If they
-// show that it may read a group, it takes that group from now on, though the grant comes last.
-func (l *Ledger) Expect(credentials []op.Verified) {
-	if l.follower == nil || len(credentials) == 0 {
+// Expect has the device take some groups from now on, in which a peer has shown it grants of its own. Those may come last.
+func (l *Ledger) Expect(groups []string) {
+	if l.follower == nil {
 		return
-	}
-	groups := l.AccessBy(l.follower.key, credentials).Groups
-	if l.log.Len() == 0 { // Nothing can be checked yet, and a newcomer takes any group.
-		grants, _ := credentials[len(credentials)-1].Op().Body.(op.Grants)
-		for _, g := range grants {
-			if g.Key == l.follower.key {
-				groups = append(groups, g.Scope)
-			}
-		}
 	}
 	for _, group := range groups {
 		if len(l.follower.expected) < limit.ReadableGroups {
@@ -347,8 +334,8 @@ func (l *Ledger) Takes(o *op.Op) bool {
 	if slices.ContainsFunc(grants, func(g op.Grant) bool { return g.Key == l.follower.key }) {
 		return true
 	}
-	a := l.Access(l.follower.key)
-	if a.isNewcomer() || a.All || slices.Contains(a.Groups, o.Partition) {
+	own := l.Membership(l.follower.key)
+	if isNewcomer := !own.Member && !l.Roster().IsFormerMember(l.follower.key); isNewcomer || own.Has(o.Partition) {
 		return true
 	}
 	// What it holds of any other group came in a file, or before its first grant.
@@ -363,11 +350,6 @@ func (l *Ledger) wasGranted(group string) bool {
 	}
 	granted := l.grantedScopes()
 	return granted[group] || granted[schema.EveryScope]
-}
-
-// HoldsOwnGrant reports whether the log has any grant to the device, even one that is revoked or cancelled.
-func (l *Ledger) HoldsOwnGrant() bool {
-	return l.log.Len() > 0 && (l.isFounder(l.follower.key) || len(l.grantedScopes()) > 0)
 }
 
 // grantedScopes brings the follower's granted up to date, and returns it.

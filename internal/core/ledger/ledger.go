@@ -36,7 +36,6 @@ type Ledger struct {
 	log      *oplog.Log
 	wanted   op.ID     // the database, if it was named before its genesis arrived
 	follower *follower // nil unless SetFollower has been called
-	notices  *Notices  // nil unless NewNotices has been called
 	accepted []op.ID   // see Accept
 
 	waivedVersions int // see WaiveMarks
@@ -66,8 +65,6 @@ type Ledger struct {
 
 	// replayHeads stands in for the log's heads while the log is replayed, and is otherwise nil.
 	replayHeads map[Pos]struct{}
-
-	barriers barrierIndex // of what is saved, so Abort leaves it alone
 
 	// These are caches, which Abort empties since they hold positions.
 	acts      actCache
@@ -510,7 +507,7 @@ func (l *Ledger) Abort() {
 	l.cachedOps, l.ancestry, l.lastLocalAct, l.lastLocalOp = nil, nil, 0, 0
 }
 
-// Undoings counts the Aborts that forgot what would have begun a new Generation. Access heeds
+// Undoings counts the Aborts that forgot what would have begun a new Generation. A Roster heeds
 // what is staged, so an answer that it gave before one of those may no longer hold.
 func (l *Ledger) Undoings() uint64 { return l.undoings }
 

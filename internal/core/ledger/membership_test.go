@@ -174,7 +174,7 @@ func TestWhatAStolenCoordinatorCanMakeTheRootStoreIsBounded(t *testing.T) {
 			r.Stage(victim)
 			padded := op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(victim, 0)}}
 			for i := range 1000 {
-				padded.Notices = append(padded.Notices, op.Alias{byte(i >> 8), byte(i)})
+				padded.Aliases = append(padded.Aliases, op.Alias{byte(i >> 8), byte(i)})
 			}
 			exhaust(r, thief, func() op.Body { return padded })
 		},

@@ -37,12 +37,11 @@ func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
 	if err := l.checkUnsigned(&valid); err != nil {
 		return Review{}, err
 	}
-	unconfirmed := l.unconfirmedNotices(v.Op())
 	defer l.Abort()
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()), unconfirmed)
+	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()))
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 

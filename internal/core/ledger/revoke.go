@@ -151,7 +151,7 @@ func (p *planner) plan(tips []Pos) (err error) {
 	} else if !p.isAffordable() {
 		p.endOnlyLive(theirs)
 	}
-	return p.keepNotices()
+	return nil
 }
 
 // withdrawStanding takes back the standing revocations of the grants that the plan ends anew.

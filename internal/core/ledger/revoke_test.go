@@ -640,7 +640,7 @@ func TestAPartialRevocationPassesOverTheGrantsInGroupsThatAreLeftOut(t *testing.
 		t.Errorf("the plan warns %q", plan.Warning)
 	}
 	revoke(t, r, revoker.Signer, target, partial)
-	if groups := r.Access(target).Groups; !slices.Equal(groups, []string{"south"}) {
+	if groups := r.Membership(target).Groups; !slices.Equal(groups, []string{"south"}) {
 		t.Errorf("the key may read %q", groups)
 	}
 }

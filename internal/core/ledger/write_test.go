@@ -203,7 +203,7 @@ func TestPlanRevocationAcrossRanks(t *testing.T) {
 		t.Fatalf("%d revocations", len(ops))
 	}
 	// The lead's grant in b is not above a coordinator, and it has none in c.
-	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), ledger.Keep{}); len(ops) != 2 || r.Scope(g.coordinator.Key()) != "c" {
+	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), ledger.Keep{}); len(ops) != 2 || r.Roster().Scope(g.coordinator.Key()) != "c" {
 		t.Fatalf("%d revocations", len(ops))
 	}
 }
@@ -237,42 +237,6 @@ func TestPreviewAndExplain(t *testing.T) {
 	undo := r.Do(g.founder.Signer, withdraw(deep))
 	if why := r.Explain(r.Pos(deep)); !why.Live || why.By != undo.Op().ID {
 		t.Fatalf("%+v", why)
-	}
-}
-
-func TestCredentials(t *testing.T) {
-	g := newGroup()
-	full, me := g.replica(t), g.volunteer.Key()
-	var chain []op.Verified
-	for _, p := range full.Credentials(me) {
-		chain = append(chain, full.Get(p))
-	}
-	wantErr(t, ledgertest.New(t).CheckCredentials(me, chain), ledger.ErrNoDatabase)
-	for held := range g.ops {
-		if err := ledgertest.New(t, g.ops[:held+1]...).CheckCredentials(me, chain); err != nil {
-			t.Fatalf("holding %d operations: %v", held+1, err)
-		}
-	}
-
-	stranger := signer("stranger").Key()
-	behind := ledgertest.New(t, g.ops[:2]...)
-	for name, forged := range map[string][]op.Verified{
-		"another key's":   chain,
-		"a missing link":  {g.coordinator.Next(grant("stranger", "volunteer", "a"))},
-		"too high a role": {chain[1], g.coordinator.Next(grant("stranger", "lead", "a"))},
-		"a stolen grant":  {with(g.volunteer, g.lead.Uses...).Next(grant("stranger", "volunteer", "a"))},
-		"a false founder": {(&ledgertest.Author{Signer: signer("stranger"), DB: full.DB(), Uses: g.founder.Uses}).Next(grant("stranger", "lead", "a"))},
-		"no grant":        {g.lead.Next(op.Merge{})},
-	} {
-		if behind.CheckCredentials(stranger, forged) == nil {
-			t.Errorf("accepted %s", name)
-		}
-	}
-
-	// The cut cannot keep an operation that has not arrived.
-	behind.Add(g.founder.Revoke(g.lead))
-	if err := behind.CheckCredentials(me, chain); err == nil || !strings.Contains(err.Error(), "revoked") {
-		t.Fatal(err)
 	}
 }
 

@@ -6,7 +6,6 @@ import "time"
 const (
 	Tickets         = 1024                // that one replica remembers having issued
 	TicketUses      = 1000                // devices that one ticket may let in
-	TicketClaims    = 1024                // grants that a joining device says it holds
 	TicketLabel     = 200                 // bytes
 	TicketAddrs     = 8                   // addresses in one ticket
 	TicketAddrBytes = 255                 // one of those

@@ -95,11 +95,3 @@ var (
 	// Openings is how often a reader asks for the list of one link.
 	Openings = Rate{4, 0.5}
 )
-
-// Notices of revocations in groups.
-const (
-	NoticeBytes      = 32 << 20 // in all
-	Notices          = 65_536   // in all, since each counts as at least NoticeBytes / Notices
-	NoticeChainBytes = 4 << 20  // by one issuer in one group
-	HeardChains      = 16_384   // that one Heard sums up
-)

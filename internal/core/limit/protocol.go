@@ -28,7 +28,7 @@ const (
 	Grants      = 4096      // grants made, or revoked, by one operation
 	Marks       = 8192      // marks in a revocation or a schema change
 	Spares      = 16384     // operations that a schema change lists as spared
-	KeptNotices = 16384     // notices and operations that a revocation lists as kept
+	Aliases     = 16384     // entries in a revocation's list of aliases
 	NameBytes   = 128       // a role, scope, table or column name
 	ValueBytes  = 512 << 10 // one TEXT or BLOB
 	RowBytes    = 4 << 20   // shared equally by a table's TEXT and BLOB columns outside the key

@@ -310,7 +310,7 @@ func (d *decoder) revocation() Revocation {
 		r.Cut, last = append(r.Cut, d.id(parent)), parent
 	}
 	r.Marks = d.marks()
-	r.Notices = readAliases(&d.Reader, limit.KeptNotices, "the number of kept notices")
+	r.Aliases = readAliases(&d.Reader, limit.Aliases, "the number of aliases")
 	return r
 }
 

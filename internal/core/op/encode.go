@@ -93,7 +93,7 @@ func (d Draft) normalized() Draft {
 		d.Body = Merge{}
 	case Revocation:
 		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare), sortedSet(body.Marks, Mark.Compare),
-			sortedSet(body.Notices, Alias.Compare)}
+			sortedSet(body.Aliases, Alias.Compare)}
 		parents = append(parents, body.Cut...)
 		for _, g := range body.Grants {
 			parents = append(parents, g.Op)
@@ -175,7 +175,7 @@ func (r Revocation) appendTo(b []byte, parents []ID) []byte {
 	for _, id := range r.Cut {
 		b = appendParent(b, id, parents)
 	}
-	return appendAliases(appendMarks(b, r.Marks), r.Notices)
+	return appendAliases(appendMarks(b, r.Marks), r.Aliases)
 }
 
 func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {

@@ -209,9 +209,8 @@ type Revocation struct {
 	Grants []GrantRef
 	Cut    []ID   // in the revocation's own partition
 	Marks  []Mark // in groups
-	// Notices has the statements of the notices that outlast their issuers' grants, and the aliases of the grants and withdrawals
-	// that it keeps in groups. They bear on no verdict, and need name nothing that exists.
-	Notices []Alias
+	// Aliases is ascending. It is parsed and ignored, and an honest writer leaves it empty.
+	Aliases []Alias
 }
 
 // A Withdrawal takes back a revocation.

@@ -138,7 +138,7 @@ func goodSamples() []sample {
 	inGroup := draft(Merge{})
 	inGroup.Partition = "north"
 	listing := inGroup
-	listing.Body = Revocation{Grants: []GrantRef{{early, 0}}, Notices: []Alias{{1}}}
+	listing.Body = Revocation{Grants: []GrantRef{{early, 0}}, Aliases: []Alias{{1}}}
 	traced := draft(everyValue)
 	traced.Follows = early.Trace()
 	adopting := draft(Merge{})
@@ -159,7 +159,7 @@ func goodSamples() []sample {
 		{"a withdrawal", signed(Withdrawal{repeated(0x22)}).Encode()},
 		{"a schema change", signed(Schema{Text: "ALTER TABLE t ADD n COUNTER"}).Encode()},
 		{"a raise with marks", signed(Schema{Text: "RULES 2", Marks: marks}).Encode()},
-		{"a revocation that keeps notices", signed(Revocation{Grants: []GrantRef{{early, 0}}, Notices: []Alias{{2}, {1}}}).Encode()},
+		{"a revocation that keeps notices", signed(Revocation{Grants: []GrantRef{{early, 0}}, Aliases: []Alias{{2}, {1}}}).Encode()},
 		{"a revocation with marks", signed(Revocation{Grants: []GrantRef{{early, 0}}, Marks: marks}).Encode()},
 		{"a revocation in a group with a list", must(alice.Sign(listing)).Op().Encode()},
 		{"a merge in a group", must(alice.Sign(inGroup)).Op().Encode()},

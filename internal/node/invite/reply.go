@@ -14,8 +14,6 @@ var (
 	ErrRefused = errors.New("the inviter may no longer grant that role")
 	ErrRevoked = errors.New("this folder's key has been revoked, and whoever has a copy of it would be let back in too; " +
 		"join from a new folder, with the same ticket")
-	ErrBareKey = errors.New("this folder's key is not known to be new, and the folder holds none of its grants, so the inviter cannot tell " +
-		"whether another group has revoked it; join from a new folder, with the same ticket, or let this one sync first")
 	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
 	ErrCutOff      = errors.New("the inviter has restarted since it issued this ticket, and has met none of its peers, so it cannot tell " +
 		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
@@ -35,7 +33,7 @@ type reply struct {
 // Anyone may ask, so a refusal is one of these words and gives nothing else away.
 var refusals = map[string]error{
 	"wrong": ErrWrong, "used": ErrUsed, "void": ErrVoid, "expired": ErrExpired, "refused": ErrRefused,
-	"cut off": ErrCutOff, "revoked": ErrRevoked, "bare key": ErrBareKey,
+	"cut off": ErrCutOff, "revoked": ErrRevoked,
 }
 
 // Reply is the inviter's answer, given what Redeem returned.

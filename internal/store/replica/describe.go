@@ -53,7 +53,6 @@ type Content struct {
 	Revokes   []op.ID     `json:"revokes,omitempty"` // the grants' ids
 	Cut       []op.ID     `json:"cut,omitempty"`
 	Marks     []Mark      `json:"marks,omitempty"`
-	Notices   int         `json:"notices,omitempty"` // how many a revocation keeps
 	Spares    []op.ID     `json:"spares,omitempty"`
 	Withdraws *op.ID      `json:"withdraws,omitempty"`
 	Schema    string      `json:"schema,omitempty"`
@@ -102,7 +101,6 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 		c.Grants = mapped(body, func(g op.Grant) Grant { return Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} })
 	case op.Revocation:
 		c.Revokes, c.Cut = mapped(body.Grants, op.GrantRef.ID), body.Cut
-		c.Notices = len(body.Notices)
 	case op.Withdrawal:
 		c.Withdraws = &body.Revocation
 	case op.Schema:

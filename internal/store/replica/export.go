@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -104,11 +105,14 @@ func (r *Replica) Holdings() (Holdings, error) {
 
 // credentials is the operations that made a key's earliest grant, and its grant in each group as far as they fit, ascending.
 func (r *Replica) credentials(key op.Key) []Pos {
-	chains := [][]Pos{r.Ledger.Credentials(key)}
-	for _, group := range r.Ledger.Access(key).Groups {
-		chains = append(chains, r.Ledger.CredentialsIn(key, group))
+	readers := access.New(r.Ledger.Roster())
+	shown := readers.Credentials(key)
+	chains := slices.Clone(shown[:min(len(shown), 1)])
+	for _, group := range r.Ledger.Membership(key).Groups {
+		chain, _ := readers.CredentialsIn(key, group)
+		chains = append(chains, chain)
 	}
-	chains = append(chains, r.Ledger.SpareCredentials(key)...)
+	chains = append(chains, shown...)
 	taken, size := map[Pos]bool{}, 0
 	for i, chain := range chains {
 		with := size
@@ -209,23 +213,17 @@ func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
 	if err != nil {
 		return err
 	}
-	key := *except.Key
-	access := l.AccessBy(key, credentials)
-	if l.Partitioned() && access.Until == 0 && !access.Member {
+	may := access.New(l.Roster()).Access(*except.Key, credentials)
+	if l.Partitioned() && may.IsStranger() {
 		return fmt.Errorf("%w: %s, so the device may read nothing; grant it a role, or import a file that has its grant",
-			schema.ErrForbidden, access.Reason)
+			schema.ErrForbidden, may.Reason)
 	}
-	e.readable = ledger.Following{Limited: l.Partitioned() && !access.All, Groups: access.Groups}
+	e.readable = ledger.Following{Limited: l.Partitioned() && !may.All, Groups: may.Groups}
 	e.lost = map[string]Pos{}
-	for group, revocation := range l.LostGroups(key) {
-		e.lost[group] = max(e.lost[group], revocation)
-	}
-	for group, revocation := range access.Lost {
-		e.lost[group] = max(e.lost[group], revocation)
-	}
-	if !access.Member && access.Until != 0 {
-		e.last = min(e.last, access.Until)
-		e.lost[e.log.PartitionOf(e.log.Entry(access.Until).Author)] = access.Until
+	maps.Copy(e.lost, may.Lost)
+	if may.Until != 0 {
+		e.last = min(e.last, may.Until)
+		e.lost[e.log.PartitionOf(e.log.Entry(may.Until).Author)] = may.Until
 	}
 	return nil
 }

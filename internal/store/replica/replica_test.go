@@ -477,7 +477,7 @@ func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 		}
 		must(a.StageProposal(must(OpenProposal(p.File)), false))
 		must(0, a.commit())
-		if a.Ledger.Access(clerk.Key()).Member != stays {
+		if a.Ledger.Membership(clerk.Key()).Member != stays {
 			t.Fatalf("a member is %v, want %v", !stays, stays)
 		}
 	}

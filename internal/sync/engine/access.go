@@ -11,7 +11,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -22,11 +21,10 @@ import (
 
 // A permit is what a peer may read here.
 type permit struct {
-	member  bool
-	scope   wire.Scope // within what this replica follows
-	until   dag.Index  // the last operation, or zero if there is no last
-	reason  string     // why it may not read, or not all
-	noticed bool       // see history.Access
+	member bool
+	scope  wire.Scope // within what this replica follows
+	until  dag.Index  // the last operation, or zero if there is no last
+	reason string     // why it may not read, or not all
 	// isEmpty is set while this replica lacks the genesis. Its refusals then have no proof, so they must be made again.
 	isEmpty bool
 }
@@ -34,8 +32,7 @@ type permit struct {
 func (p permit) allowed() bool { return p.member || p.until != 0 }
 
 func (p permit) sameAs(other permit) bool {
-	isRefusedAlike := p.noticed == other.noticed && p.isEmpty == other.isEmpty
-	return p.member == other.member && p.until == other.until && isRefusedAlike && p.scope.Equal(other.scope)
+	return p.member == other.member && p.until == other.until && p.isEmpty == other.isEmpty && p.scope.Equal(other.scope)
 }
 
 func followed(h History) wire.Scope {
@@ -64,7 +61,7 @@ func (e *Engine) reviewAccess() {
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
 	// A device that knew of no grant has been taking every group.
 	gained := before.allowed() && !covers(before.scope, e.own.scope)
-	e.credentials, e.spares = map[string]credential{}, nil
+	e.groupDigests, e.credentials = map[string][32]byte{}, nil
 	for _, l := range e.links {
 		l.credentialsDue = true
 		l.checkProof(l.proofShown)
@@ -83,7 +80,7 @@ func (e *Engine) reviewAccess() {
 
 func (e *Engine) permitFor(access history.Access) permit {
 	scope := scopeOf(access.Groups, access.All).Intersect(e.follows)
-	return permit{access.Member, scope, access.Until, access.Reason, access.Noticed, e.history.Len() == 0}
+	return permit{access.Member, scope, access.Until, access.Reason, e.history.Len() == 0}
 }
 
 // judge decides what the peer may read, and how far its link is trusted.
@@ -152,7 +149,7 @@ func (l *link) weighCredentials(now time.Time, verified []op.Verified) {
 		return
 	}
 	access := e.history.Access(l.peer.Key, l.hello.Rules, all)
-	showsGrant := access.Member || access.Until != 0 || access.Noticed
+	showsGrant := access.Member || access.Until != 0
 	opensGroup := access.Member && slices.ContainsFunc(claimed, e.permitFor(access).scope.Has)
 	if fits && showsGrant || opensGroup {
 		l.credentials = all
@@ -212,7 +209,7 @@ var (
 	// this device's groups. It has space for one whole message at least, so every link gets further.
 	// It takes a grant in each of 600 groups at once, since to link again costs a phone many seconds.
 	sharedRoom = room{16 * wire.MaxCredentials, 2 * limit.OpBytes}
-	// challengeRoom is how far spare credentials may fill the answer to a challenge, which has at most 48 KiB.
+	// challengeRoom is how far further credentials may fill the answer to a challenge, which has at most 48 KiB.
 	challengeRoom = room{wire.MaxCredentials, 32 << 10}
 )
 
@@ -288,17 +285,16 @@ func verifyCredentials(fullForms [][]byte, verify func([]*op.Op) []op.Verified) 
 }
 
 // EncodeCredentials returns this device's credentials for a peer that has proved that it has read
-// the genesis, and that has no link yet. It returns nil if there are none, or the peer may not see them.
-func (e *Engine) EncodeCredentials(peer op.Key) []byte {
-	c := e.credentialFor(schema.Root)
-	if c.ops == nil || !mayShowInsider(e.permitFor(e.history.Access(peer, limit.Rules, nil))) {
-		return nil
-	}
-	ops := c.ops
-	for _, spare := range e.spareCredentials() {
-		if more := joinCredentials(ops, spare.ops); challengeRoom.holdsEncoded(more) {
+// the genesis, and that has no link yet. It returns nil if there are none.
+func (e *Engine) EncodeCredentials() []byte {
+	var ops [][]byte
+	for i, c := range e.ownCredentials() {
+		if more := joinCredentials(ops, c.ops); i == 0 || challengeRoom.holdsEncoded(more) {
 			ops = more
 		}
+	}
+	if ops == nil {
+		return nil
 	}
 	return wire.Frame(&wire.Credentials{Ops: ops})
 }
@@ -316,10 +312,6 @@ func DecodeCredentials(encoded []byte) ([]op.Verified, error) {
 	return nil, errors.New("there are no credentials")
 }
 
-// mayShowInsider reports whether a peer that has read the genesis, and has that permit, may see this device's credentials.
-// A former member may not, since they may be later than its revocation.
-func mayShowInsider(p permit) bool { return p.member || !p.allowed() }
-
 // canShow reports whether there are credentials, and they fit in one message.
 func canShow(credentials [][]byte) bool {
 	return len(credentials) > 0 && commonRoom.holdsEncoded(credentials)
@@ -331,73 +323,70 @@ type credential struct {
 	digest [32]byte
 }
 
-// credentialFor is for this device's grant in a group, or for its earliest grant if that is the
-// root. It has no operations if there is none that can be shown.
-//
-// Groups may be many, so only the digests of theirs are remembered.
-func (e *Engine) credentialFor(partition string) credential {
-	c, known := e.credentials[partition]
-	if known && (partition == schema.Root || c.digest == [32]byte{}) {
-		return c
+// credentialOf has no operations unless they can be shown.
+func credentialOf(ops [][]byte) credential {
+	if !canShow(ops) {
+		return credential{}
 	}
-	if partition == schema.Root {
-		c.ops = e.history.Credentials()
-	} else {
-		c.ops = e.history.Granted(e.config.Key, partition, 0)
+	return credential{ops, sha256.Sum256(slices.Concat(ops...))}
+}
+
+// ownCredentials is for a few of this device's grants, in the order to show them.
+func (e *Engine) ownCredentials() []credential {
+	if e.credentials != nil {
+		return e.credentials
 	}
+	e.credentials = []credential{}
+	for _, ops := range e.history.Credentials() {
+		if c := credentialOf(ops); c.ops != nil {
+			e.credentials = append(e.credentials, c)
+		}
+	}
+	return e.credentials
+}
+
+// credentialIn is for a grant of this device's that was made in a group. Groups may be many, so only the
+// digests of theirs are remembered. It is the zero credential if there is none, or the link has shown it.
+func (l *link) credentialIn(group string) credential {
+	e := l.engine
+	if digest, known := e.groupDigests[group]; known && (digest == [32]byte{} || l.shown[digest]) {
+		return credential{}
+	}
+	c := credential{ops: e.history.CredentialsIn(group)}
 	if canShow(c.ops) {
-		c.digest = sha256.Sum256(c.ops[len(c.ops)-1])
+		c.digest = sha256.Sum256(c.ops[len(c.ops)-1]) // The others may be large, and the same for every group.
 	} else {
 		c.ops = nil
 	}
-	if partition == schema.Root {
-		e.credentials[partition] = c
-	} else {
-		e.credentials[partition] = credential{digest: c.digest}
-	}
+	e.groupDigests[group] = c.digest
 	return c
-}
-
-// spareCredentials is for a few of this device's grants besides the earliest.
-func (e *Engine) spareCredentials() []credential {
-	if e.spares != nil {
-		return e.spares
-	}
-	e.spares = []credential{}
-	for _, ops := range e.history.SpareCredentials() {
-		if canShow(ops) {
-			e.spares = append(e.spares, credential{ops, sha256.Sum256(slices.Concat(ops...))})
-		}
-	}
-	return e.spares
 }
 
 // showCredentials shows this device's grants to a peer that lets it read less than they allow.
 // The peer may not have heard of them, or may know that they have ended, and will then say how.
-// They are part of the database, so a peer must first show that it has been let in.
+//
+// They are part of the database, so a peer must first show that it has been let in. That it has since been revoked
+// does not matter: it could call under a fresh key, and each of two reinstated devices may take the other for revoked.
 func (l *link) showCredentials(now time.Time, queued int) {
 	e := l.engine
 	if !l.credentialsDue {
 		return
 	}
-	knownOrProved := l.permit.member || l.provedInsider && mayShowInsider(l.permit)
-	if !knownOrProved && (e.history.Len() > 0 || !l.peer.Dialled) {
+	if isInsider := l.permit.member || l.provedInsider; !isInsider && (e.history.Len() > 0 || !l.peer.Dialled) {
 		return
 	}
 	l.credentialsDue = false
 	if l.refusal != "" {
-		l.sendCredentials(l.gather(nil, e.credentialFor(schema.Root)))
+		l.showNextGrant(now)
 		l.showedOurs = true
 	}
 	view := l.list.View()
 	if view == nil {
-		l.showSpares(now)
 		return
 	}
 	var batch [][]byte
 	for _, group := range e.own.scope.Groups {
-		isLeftOut := l.asked.Has(group) && !view.Scope().Has(group)
-		if !isLeftOut || l.shown[e.credentials[group].digest] {
+		if isLeftOut := l.asked.Has(group) && !view.Scope().Has(group); !isLeftOut {
 			continue
 		}
 		if queued+l.out.size() > credentialsWindow {
@@ -405,34 +394,32 @@ func (l *link) showCredentials(now time.Time, queued int) {
 			e.wakeBy(now.Add(tick))
 			break
 		}
-		batch = l.gather(batch, e.credentialFor(group))
+		batch = l.gather(batch, l.credentialIn(group))
 	}
 	l.sendCredentials(batch)
 }
 
-// sparesPatience is how long a peer has to accept this device's earliest grant before it is shown others.
-const sparesPatience = 2 * time.Second
+// grantPatience is how long a peer has to accept one of this device's grants before it is shown the next.
+const grantPatience = time.Second
 
-// showSpares shows other grants to a peer that holds the database, and goes on refusing. It may have a notice
-// against the earliest, and then has no operation to send from which this device would learn of that.
-func (l *link) showSpares(now time.Time) {
+// showNextGrant shows a peer that refuses one grant at a time. Each has a message of its own, since the peer keeps all of one or none.
+func (l *link) showNextGrant(now time.Time) {
 	e := l.engine
-	if l.refusal == "" || !l.provedInsider || len(e.spareCredentials()) == 0 {
+	credentials := e.ownCredentials()
+	next := slices.IndexFunc(credentials, func(c credential) bool { return !l.shown[c.digest] })
+	if next < 0 || !l.mayShowMore() {
 		return
 	}
-	if l.sparesAt.IsZero() {
-		l.sparesAt = now.Add(sparesPatience)
+	if next == 0 || !l.sparesAt.After(now) {
+		l.sendCredentials(l.gather(nil, credentials[next]))
+		l.sparesAt = now.Add(grantPatience)
 	}
-	if l.sparesAt.After(now) {
-		l.credentialsDue = true
-		e.wakeBy(l.sparesAt)
-		return
-	}
-	// Each has a message of its own, since the peer keeps all of one or none.
-	for _, spare := range e.spareCredentials() {
-		l.sendCredentials(l.gather(nil, spare))
-	}
+	l.credentialsDue = true
+	e.wakeBy(l.sparesAt)
 }
+
+// mayShowMore reports whether the protocol lets the link carry another of this device's credentials.
+func (l *link) mayShowMore() bool { return l.started || len(l.shown) < wire.MaxGranted }
 
 // credentialsWindow is how many bytes may wait to be sent on a link before further credentials are put off.
 const credentialsWindow = 1 << 20
@@ -443,8 +430,7 @@ const credentialsWindow = 1 << 20
 // The grants for hundreds of groups may all rest on one large operation. A link carries what was not asked for
 // slowly, so a copy of that for each group would hold up both lists for many seconds.
 func (l *link) gather(batch [][]byte, c credential) [][]byte {
-	isAllowed := l.started || len(l.shown) < wire.MaxGranted
-	if c.ops == nil || !isAllowed || l.shown[c.digest] {
+	if c.ops == nil || !l.mayShowMore() || l.shown[c.digest] {
 		return batch
 	}
 	if l.shown == nil {

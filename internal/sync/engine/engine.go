@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -48,18 +47,16 @@ type History interface {
 	Keeps(group string) bool
 	// Access says what a peer may read, given its rules number and any credentials that it has shown.
 	Access(peer op.Key, rules uint64, credentials []op.Verified) history.Access
-	// Credentials is the full forms of the operations that made this device's grants.
-	Credentials() [][]byte
-	// SpareCredentials is Credentials for each of a few other grants of this device's.
-	SpareCredentials() [][][]byte
-	// Granted is Credentials for a peer's grant in a group, or nil if the grant comes before from.
+	// Credentials has, for each of a few of this device's grants, the full forms of the operations that show it. The likeliest comes first.
+	Credentials() [][][]byte
+	// CredentialsIn is those of its grant in a group. It is nil if that was made in the root, from which any member can fetch it.
+	CredentialsIn(group string) [][]byte
+	// Granted is the operations that made a peer's grant in a group, or nil if the grant comes before from.
 	Granted(peer op.Key, group string, from dag.Index) [][]byte
 	// Expect makes a group wanted, if these operations made a grant in it for this device.
 	Expect(credentials []op.Verified)
 	// Nonce is that of the genesis.
 	Nonce() [16]byte
-	// Notices is what is known of the revocations in groups, or nil if the history keeps no such list.
-	Notices() *ledger.Notices
 }
 
 // Config is an Engine's fixed setting.
@@ -91,7 +88,6 @@ var ErrMisbehaved = errors.New("peer misbehaved")
 type Engine struct {
 	config  Config
 	history History
-	notices *ledger.Notices
 	random  *rand.Rand
 	decoder wire.Decoder
 
@@ -128,10 +124,10 @@ type Engine struct {
 	kept                 wire.Scope // follows, but for the groups in which it only lingers
 	sought               wire.Scope // follows, but for the groups that it only hands over
 	own                  permit     // what this device may read, as far as it knows
-	// credentials has what credentialFor has given in this generation.
-	credentials map[string]credential
-	// spares is what spareCredentials has given in this generation, or nil.
-	spares []credential
+	// credentials is what ownCredentials has given in this generation, or nil.
+	credentials []credential
+	// groupDigests has the digest of what credentialIn has given in this generation, by group.
+	groupDigests map[string][32]byte
 
 	outputs   []Output
 	refusals  []Output // for links that there was no room for
@@ -148,11 +144,10 @@ type Engine struct {
 func New(config Config, h History) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
-		config: config, history: h, notices: h.Notices(), random: rand.New(rand.NewChaCha8(config.Seed)),
+		config: config, history: h, random: rand.New(rand.NewChaCha8(config.Seed)),
 		directory: names.NewDirectory(h), table: missing.NewTable(), byID: map[LinkID]*link{},
 		observed: h.Len(), revivals: h.Revivals(),
 	}
-	e.updateNotices()
 	e.generation = h.Generation()
 	e.reviewAccess()
 	e.feeds = feed.Source{History: h, Young: &e.young, Horizon: h.Len()}
@@ -274,7 +269,6 @@ func (e *Engine) observe(now time.Time) {
 	e.directory.Update()
 	e.observeOwn(now, e.history.Len())
 	if e.history.Generation() != e.generation {
-		e.updateNotices()
 		e.generation = e.history.Generation()
 		e.pool.NoteRevision()
 		e.reviewAccess()

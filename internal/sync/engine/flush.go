@@ -134,11 +134,8 @@ func (l *link) fill(now time.Time, queued int) {
 	asReader, asSender := l.inDebt(now)
 	l.sendRequests(now, queued, asSender)
 	if l.greeted() && !asReader {
-		l.sendNotices(now, queued)
 		l.offerHeads(now)
-		if !l.yieldsToNotices(now) {
-			l.serve(now, queued)
-		}
+		l.serve(now, queued)
 	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
 	l.count(false)

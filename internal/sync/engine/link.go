@@ -27,7 +27,6 @@ type link struct {
 	sending // in which the peer is the reader
 	reading // in which it is the sender
 	questioning
-	noticing
 	retracting
 	handing
 
@@ -81,10 +80,6 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.fromReader(now, m)
 	case *wire.WantLost, *wire.Lost, *wire.Confirm, *wire.Confirmed:
 		return l.onQuestion(m)
-	case *wire.Heard:
-		l.onHeard(now, m)
-	case *wire.Notice:
-		return l.onNotice(m)
 	case *wire.Dropped:
 		return l.onDropped(m)
 	case *wire.Narrowed:

@@ -38,7 +38,7 @@ type reading struct {
 	proofShown    [32]byte  // its latest, which may have come before we had the genesis to check it by
 	provedInsider bool      // it has shown that it has read the genesis
 	showedOurs    bool      // we have answered a refusal with our credentials
-	sparesAt      time.Time // when our other grants are shown, if it is still refusing; zero while a list is open
+	sparesAt      time.Time // when our next grant is shown, if it is still refusing; zero since the last Start
 
 	credentialsDue bool              // its list or our grants have changed since we last looked for any to show
 	shown          map[[32]byte]bool // the digests of those that it has been shown
@@ -292,7 +292,6 @@ const tipsBytesPerWaste = 32
 func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 	out := &l.out
 	l.showCredentials(now, queued)
-	l.askForNotices(now)
 	l.sendProbe()
 	out.set(l.list.AppendPulls(out.bytes))
 	if inDebt || !l.engine.history.Accepting() {

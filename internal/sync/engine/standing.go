@@ -114,7 +114,7 @@ func (l *link) standing() wire.Standing {
 // credible cuts what the peer says of its fill down to the groups of which it is a member. Its grant may come after
 // its backlog, so a key that is not known to be revoked may also begin a group of which it has brought something.
 func (l *link) credible(f wire.Fill) wire.Fill {
-	if l.permit.until != 0 || l.permit.noticed && !l.permit.member {
+	if l.permit.until != 0 {
 		return wire.Fill{}
 	}
 	var granted wire.Scope

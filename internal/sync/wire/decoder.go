@@ -94,8 +94,6 @@ var makers = [tagLimit]func() Message{
 	tagProbe:         fresh[Probe],
 	tagStanding:      fresh[Standing],
 	tagSigned:        fresh[Signed],
-	tagHeard:         fresh[Heard],
-	tagNotice:        fresh[Notice],
 	tagDropped:       fresh[Dropped],
 	tagNarrowed:      fresh[Narrowed],
 	tagOffer:         fresh[Offer],

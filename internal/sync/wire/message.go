@@ -89,8 +89,8 @@ const (
 	tagProbe
 	tagStanding
 	tagSigned
-	tagHeard
-	tagNotice
+	_ // No message has this tag,
+	_ // or this.
 	tagDropped
 	tagNarrowed
 	tagOffer

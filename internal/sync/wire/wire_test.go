@@ -31,7 +31,6 @@ func everyMessage() []Message {
 		&Push{1, 2, []byte{3}}, &Answer{[]byte{4}}, &Full{[]byte{5}}, &Skip{6},
 		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{true, [][]byte{{1}}}, &Quiet{8},
 		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.SignedHeader{{Header: op.Header{Seq: 1, Depth: 2}}}}, &Confirmed{true}, &Insider{[32]byte{1}},
-		&Heard{[]ChainSum{{1, 2}, {3, 0}}}, &Notice{op.Notice{Group: "north", Round: 1, Stands: true, Grants: []op.Alias{{1}}, Kept: []op.Alias{{2}}}},
 		&Narrowed{Scope{Groups: []string{"a"}}}, &Offer{[]op.ID{{1}}}, &Lacking{[]op.ID{{1}}},
 		&Dropped{"a"}, &Probe{3}, &Standing{3, MaxRounds, MaxDoubt, Fill{Everything, Scope{Groups: []string{"a", "b"}}}, Fill{Begun: Everything}, Scope{Groups: []string{"b"}}},
 		&Signed{op.SignedHeader{Header: op.Header{Partition: "a", Seq: 1, Depth: 2}, Sig: op.Signature{2}}},

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -114,8 +115,9 @@ func Report(org, id string, arrivals int64) op.Rows {
 // A Replica is a ledger and its log. Its methods fail the test on any error.
 type Replica struct {
 	*ledger.Ledger
-	FS  *disktest.FS
-	Now int64 // in milliseconds; each Save advances it
+	Readers *access.Judge
+	FS      *disktest.FS
+	Now     int64 // in milliseconds; each Save advances it
 
 	t testing.TB
 }
@@ -136,6 +138,12 @@ func (r *Replica) open() {
 	r.check(err)
 	r.Ledger, err = ledger.Open(log, op.ID{})
 	r.check(err)
+	r.Readers = access.New(r.Roster())
+}
+
+// Access is what a key may read, if it shows some credentials.
+func (r *Replica) Access(k op.Key, credentials ...op.Verified) access.Access {
+	return r.Readers.Access(k, credentials)
 }
 
 func (r *Replica) check(err error) {

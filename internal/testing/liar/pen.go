@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -46,7 +47,11 @@ func Parents(ops ...*op.Op) []Parent {
 // has none claims the founders'.
 func NewPen(s *op.Signer, l *ledger.Ledger) (Pen, error) {
 	pen := Pen{Signer: s, DB: l.DB(), Grant: op.GrantRef{Op: l.DB()}, Depth: 1}
-	for _, p := range l.Credentials(s.Key()) {
+	var shown []ledger.Pos
+	if credentials := access.New(l.Roster()).Credentials(s.Key()); len(credentials) > 0 {
+		shown = credentials[0]
+	}
+	for _, p := range shown {
 		o, err := l.Log().Op(p)
 		if err != nil {
 			return Pen{}, fmt.Errorf("reading a liar's grant: %w", err)

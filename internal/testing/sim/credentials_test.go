@@ -36,13 +36,12 @@ func TestDevicesThatLinkedWhileOneWasEmptyShowCredentialsOnceItIsFilled(t *testi
 	}
 }
 
-// The medic's grant is in the north, which the south's coordinator does not follow.
+// The medic's grant is of a role that the south's coordinator has not heard of.
 func TestCredentialsForARoleThatIsNotKnownYetCountOnceItIs(t *testing.T) {
 	w := newGroupWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	north, south := w.enrolIn("north", "coordinator", 1)[0], w.enrolIn("south", "coordinator", 1)[0]
 	migration := w.founder.Next(op.Schema{Text: "CREATE ROLE medic GRANTED BY coordinator ALLOWANCE 1 MB"})
-	north.Partition = "north"
 	medic, grant := north.Enrol(ledgertest.Signer("medic"), "medic", "north", migration)
 	write := south.Next(rootShelter("south", "hall"), w.base[len(w.base)-1])
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
@@ -13,18 +14,28 @@ import (
 // Two volunteers of the same groups were enrolled by different coordinators, and are linked only to each other.
 // One large operation has made each coordinator's grants.
 func TestTwoMembersOfSixHundredGroupsConverge(t *testing.T) {
-	convergeInGroups(t, 600, simnet.FieldLine)
+	convergeInGroups(t, 600, simnet.FieldLine, inGroups)
 }
 
 func TestTwoMembersOfSixHundredGroupsConvergeOnPhonesLines(t *testing.T) {
-	convergeInGroups(t, 600, simnet.PhoneLine)
+	convergeInGroups(t, 600, simnet.PhoneLine, inGroups)
 }
 
 func TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge(t *testing.T) {
-	convergeInGroups(t, 1100, simnet.FieldLine)
+	convergeInGroups(t, 1100, simnet.FieldLine, inGroups)
 }
 
-func convergeInGroups(t *testing.T, groups int, line simnet.Line) {
+func TestTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines(t *testing.T) {
+	convergeInGroups(t, 1100, simnet.PhoneLine, inRoot)
+}
+
+// A placement gives the partition in which a group's grants are made.
+type placement func(group string) string
+
+func inGroups(group string) string { return group }
+func inRoot(string) string         { return schema.Root }
+
+func convergeInGroups(t *testing.T, groups int, line simnet.Line, partitionOf placement) {
 	w := newGroupWorld(1, simnet.FieldPath, line)
 	defer w.close()
 	w.costs = LaptopCosts
@@ -38,8 +49,12 @@ func convergeInGroups(t *testing.T, groups int, line simnet.Line) {
 		}
 		large := w.founder.Next(grants)
 		w.base = append(w.base, large)
+		by := ledgertest.Author{Signer: coordinator, DB: w.founder.DB}
 		for g, grant := range grants {
-			by := ledgertest.Author{Signer: coordinator, DB: w.founder.DB, Partition: grant.Scope, Uses: []op.GrantRef{ledgertest.Ref(large, g)}}
+			if partition := partitionOf(grant.Scope); partition != by.Partition {
+				by = ledgertest.Author{Signer: coordinator, DB: w.founder.DB, Partition: partition}
+			}
+			by.Uses = []op.GrantRef{ledgertest.Ref(large, g)}
 			own[i] = append(own[i], by.Next(op.Grants{{Key: volunteer.Key(), Role: "volunteer", Scope: grant.Scope}}, large))
 		}
 		volunteers[i] = w.newNode(&ledgertest.Author{Signer: volunteer, DB: w.founder.DB})
@@ -58,11 +73,15 @@ func convergeInGroups(t *testing.T, groups int, line simnet.Line) {
 }
 
 func TestADeviceThatIsRevokedInThirtyGroupsHearsOfAll(t *testing.T) {
-	hearRevocations(t, 30)
+	hearRevocations(t, 30, inGroups)
+}
+
+func TestADeviceThatIsRevokedInSeventyGroupsHearsOfAll(t *testing.T) {
+	hearRevocations(t, 70, inRoot)
 }
 
 // hearRevocations links a volunteer to a hub that has revoked it in each of its groups.
-func hearRevocations(t *testing.T, groups int) {
+func hearRevocations(t *testing.T, groups int, partitionOf placement) {
 	w := newGroupWorld(1, simnet.FieldPath, simnet.FieldLine)
 	defer w.close()
 	volunteer := ledgertest.Signer("volunteer")
@@ -73,10 +92,17 @@ func hearRevocations(t *testing.T, groups int) {
 	opened := w.founder.Next(opening)
 	w.base = append(w.base, opened)
 	var grants, revocations []op.Verified
+	var revokers, members []*ledgertest.Author
 	for _, g := range opening {
-		founder := w.founderOf(g.Scope)
+		founder := w.founder
+		if partitionOf(g.Scope) != schema.Root {
+			founder = w.founderOf(g.Scope)
+		}
 		member, grant := founder.Enrol(volunteer, "volunteer", g.Scope, opened)
-		grants, revocations = append(grants, grant), append(revocations, founder.Revoke(member))
+		grants, revokers, members = append(grants, grant), append(revokers, founder), append(members, member)
+	}
+	for i, member := range members {
+		revocations = append(revocations, revokers[i].Revoke(member))
 	}
 	hub, phone := w.newNode(w.founder), w.newNode(&ledgertest.Author{Signer: volunteer, DB: w.founder.DB})
 	hub.start(slices.Concat(w.base, grants, revocations)...)

@@ -136,7 +136,6 @@ func (n *node) start(ops ...op.Verified) {
 	config := engine.Config{Key: n.author.Key(), Verify: n.verify}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
 	p.engine = engine.New(config, p.history)
-	p.history.Notices().IssueAs(n.author.Signer)
 	n.Start(n)
 	n.show(saved)
 }

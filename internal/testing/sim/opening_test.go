@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
@@ -203,7 +204,7 @@ func reinstatedMeetsNewcomer(t *testing.T, wasRevoked bool) {
 	a, b := w.newNode(back), w.newNode(newcomer)
 	a.start(slices.Concat(w.base, []op.Verified{newGrant})...)
 	b.start(slices.Concat(w.base, []op.Verified{firstGrant})...)
-	if !a.ledger.Access(back.Key()).Member || !b.ledger.Access(newcomer.Key()).Member {
+	if !a.ledger.Membership(back.Key()).Member || !b.ledger.Membership(newcomer.Key()).Member {
 		t.Fatal("each should know itself to be a member")
 	}
 	w.join(a, b)
@@ -276,7 +277,14 @@ func TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne(t *testing.T) {
 	if w.err != nil || b.history.Find(later[0].Op().ID) != 0 || b.history.Find(later[1].Op().ID) != 0 {
 		t.Errorf("the revoked device holds something from after its revocation: %v", w.err)
 	}
-	if a.engine.EncodeCredentials(volunteers[1].Key()) != nil {
-		t.Error("the revoked device is shown credentials from after its revocation")
+	// It is shown the withdrawal, as a caller with a fresh key would be, and nothing else from after its revocation.
+	shown, err := engine.DecodeCredentials(a.engine.EncodeCredentials())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range shown {
+		if v.Op().ID == later[1].Op().ID {
+			t.Error("the revoked device is shown a row")
+		}
 	}
 }

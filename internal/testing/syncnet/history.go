@@ -214,8 +214,8 @@ func (h *History) Generation() uint64             { return h.generation }
 func (h *History) Revivals() uint64               { return h.revivals }
 func (h *History) Accepting() bool                { return true }
 func (h *History) Follows() ([]string, bool)      { return h.follows, h.follows == nil }
-func (h *History) Credentials() [][]byte          { return h.Shown }
-func (h *History) SpareCredentials() [][][]byte   { return nil }
+func (h *History) Credentials() [][][]byte        { return [][][]byte{h.Shown} }
+func (h *History) CredentialsIn(string) [][]byte  { return nil }
 func (h *History) Nonce() [16]byte                { return h.op(1).Body.(op.Genesis).Nonce }
 
 // This history knows of no marks, and of no roles.
@@ -333,6 +333,3 @@ func (h *History) Keeps(group string) bool {
 	groups, all := h.Follows()
 	return all || slices.Contains(groups, group)
 }
-
-// Notices is nil, since this history has no revocations in groups.
-func (h *History) Notices() *ledger.Notices { return nil }

@@ -137,9 +137,9 @@ func TestCopiesThatAllStartAtOnceDoNotWaitForEachOtherForEver(t *testing.T) {
 
 // The grant that used the ticket is in the north, and the restored inviter's only peer is of the south.
 func TestATicketIsNotHonouredUntilItsGroupHasBeenSynced(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	inviter, dir := c.Enrol("coordinator", "north")
-	outsider, _ := c.Enrol("volunteer", "south")
+	outsider, _ := c.Enrol("coordinator", "south")
 	ticket := must(inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
 	join := func() error {
 		ticket.Addrs = must(inviter.Status()).Addrs
@@ -228,9 +228,9 @@ func TestADeviceThatIsRestoredFromAnExportWaitsForAPeer(t *testing.T) {
 
 // The lead follows every group, and nothing says that its folder is a copy, as when a snapshot of a whole disk is restored.
 func TestAHubDoesNotHonourATicketUntilItsGroupHasBeenSynced(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	inviter, dir := c.Enrol("lead", "*")
-	outsider, _ := c.Enrol("volunteer", "south")
+	outsider, _ := c.Enrol("coordinator", "south")
 	ticket := must(inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
 	join := func() error {
 		ticket.Addrs = must(inviter.Status()).Addrs

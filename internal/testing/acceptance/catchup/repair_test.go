@@ -146,7 +146,7 @@ func TestARepairKeepsAnUnsentWriteInAGroupThatIsNotFollowed(t *testing.T) {
 
 // The damage hits the phone's grant for north, and the first peer that it meets is from south.
 func TestARepairKeepsAnUnsentWriteWhoseGrantWasCut(t *testing.T) {
-	c := NewCounty(t)
+	c := NewOldCounty(t)
 	neighbour, _ := c.Enrol("volunteer", "south")
 	phone, dir := c.Enrol("volunteer", "south")
 	c.Grant(phone.Key(), "volunteer", "north")

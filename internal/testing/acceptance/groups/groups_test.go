@@ -350,14 +350,16 @@ func TestTheSQLiteExportSaysWhichGroupsItLacks(t *testing.T) {
 	}
 }
 
-// Nothing here tells a key whose grant lies in another group from one that has lost it there.
+// The exporter has not heard of the grant, which the holdings show.
 func TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown(t *testing.T) {
-	c := NewOldCounty(t)
+	c := NewCounty(t)
 	stranger := must(tidewatch.DeviceKey(t.TempDir()))
 	WantCode(t, tidewatch.ErrForbidden, c.Hub.Export(t.Context(), new(bytes.Buffer), tidewatch.Holdings{Key: &stranger}))
 
 	north, _ := c.Enrol("volunteer", "north")
 	coordinator, _ := c.Enrol("coordinator", "south")
+	Await(t, north, must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+	must(0, north.Pause())
 	south := c.Open(t.TempDir(), tidewatch.Options{Offline: true})
 	must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: south.Key(), Role: "volunteer", Scope: "south"}))
 	Carry(t, coordinator, south)

@@ -1,4 +1,4 @@
-package ledger_test
+package access_test
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
@@ -48,10 +49,10 @@ func TestAFormerMemberReadsOnlyToWhereItLastCeasedToBeOne(t *testing.T) {
 			return d.add(d.founder.Revoke(d.other))
 		},
 		"a second revocation stood while the first was withdrawn": func(d *dismissal) op.Verified {
-			second := d.add(d.founder.Revoke(d.coordinator))
+			d.add(d.founder.Revoke(d.coordinator))
 			d.withdraw(d.other, d.revocation)
 			d.add(d.founder.Revoke(d.other))
-			return second
+			return d.revocation
 		},
 		"a second revocation stood while the first was cancelled": func(d *dismissal) op.Verified {
 			d.add(d.founder.Revoke(d.coordinator))
@@ -61,19 +62,41 @@ func TestAFormerMemberReadsOnlyToWhereItLastCeasedToBeOne(t *testing.T) {
 		"a second revocation stood while the first was cancelled by someone who had not seen it": func(d *dismissal) op.Verified {
 			steward, granted := d.founder.Enrol(ledgertest.Signer("steward"), "steward", "*")
 			d.add(granted)
-			second := d.add(d.founder.Revoke(d.coordinator))
+			d.add(d.founder.Revoke(d.coordinator))
 			d.withdraw(steward, d.add(steward.Revoke(d.lead)))
-			return second
+			return d.revocation
+		},
+		"the first revocation becomes a leftover": func(d *dismissal) op.Verified {
+			d.add(d.founder.Next(op.Merge{}))
+			d.add(d.founder.Revoke(d.coordinator))
+			d.add(d.founder.Revoke(d.lead))
+			return d.revocation
+		},
+		"the first revoker is suspended": func(d *dismissal) op.Verified {
+			d.add(d.founder.Next(op.Merge{}, d.revocation))
+			d.add(d.founder.Revoke(d.coordinator))
+			for i := range int64(limit.KeyBranches + 1) {
+				branch := *d.lead
+				branch.Time += i
+				d.add(branch.Next(op.Merge{}))
+			}
+			return d.revocation
+		},
+		"the first is withdrawn by someone who has not seen the second": func(d *dismissal) op.Verified {
+			d.add(d.founder.Next(op.Merge{}, d.revocation))
+			d.add(d.founder.Revoke(d.coordinator))
+			d.withdraw(d.other, d.revocation)
+			return d.revocation
 		},
 		"the withdrawal stayed cancelled while one cause of that was lifted": func(d *dismissal) op.Verified {
 			d.withdraw(d.other, d.revocation)
 			first := d.add(d.founder.Revoke(d.other))
-			second := d.add(d.founder.Revoke(d.other))
+			d.add(d.founder.Revoke(d.other))
 			steward, granted := d.founder.Enrol(ledgertest.Signer("steward"), "steward", "*")
 			d.add(granted)
 			d.withdraw(steward, first)
 			d.add(d.founder.Revoke(steward))
-			return second
+			return first
 		},
 		"the revoker's revocation is withdrawn, and cancelled long after": func(d *dismissal) op.Verified {
 			steward, granted := d.founder.Enrol(ledgertest.Signer("steward"), "steward", "*")
@@ -90,7 +113,7 @@ func TestAFormerMemberReadsOnlyToWhereItLastCeasedToBeOne(t *testing.T) {
 				t.Errorf("the coordinator may read up to %d, want %d", access.Until, want)
 			}
 			puppet, granted := d.coordinator.Enrol(ledgertest.Signer("puppet"), "volunteer", "north")
-			if access := d.AccessBy(puppet.Key(), []op.Verified{granted}); access.Member || access.Until != want {
+			if access := d.Access(puppet.Key(), granted); access.Member || access.Until != want {
 				t.Errorf("its puppet may read up to %d, want %d", access.Until, want)
 			}
 		})
@@ -126,7 +149,7 @@ func TestNoKeyIsLetInPastARevocationThatWasWithdrawnLongAgo(t *testing.T) {
 	}
 
 	r := g.replica(t)
-	if a := r.AccessBy(g.volunteer.Key(), append(g.ops[1:4:4], shown)); a.Member {
+	if a := r.Access(g.volunteer.Key(), append(g.ops[1:4:4], shown)...); a.Member {
 		t.Errorf("with the revocation shown, its access is %+v", a)
 	}
 	r.Add(shown)
@@ -182,10 +205,10 @@ func randomDismissals(rng *rand.Rand, ordered float64) (g *group, settled int) {
 	return g, settled
 }
 
-func TestInAnOrderedHistoryAFormerMemberReadsJustToItsLossOfMembership(t *testing.T) {
+func TestAFormerMemberReadsJustToItsLossOfMembership(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(150) {
-		g, settled := randomDismissals(rand.New(rand.NewPCG(seed, 1)), 1)
+	for seed := range uint64(300) {
+		g, settled := randomDismissals(rand.New(rand.NewPCG(seed/2, 1)), []float64{1, 0.6}[seed%2])
 		r := ledgertest.New(t, g.ops[:settled]...)
 		var lostAt ledger.Pos
 		for _, v := range g.ops[settled:] {
@@ -196,19 +219,20 @@ func TestInAnOrderedHistoryAFormerMemberReadsJustToItsLossOfMembership(t *testin
 				lostAt = r.Pos(v)
 			}
 		}
-		if access := r.AccessBy(g.coordinator.Key(), g.ops[1:3]); access.Until != lostAt {
+		if access := r.Access(g.coordinator.Key(), g.ops[1:3]...); access.Until != lostAt {
 			t.Errorf("seed %d: the coordinator may read up to %d, and has been no member since %d", seed, access.Until, lostAt)
 		}
 	}
 }
 
-// The device may have got any of the later operations elsewhere, with their ancestors.
-func TestWhatAFormerMemberMayReadTellsItSoWhateverElseItHolds(t *testing.T) {
+// The device may have got any of the later operations elsewhere, with their ancestors. If those were written concurrently,
+// they can make it take itself for a member again, and then only its peers' refusals tell it otherwise.
+func TestInAnOrderedHistoryWhatAFormerMemberMayReadTellsItSoWhateverElseItHolds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(150) {
 		rng := rand.New(rand.NewPCG(seed, 2))
-		g, _ := randomDismissals(rng, 0.6)
-		access := g.replica(t).AccessBy(g.coordinator.Key(), g.ops[1:3])
+		g, _ := randomDismissals(rng, 1)
+		access := g.replica(t).Access(g.coordinator.Key(), g.ops[1:3]...)
 		for try := 0; !access.Member && try < 8; try++ {
 			device := ledgertest.New(t, g.ops[:access.Until]...)
 			for _, v := range g.ops[access.Until:] {
@@ -241,10 +265,10 @@ func TestCancelledBarriersDoNotMakeAQuestionAboutAKeyDearer(t *testing.T) {
 		}
 		revocation := g.add(g.founder.Revoke(thief))
 		r := g.replica(t)
-		if access := r.AccessBy(caller.Key(), credentials); access.Member || access.Until != r.Pos(revocation) {
+		if access := r.Access(caller.Key(), credentials...); access.Member || access.Until != r.Pos(revocation) {
 			t.Errorf("the puppet's access is %+v", access)
 		}
-		return allocatedBy(func() { r.AccessBy(caller.Key(), credentials) })
+		return allocatedBy(func() { r.Access(caller.Key(), credentials...) })
 	}
 	if few, many := allocated(300), allocated(1200); many > 3*few {
 		t.Errorf("the question allocates %d bytes after 600 barriers, and %d after four times as many", few, many)

@@ -6,12 +6,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// The revocation is in the south. The inviter does not follow that, and the device has never run.
-func TestBugATicketReadmitsARevokedKeyThatNeverHeardOfItsGrant(t *testing.T) {
-	knownbug.Expect(t, "ticket-readmits-unused-key")
+// The key was of the south. The inviter does not follow that, and the device has never run.
+func TestATicketDoesNotReadmitARevokedKeyThatNeverHeardOfItsGrant(t *testing.T) {
 	c, ctx := NewCounty(t), t.Context()
 	inviter, _ := c.Enrol("coordinator", "north")
 	dir := t.TempDir()

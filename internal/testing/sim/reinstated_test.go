@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // Two devices were revoked, and each has heard only of the withdrawal of its own revocation.
-func TestBugTwoDevicesThatTakeEachOtherForRevokedNeverSync(t *testing.T) {
-	knownbug.Expect(t, "both-seem-revoked")
+func TestTwoDevicesThatTakeEachOtherForRevokedSync(t *testing.T) {
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	coordinators, volunteers := w.enrol("coordinator", 2), w.enrol("volunteer", 2)
@@ -34,8 +32,7 @@ func TestBugTwoDevicesThatTakeEachOtherForRevokedNeverSync(t *testing.T) {
 }
 
 // The newcomer lacks the cut of the revocation that reinstated its peer, and so cannot judge it.
-func TestBugADeviceWhoseReinstatementCannotBeJudgedWaitsForAThird(t *testing.T) {
-	knownbug.Expect(t, "both-seem-revoked")
+func TestADeviceWhoseReinstatementCannotBeJudgedNeedsNoThird(t *testing.T) {
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	coordinators, lead, found := w.enrol("coordinator", 2), w.enrol("lead", 1)[0], w.enrol("volunteer", 1)[0]

@@ -1,17 +1,19 @@
-package ledger_test
+package access_test
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 func TestPlantedGrantsTakeNoGroupAway(t *testing.T) {
-	g := newPartitioned()
+	g := newPartitioned(limit.Rules)
 	steward := g.enrol(g.founder, "steward", "steward", "*")
 	thief := g.enrol(g.founder, "thief", "lead", "*")
 	own := g.ops[1]
@@ -32,31 +34,14 @@ func TestPlantedGrantsTakeNoGroupAway(t *testing.T) {
 		if groups := r.Access(lead).Groups; !slices.Contains(groups, "north") || len(groups) > 4096 {
 			t.Errorf("the lead of the north may read %d groups, which must have its own and fit in a message", len(groups))
 		}
-		if scope := r.Scope(lead); scope != "north" {
+		if scope := r.Roster().Scope(lead); scope != "north" {
 			t.Errorf("the lead of the north counts as a member of %q", scope)
 		}
-		if want := positions(r, own); !slices.Equal(r.Credentials(lead), want) || !slices.Equal(r.CredentialsIn(lead, "north"), want) {
+		inNorth, _ := r.Readers.CredentialsIn(lead, "north")
+		if want := []ledger.Pos{r.Pos(own)}; !slices.Equal(r.Readers.Credentials(lead)[0], want) || !slices.Equal(inNorth, want) {
 			t.Error("the lead of the north does not show its own grant")
 		}
 		r.Restart()
-	}
-}
-
-func TestAPromotedCoordinatorSponsorsItsPuppets(t *testing.T) {
-	g := newGroup()
-	r, thief := g.replica(t), signer("thief")
-	r.Do(g.lead.Signer, grant("thief", "volunteer", "a"))
-	r.Do(thief, report("a", "gym", 1))
-	r.Do(g.lead.Signer, grant("thief", "coordinator", "a"))
-	r.Do(thief, slices.Concat(grant("writer", "volunteer", "a"), grant("relay", "observer", "a")))
-
-	own := r.SponsorOf(r.Do(thief, shelter("a", "bogus")).Op())
-	puppets := r.SponsorOf(r.Do(signer("writer"), report("a", "gym", 1)).Op())
-	if own.Key != thief.Key() || puppets.Key != thief.Key() {
-		t.Errorf("the thief is %s; its own write has the sponsor %s, and its puppet's %s", thief.Key().Short(), own.Key.Short(), puppets.Key.Short())
-	}
-	if r.IsIndependent(signer("relay").Key(), own) {
-		t.Error("the thief's own puppet counts as an independent member")
 	}
 }
 
@@ -104,7 +89,7 @@ func TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead(t *testing.T) {
 	} {
 		g := newGroup()
 		shown := c.show(g, g.add(g.coordinator.Revoke(g.volunteer)))
-		if a := g.replica(t).AccessBy(g.volunteer.Key(), append(g.ops[1:4:4], shown)); a.Member != c.isMember {
+		if a := g.replica(t).Access(g.volunteer.Key(), append(g.ops[1:4:4], shown)...); a.Member != c.isMember {
 			t.Errorf("with %s, its access is %+v", name, a)
 		}
 	}
@@ -120,7 +105,7 @@ func TestARevocationThatWouldComeBackAtOneRemoveKeepsAKeyOut(t *testing.T) {
 	shown := g.founder.Next(op.Withdrawal{Revocation: g.add(g.founder.Revoke(g.lead)).Op().ID})
 
 	r := g.replica(t)
-	if a := r.AccessBy(g.volunteer.Key(), append(g.ops[1:4:4], shown)); a.Member {
+	if a := r.Access(g.volunteer.Key(), append(g.ops[1:4:4], shown)...); a.Member {
 		t.Errorf("with the withdrawal shown, its access is %+v", a)
 	}
 	r.Add(shown)
@@ -148,35 +133,55 @@ func TestNobodyMayReadByAnOperationThatIsStillBeingSaved(t *testing.T) {
 			r := ledgertest.New(t, r.Ops()...)
 			must(r.Write(g.lead.Signer, r.Now, c.body))
 			must(r.CommitAside(r.Now, func(save func()) {
-				if r.AccessBy(c.reader, c.credentials).Member {
+				if r.Access(c.reader, c.credentials...).Member {
 					t.Error("the key may read before the save has ended")
 				}
-				if !r.AccessBy(g.lead.Key(), nil).Member {
+				if !r.Access(g.lead.Key()).Member {
 					t.Error("a member may not read during the save")
 				}
 				save()
 			}))
-			if !r.AccessBy(c.reader, c.credentials).Member {
+			if !r.Access(c.reader, c.credentials...).Member {
 				t.Error("the key may not read after the save")
 			}
 		})
 	}
 }
 
-// The policy's ->> operator fails on the write's org, which is no JSON. Only an observer gets as far as that.
-func TestAWriteHasOneVerdictThoughASecondPromotionMakesItsPolicyFail(t *testing.T) {
+func TestCredentials(t *testing.T) {
 	g := newGroup()
-	promoter := g.enrol(g.founder, "promoter", "lead", "*")
-	g.add(g.volunteer.Next(report("a", "1", 1)))
-	g.add(g.founder.Next(op.Schema{Text: `DROP POLICY report ON shelters;
-		CREATE OR REPLACE POLICY manage ON shelters
-		USING ((has_role('observer', 'b') AND org ->> 'kind' = 'x') OR has_role('coordinator', org))`}))
-	r := g.replica(t)
-	r.Add(g.add(promoter.Next(grant("volunteer", "coordinator", "a"))))
-	r.Add(g.add(promoter.Next(grant("volunteer", "observer", "b"))))
-	before := r.Cancelled().Len()
-	r.Restart()
-	if after := r.Cancelled().Len(); after != before {
-		t.Errorf("%d writes are cancelled before a restart, and %d after it", before, after)
+	full, me := g.replica(t), g.volunteer.Key()
+	var chain []op.Verified
+	for _, p := range full.Readers.Credentials(me)[0] {
+		chain = append(chain, full.Get(p))
+	}
+	if ledgertest.New(t).Access(me, chain...).Member {
+		t.Error("a replica without the genesis lets it in")
+	}
+	for held := range g.ops {
+		if a := ledgertest.New(t, g.ops[:held+1]...).Access(me, chain...); !a.Member {
+			t.Fatalf("holding %d operations: %v", held+1, a.Reason)
+		}
+	}
+
+	stranger := signer("stranger").Key()
+	behind := ledgertest.New(t, g.ops[:2]...)
+	for name, forged := range map[string][]op.Verified{
+		"another key's":   chain,
+		"a missing link":  {g.coordinator.Next(grant("stranger", "volunteer", "a"))},
+		"too high a role": {chain[1], g.coordinator.Next(grant("stranger", "lead", "a"))},
+		"a stolen grant":  {(&ledgertest.Author{Signer: g.volunteer.Signer, DB: full.DB(), Uses: slices.Concat(g.volunteer.Uses, g.lead.Uses)}).Next(grant("stranger", "volunteer", "a"))},
+		"a false founder": {(&ledgertest.Author{Signer: signer("stranger"), DB: full.DB(), Uses: g.founder.Uses}).Next(grant("stranger", "lead", "a"))},
+		"no grant":        {g.lead.Next(op.Merge{})},
+	} {
+		if behind.Access(stranger, forged...).Member {
+			t.Errorf("accepted %s", name)
+		}
+	}
+
+	// The cut cannot keep an operation that has not arrived.
+	behind.Add(g.founder.Revoke(g.lead))
+	if a := behind.Access(me, chain...); a.Member || !strings.Contains(a.Reason, "revoked") {
+		t.Fatalf("%+v", a)
 	}
 }

@@ -1,8 +1,7 @@
-package ledger
+package access
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -23,11 +22,9 @@ type barrierIndex struct {
 	// byGrant has the revocations of the grants that have been asked about, so that each is read once.
 	byGrant map[authority.GrantID]*grantRevocations
 
-	// inForceAt remembers the answers of Ledger.inForceAt, which hold for one generation.
+	// inForceAt remembers the answers of Judge.inForceAt, which hold for one generation.
 	inForceAt  map[Pos]Pos
 	generation uint64
-
-	ancestry ancestry
 }
 
 // grantRevocations is the revocations of one grant, among the first so many of its maker's.
@@ -39,51 +36,51 @@ type grantRevocations struct {
 // A grantRevocation is a saved revocation, reduced to what it says of one grant.
 type grantRevocation struct {
 	pos Pos
-	undoneBarrier
+	barrier
 }
 
-// An undoneBarrier is what a revocation or a withdrawal would do, which may have no effect here.
-type undoneBarrier struct {
+// A barrier is what a revocation or a withdrawal would do, which may have no effect here.
+type barrier struct {
 	withdraws Pos
 	revokes   []authority.Target
 	marks     []op.Mark
 }
 
 // savedBarriers brings the index up to the last Commit.
-func (l *Ledger) savedBarriers() *barrierIndex {
-	x, v := &l.barriers, &l.view
+func (j *Judge) savedBarriers() *barrierIndex {
+	x, v := &j.barriers, j.roster.Saved()
 	if x.byMaker == nil {
 		x.byMaker, x.withdrawals, x.byGrant = map[Pos][]Pos{}, map[Pos][]Pos{}, map[authority.GrantID]*grantRevocations{}
 	}
 	if x.inForceAt == nil || x.generation != v.Generation {
 		x.inForceAt, x.generation = map[Pos]Pos{}, v.Generation
 	}
-	if x.scanned == len(v.controlOps) {
-		return x
-	}
-	saved := through(v.controlOps, v.Len)
-	for p, e := range l.source.entries(slices.Values(saved[x.scanned:])) {
-		switch e.Kind {
+	for p, kind := range j.roster.SavedActs(x.scanned) {
+		x.scanned++
+		switch kind {
 		case op.KindWithdrawal:
-			revocation := l.source.act(p).Withdraws
+			revocation := j.roster.Act(p).Withdraws
 			x.withdrawals[revocation] = append(x.withdrawals[revocation], p)
 		case op.KindRevocation:
-			var last Pos
-			for _, g := range revokedBy(l.source.act(p)) {
-				if g.Pos() != last {
-					last = g.Pos()
-					x.byMaker[last] = append(x.byMaker[last], p)
-				}
-			}
+			x.addRevocation(j.roster.Act(p))
 		}
 	}
-	x.scanned = len(saved)
 	return x
 }
 
+func (x *barrierIndex) addRevocation(a *authority.Act) {
+	for _, target := range a.Revokes {
+		for _, g := range target.Grants {
+			if known := x.byMaker[g.Pos()]; len(known) == 0 || known[len(known)-1] != a.Pos {
+				x.byMaker[g.Pos()] = append(known, a.Pos)
+			}
+		}
+	}
+}
+
 // revocationsOf lists the saved revocations that name a grant, in the log's order.
-func (l *Ledger) revocationsOf(g authority.GrantID) []grantRevocation {
-	x := l.savedBarriers()
+func (j *Judge) revocationsOf(g authority.GrantID) []grantRevocation {
+	x := j.savedBarriers()
 	candidates := x.byMaker[g.Pos()]
 	if len(candidates) == 0 {
 		return nil
@@ -93,14 +90,14 @@ func (l *Ledger) revocationsOf(g authority.GrantID) []grantRevocation {
 	}
 	known := x.byGrant[g]
 	for _, p := range candidates[known.scanned:] {
-		a := l.acts.act(&l.source, p)
+		a := j.roster.Act(p)
 		for _, target := range a.Revokes {
 			if !slices.Contains(target.Grants, g) {
 				continue
 			}
 			target.Grants = []authority.GrantID{g}
 			marks := slices.DeleteFunc(slices.Clone(a.Marks), func(m op.Mark) bool { return m.Author != target.Key })
-			reduced := undoneBarrier{revokes: []authority.Target{target}, marks: slices.Clone(marks)}
+			reduced := barrier{revokes: []authority.Target{target}, marks: slices.Clone(marks)}
 			known.found = append(known.found, grantRevocation{p, reduced})
 		}
 	}
@@ -129,18 +126,18 @@ func (e *effort) isSpent() bool { return e.left < 0 }
 // force. They are its withdrawals, and the revocations that cancel it or a grant that it relies on.
 // Each outranks the operation, or is a withdrawal of it, so a recursion over threats ends.
 // The list is incomplete if the effort has been spent.
-func (l *Ledger) threatsTo(p Pos, e *effort) []Pos {
+func (j *Judge) threatsTo(p Pos, e *effort) []Pos {
 	if !e.spend(barrierEffort) {
 		return nil
 	}
-	threats := slices.Clone(l.savedBarriers().withdrawals[p])
-	for _, o := range l.reliedOn(p) {
+	threats := slices.Clone(j.savedBarriers().withdrawals[p])
+	for _, o := range j.reliedOn(p) {
 		for _, g := range o.Uses {
-			for _, r := range l.revocationsOf(g) {
+			for _, r := range j.revocationsOf(g) {
 				if !e.spend(1) {
 					return threats
 				}
-				if l.wouldCancel(r.undoneBarrier, o) {
+				if j.wouldCancel(r.barrier, o) {
 					threats = append(threats, r.pos)
 				}
 			}
@@ -151,9 +148,9 @@ func (l *Ledger) threatsTo(p Pos, e *effort) []Pos {
 
 // undoersOf lists what takes away a saved barrier's effect, as of the last Commit. Any one of them
 // is enough. There are none if the barrier is in force.
-func (l *Ledger) undoersOf(p Pos) (undoers []Pos) {
-	v := &l.view
-	for _, withdrawal := range l.savedBarriers().withdrawals[p] {
+func (j *Judge) undoersOf(p Pos) (undoers []Pos) {
+	v := j.roster.Saved()
+	for _, withdrawal := range j.savedBarriers().withdrawals[p] {
 		if !v.Cancelled.Has(withdrawal) {
 			undoers = append(undoers, withdrawal)
 		}
@@ -161,8 +158,8 @@ func (l *Ledger) undoersOf(p Pos) (undoers []Pos) {
 	if !v.Cancelled.Has(p) {
 		return undoers
 	}
-	o := l.source.Op(p)
-	for _, cause := range append(l.authority.Causes(o, mostEnds), l.authority.Blame(o)) {
+	o := j.roster.Op(p)
+	for _, cause := range append(j.roster.Authority().Causes(o, mostEnds), j.roster.Authority().Blame(o)) {
 		if cause.By != 0 {
 			undoers = append(undoers, cause.By)
 		}
@@ -176,13 +173,11 @@ type period struct{ from, to Pos }
 // forever ends a period that still lasts.
 const forever = Pos(math.MaxUint32)
 
-// A timeline works out when barriers were in force at this replica, in the order of their arrival.
+// A timeline works out when barriers were in force at this replica, in the order of their arrival. It does not follow proofs or marks.
 type timeline struct {
-	l       *Ledger
+	judge   *Judge
 	effort  *effort          // The periods mean nothing once it is spent.
 	periods map[Pos][]period // of each barrier that has been met, ascending
-	// inexact is set if a fork bears on one of them. The timeline does not follow proofs or marks.
-	inexact bool
 }
 
 // whenAny is the periods in which at least one of some barriers was in force.
@@ -212,13 +207,8 @@ func (t *timeline) when(p Pos) []period {
 	if known {
 		return periods
 	}
-	for _, o := range t.l.reliedOn(p) {
-		partition := t.l.source.Partition(o.Chain)
-		isSuspended := func(g authority.GrantID) bool { return t.l.authority.Proof(g, partition) != 0 }
-		t.inexact = t.inexact || slices.ContainsFunc(o.Uses, isSuspended)
-	}
 	from := p
-	for _, lifted := range t.whenAny(t.l.threatsTo(p, t.effort)) {
+	for _, lifted := range t.whenAny(t.judge.threatsTo(p, t.effort)) {
 		if lifted.from > from {
 			periods = append(periods, period{from, lifted.from})
 		}
@@ -227,53 +217,6 @@ func (t *timeline) when(p Pos) []period {
 	if from != forever {
 		periods = append(periods, period{from, forever})
 	}
-	t.inexact = t.inexact || t.l.view.stands(p) != (from != forever)
 	t.periods[p] = periods
 	return periods
-}
-
-// barriers lists those that have been met, ascending.
-func (t *timeline) barriers() []Pos { return slices.Sorted(maps.Keys(t.periods)) }
-
-// An ancestry finds out whether one saved operation descends from another. The two may be far
-// apart, so it reads a part of the log between them each time that it is asked.
-type ancestry map[period]*descent
-
-// A descent is the search for the descendants of one operation, up to another.
-type descent struct {
-	last        Pos      // the last operation that has been read
-	descendants denseSet // by their distance from the first; nil once the search has ended
-	found       bool
-}
-
-// isKnownConcurrent reports whether an operation has been shown not to descend from an earlier
-// one. It takes the operations that it reads off a budget.
-func (l *Ledger) isKnownConcurrent(earlier, later Pos, budget *Pos) bool {
-	if l.log.Entry(later).Depth <= l.log.Entry(earlier).Depth {
-		return true
-	}
-	x := &l.barriers
-	if x.ancestry == nil {
-		x.ancestry = ancestry{}
-	}
-	d := x.ancestry[period{earlier, later}]
-	if d == nil {
-		d = &descent{last: earlier, descendants: newDenseSet(later - earlier)}
-		d.descendants.set(0)
-		x.ancestry[period{earlier, later}] = d
-	}
-	if count := min(later-d.last, *budget); count > 0 {
-		isDescendant := func(p Pos) bool { return p >= earlier && d.descendants.has(p-earlier) }
-		for p, record := range l.log.Scan(d.last+1, d.last+count) {
-			if slices.ContainsFunc(record.Parents, isDescendant) {
-				d.descendants.set(p - earlier)
-			}
-		}
-		d.last += count
-		*budget -= count
-		if d.last == later {
-			d.found, d.descendants = isDescendant(later), nil
-		}
-	}
-	return d.last == later && !d.found
 }

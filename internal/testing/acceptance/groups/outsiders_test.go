@@ -13,12 +13,17 @@ import (
 )
 
 // A volunteer of the south is revoked. Its phone, which is kept from hearing of that, then dials a device of
-// the north that is in sync with the hub. That one does not follow the south, where the revocation is.
-// In the control the key is a coordinator's, whose revocation is in the root.
+// the north that is in sync with the hub. That one does not follow the south, where the revocation is under rules 1.
+// In the control the key is a coordinator's, whose revocation is in the root under any rules.
 func TestARevokedMemberReadsNoMoreOfTheRootInAnotherGroup(t *testing.T) {
-	for _, role := range []string{"coordinator", "volunteer"} {
-		t.Run(role, func(t *testing.T) {
-			c := NewCounty(t)
+	for name, test := range map[string]struct {
+		found func(*testing.T) *County
+		role  string
+	}{
+		"a coordinator": {NewOldCounty, "coordinator"}, "a volunteer under rules 1": {NewOldCounty, "volunteer"}, "a volunteer": {NewCounty, "volunteer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, role := test.found(t), test.role
 			north, _ := c.Enrol("volunteer", "north")
 			stolen, dir := c.Enrol(role, "south")
 			key := stolen.Key()
@@ -79,7 +84,7 @@ func TestWordOfARevocationIsRelayedAndKeptUntilItIsWithdrawn(t *testing.T) {
 
 // A coordinator revokes a volunteer of the south, and is retired. A device of the north gets the retirement in a file, and is restarted.
 func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.T) {
-	c := NewOldCounty(t)
+	c := NewCounty(t)
 	north, northDir := c.Enrol("volunteer", "north")
 	coordinator, _ := c.Enrol("coordinator", "south")
 	south, southDir := c.Enrol("volunteer", "south")
@@ -91,10 +96,7 @@ func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.
 	Await(t, north, must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
 	must(0, north.Close())
 
-	retirement := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key(), KeepAll: true}))
-	if must(c.Hub.Explain(t.Context(), *retirement.Op)).Notices == 0 {
-		t.Error("the retirement keeps no notice")
-	}
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key(), KeepAll: true}))
 	var file bytes.Buffer
 	must(0, c.Hub.Export(t.Context(), &file, tidewatch.Holdings{Key: new(northKey)}))
 	must(0, coordinator.Close())
@@ -111,7 +113,7 @@ func TestARevokedMemberStaysOutWhenItsRevokersRetirementComesInAFile(t *testing.
 }
 
 // A volunteer holds grants in the south and then in the east, and loses the first while it is off. It comes back
-// with the address of a device of the north, which has word of the revocation, and holds neither grant.
+// with the address of a device of the north, which holds the revocation.
 func TestAMemberWhoHasLostItsFirstGroupIsLetInByAnotherGrant(t *testing.T) {
 	c := NewCounty(t)
 	north, _ := c.Enrol("volunteer", "north")
@@ -132,4 +134,32 @@ func TestAMemberWhoHasLostItsFirstGroupIsLetInByAnotherGrant(t *testing.T) {
 
 	moved = c.Open(dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
 	AwaitOpWithin(t, 45*time.Second, moved, *later.Op)
+}
+
+// Under rules 1 a volunteer's grant is made in its group, and only that group's followers take it.
+func TestUnderRulesOneMembersSyncWithTheirGroupAndTheHubs(t *testing.T) {
+	c := NewOldCounty(t)
+	first, _ := c.Enrol("volunteer", "north")
+	outsider, _ := c.Enrol("volunteer", "south")
+	Await(t, c.Hub, must(AddTask(t, c.Hub, "north", "second")))
+	Await(t, first, must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
+	must(0, first.Pause())
+
+	// The first volunteer has not heard of this one, and the hub is out of reach when they meet.
+	newcomer, _ := c.Enrol("volunteer", "north")
+	task := must(AddTask(t, c.Hub, "north", "third"))
+	Await(t, newcomer, task)
+	secret := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('south', 'barn', 'Barn', 50, 1, 100, 'open')`))
+	Await(t, outsider, secret)
+	Await(t, newcomer, secret)
+	must(0, c.Hub.Close())
+	must(0, first.Resume())
+
+	Link(first, outsider)
+	Eventually(t, "the outsider says why it refuses", func() bool {
+		return slices.ContainsFunc(must(first.Status()).Peers, func(p tidewatch.Peer) bool { return strings.Contains(p.Refusal, "until it is renewed") })
+	})
+	Link(first, newcomer)
+	Await(t, first, task)
+	Await(t, first, secret)
 }

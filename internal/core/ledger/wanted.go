@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// The answers in this file decide what to admit, and are never verdicts.
+// They take staged grants and proofs into account, and other barriers from the next Commit.
+
+// Wanted reports whether an operation that is not in the log would be live here by its grants,
+// or fits a mark. Of its parents it needs only the operations that made those grants.
+func (l *Ledger) Wanted(o *op.Op) bool {
+	if _, isGenesis := o.Body.(op.Genesis); isGenesis {
+		return l.DB() == op.ID{} || l.DB() == o.ID
+	}
+	if o.DB != l.DB() || l.log.Len() == 0 || l.checkSigners(o) != nil {
+		return false
+	}
+	if l.isMarked(o) {
+		return true
+	}
+	if proof, isProof := o.Body.(op.Proof); isProof {
+		g, made := l.madeGrant(proof.Grant)
+		return made && g.ID != authority.Founders && g.Key == o.Evidence[0].Author
+	}
+	for _, ref := range o.Uses {
+		g, made := l.madeGrant(ref)
+		isOwn := g.ID == authority.Founders || g.Key == o.Author
+		if !made || !isOwn || !l.authority.WouldAllow(g.ID, o.Partition, o.Seq) {
+			return false
+		}
+	}
+	return true
+}
+
+// isMarked reports whether an operation fits a mark of a standing revocation or of a schema change.
+func (l *Ledger) isMarked(o *op.Op) bool {
+	if o.Partition == schema.Root {
+		return false
+	}
+	_, marked := l.authority.Mark(o.Mark())
+	return marked
+}
+
+// HasMarkOf reports whether an operation fits a mark of any barrier in the log, live or not.
+func (l *Ledger) HasMarkOf(o *op.Op) bool {
+	return o.Partition != schema.Root && slices.ContainsFunc(l.marking, func(barrier Pos) bool {
+		_, fits := slices.BinarySearchFunc(l.source.act(barrier).Marks, o.Mark(), op.Mark.Compare)
+		return fits
+	})
+}
+
+// CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
+func (l *Ledger) CanRevoke(k op.Key, uses []op.GrantRef) bool {
+	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {
+		g, made := l.grantByRef(ref)
+		isAbove := func(r *schema.Role) bool { return slices.Contains(r.GrantedBy, g.Role) }
+		return made && g.Key == k && slices.ContainsFunc(l.catalog().Roles, isAbove)
+	})
+}
+
+// madeGrant finds a grant whose operation is live, without reading the log.
+func (l *Ledger) madeGrant(ref op.GrantRef) (authority.Grant, bool) {
+	id := authority.GrantAt(l.authority.Maker(ref.Op), int(ref.Index))
+	if id == authority.Founders {
+		return foundersGrant, true
+	}
+	return l.authority.Grant(id)
+}
+
+func atMost[T any](n int, all iter.Seq[T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		left := n
+		for item := range all {
+			left--
+			if !yield(item) || left == 0 {
+				return
+			}
+		}
+	}
+}
+
+func (l *Ledger) isFounder(k op.Key) bool {
+	return slices.Contains(l.source.schemas.genesis.Founders, k)
+}
+
+// GrantsBy lists the saved grants that a key has made, cancelled ones included.
+func (l *Ledger) GrantsBy(k op.Key) (grants []Grant) {
+	for chain := range oplog.Author(l.log.Authors()) {
+		if l.log.KeyOf(chain) != k {
+			continue
+		}
+		for o := range l.walkBack(l.log.Tips(chain)) {
+			if o.Kind != op.KindGrants || o.Pos > l.view.Len {
+				continue
+			}
+			maker := l.source.act(o.Pos)
+			for _, g := range maker.Makes {
+				grants = append(grants, l.view.describeGrant(g, maker))
+			}
+		}
+	}
+	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.Local, b.Local) })
+	return grants
+}
+
+// madeUnder is the first grant used to make g that covers its scope. The founders' has none.
+func (l *Ledger) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
+	for _, id := range slices.Sorted(slices.Values(l.source.Op(g.ID.Pos()).Uses)) {
+		if above, ok := l.grant(id); ok && l.catalog().Covers(above.Scope, g.Scope) {
+			return above, true
+		}
+	}
+	return authority.Grant{}, false
+}
+
+// credentialsOf is the operation that made a grant, and those that made the grants on which it rests, ascending.
+func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {
+	var chain []Pos
+	var add func(authority.GrantID)
+	add = func(g authority.GrantID) {
+		if g != authority.Founders && !slices.Contains(chain, g.Pos()) {
+			chain = append(chain, g.Pos())
+			for _, above := range l.source.Op(g.Pos()).Uses {
+				add(above)
+			}
+		}
+	}
+	add(grant)
+	slices.Sort(chain)
+	return chain
+}
