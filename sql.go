@@ -335,6 +335,9 @@ func bind(text string, args []any) (sandbox.Statement, error) {
 		case s.Named == nil:
 			s.Named = map[string]Value{named.Name: v}
 		default:
+			if earlier, isGiven := s.Named[named.Name]; isGiven && earlier != v {
+				return s, errorf(ErrBadRequest, "the parameter %.80s is given two values", named.Name)
+			}
 			s.Named[named.Name] = v
 		}
 	}

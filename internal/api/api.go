@@ -263,6 +263,7 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 
 // decodeBytes is decode for JSON that has been read.
 func decodeBytes(body []byte, into any) error {
+	body = bytes.TrimPrefix(body, []byte("\ufeff")) // Some editors and shells begin a file with this mark.
 	err := op.CheckJSONText(body)
 	d := json.NewDecoder(bytes.NewReader(body))
 	d.DisallowUnknownFields()

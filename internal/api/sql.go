@@ -4,7 +4,6 @@ import (
 	"database/sql"
 	"encoding/json"
 	"net/http"
-	"strings"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/budget"
@@ -18,7 +17,7 @@ func (p *params) UnmarshalJSON(b []byte) error {
 		var named map[string]tidewatch.Value
 		err := json.Unmarshal(b, &named)
 		for name, v := range named {
-			*p = append(*p, sql.Named(strings.TrimLeft(name, ":@$"), v))
+			*p = append(*p, sql.Named(name, v))
 		}
 		return err
 	}

@@ -6,6 +6,7 @@
 package hrana
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -206,7 +207,7 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 func decode(w http.ResponseWriter, r *http.Request, into any) bool {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit.RequestBytes))
 	if err == nil {
-		err = cmp.Or(op.CheckJSONText(body), json.Unmarshal(body, into))
+		err = cmp.Or(op.CheckJSONText(body), json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), into))
 	}
 	_, isLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -181,7 +180,7 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 		args = append(args, arg.Value)
 	}
 	for _, arg := range s.NamedArgs {
-		args = append(args, sql.Named(strings.TrimLeft(arg.Name, ":@$"), arg.Value.Value))
+		args = append(args, sql.Named(arg.Name, arg.Value.Value))
 	}
 	began := time.Now()
 	a := &answer{result: new(statementResult), wantRows: s.WantRows == nil || *s.WantRows}

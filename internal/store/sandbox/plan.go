@@ -252,6 +252,9 @@ func (p *plan) bind(st Statement) error {
 		v, named := p.named(st, i)
 		if !named {
 			positional++
+			if name := p.stmt.BindName(i); positional > len(st.Params) && isNamedParam(name) {
+				return fmt.Errorf("%w: no value was given for the parameter %.80s", ErrSyntax, name)
+			}
 			if positional > len(st.Params) {
 				continue
 			}
@@ -270,11 +273,23 @@ func (p *plan) bind(st Statement) error {
 	return nil
 }
 
-func (p *plan) named(st Statement, param int) (v op.Value, ok bool) {
-	if len(st.Named) > 0 {
-		if name := p.stmt.BindName(param); name != "" && !strings.HasPrefix(name, "?") {
-			v, ok = st.Named[name[1:]]
+func isNamedParam(name string) bool { return name != "" && name[0] != '?' }
+
+// named finds a parameter's value by its whole name, or else by its name without the sign. A value
+// that was given with another sign will do, unless the statement has that parameter too.
+func (p *plan) named(st Statement, param int) (op.Value, bool) {
+	if len(st.Named) == 0 {
+		return op.Value{}, false
+	}
+	name := p.stmt.BindName(param)
+	if !isNamedParam(name) {
+		return op.Value{}, false
+	}
+	for _, sign := range []string{name[:1], "", ":", "@", "$"} {
+		given := sign + name[1:]
+		if v, ok := st.Named[given]; ok && (given == name || p.stmt.BindIndex(given) == 0) {
+			return v, true
 		}
 	}
-	return v, ok
+	return op.Value{}, false
 }
