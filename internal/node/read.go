@@ -88,7 +88,7 @@ func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapsh
 	}
 	position, generation := snapshot.Position(), snapshot.View().Generation
 	following := snapshot.View().Following
-	covered = covered.of(following)
+	covered = covered.of(following).upTo(q.At, snapshot.Log())
 	covered.Synced = covered.Synced && !reads.Unsynced
 	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
 		switch {
