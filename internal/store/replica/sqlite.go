@@ -20,12 +20,13 @@ import (
 const OmittedGroups = "tidewatch_groups"
 
 // WriteSQLite makes at a path a plain SQLite database with the tables that s shows.
-// It does not sync the file. If some groups' rows may be missing, lack says which.
+// The path's folder is for the export alone. It does not sync the file. If some groups' rows may be missing, lack says which.
 func (s *Snapshot) WriteSQLite(ctx context.Context, path, lack string) (err error) {
-	db, err := sqlite3.Open(path)
+	db, release, err := createSQLite(path)
 	if err != nil {
 		return err
 	}
+	defer release()
 	defer func() { err = errors.Join(err, db.Close()) }()
 	catalog := s.view.Catalog
 	failing, err := s.failingRisks(ctx)
