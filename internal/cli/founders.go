@@ -33,7 +33,7 @@ which needs only their keys. Then any member gives the file to submit.`,
 		},
 	}
 	cmd.PersistentFlags().StringVarP(&file, "out", "o", "", "the `file` to write")
-	for _, define := range []func() action{grantAction, revokeAction, unrevokeAction, migrateAction} {
+	for _, define := range []func() action{namelessGrantAction, revokeAction, unrevokeAction, migrateAction} {
 		a := define()
 		a.cmd.Use += " --out FILE"
 		a.cmd.Long, a.cmd.Example = "", ""
@@ -265,4 +265,11 @@ func listed[T any](all []T, spell func(T) string) string {
 		words = append(words, fmt.Sprintf("and %d more", len(all)-most))
 	}
 	return strings.Join(words, " ")
+}
+
+// namelessGrantAction is grant without --name. A name takes an operation of its own, and a proposal is one operation.
+func namelessGrantAction() action {
+	a := grantAction()
+	a.cmd.ResetFlags()
+	return a
 }
