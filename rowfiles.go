@@ -8,13 +8,18 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // CSVOptions says where a file's rows go.
 type CSVOptions struct {
 	Table string
+	// Update sets the file's columns in each row whose key the table has already, and inserts the other rows.
+	//
+	// A file can then be edited and brought back. It is off because a key that is taken is more often a mistake, and the
+	// file may be older than the table. Set it when the file is meant to win. The gain was not measured. See journal/reading-files.md.
+	Update bool
 	// DryRun only tries the rows.
 	//
 	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
@@ -26,12 +31,17 @@ type CSVOptions struct {
 
 // A CSVReport is the outcome of importing rows.
 type CSVReport struct {
-	Rows       int `json:"rows"` // in the file
-	Saved      int `json:"saved"`
+	Rows int `json:"rows"` // in the file
+	// Saved counts the rows that were inserted or updated.
+	Saved int `json:"saved"`
+	// Unchanged counts the rows that the table had just so already, or that its schema ignores.
+	Unchanged  int `json:"unchanged"`
 	Operations int `json:"operations"`
-	// Failed counts the rows that cannot be inserted. If there are any, none is saved.
+	// Failed counts the rows that cannot be saved. If there are any, none is saved.
 	Failed   int           `json:"failed"`
 	Problems []LineProblem `json:"problems"` // the first 1,000 of those
+	// Notes says what was passed over, such as a title or a generated column. It stops at about 1,000.
+	Notes []LineProblem `json:"notes"`
 }
 
 // A LineProblem says what is wrong with the row that starts at a line of a file.
@@ -40,7 +50,7 @@ type LineProblem struct {
 	Message string `json:"message"`
 }
 
-// ImportCSV inserts the rows of a file whose first line names the columns. It first
+// ImportCSV inserts the rows of a file whose header names the columns. It first
 // tries them all against the constraints and the policies, and saves none unless all
 // pass. A large file then takes several operations, so an error, such as a full disk,
 // can leave the first rows saved: the report and the error say how many.
@@ -54,16 +64,19 @@ func (db *DB) ImportCSV(ctx context.Context, r io.Reader, o CSVOptions) (CSVRepo
 	}
 	began := time.Now()
 	told := began
-	report, err := withProgress(ctx, o.Progress, func(ctx context.Context, tell func(replica.Progress)) (node.CSVReport, error) {
-		return db.node.Load().ImportCSV(ctx, file, o.Table, o.DryRun, func(rows int, fraction float64) {
+	report, err := withProgress(ctx, o.Progress, func(ctx context.Context, tell func(replica.Progress)) (transfer.CSVReport, error) {
+		progress := func(rows int, fraction float64) {
 			if time.Since(told) > progressGap {
 				told = time.Now()
 				tell(replica.Progress{Ops: int64(rows), Fraction: fraction, SecondsLeft: time.Since(began).Seconds() * (1 - fraction) / fraction})
 			}
-		})
+		}
+		return transfer.ImportCSV(ctx, db.node.Load(), file, transfer.CSVOptions{Table: o.Table, Update: o.Update, DryRun: o.DryRun, Progress: progress})
 	})
-	problems := mapped(report.Problems, func(p node.LineProblem) LineProblem { return LineProblem(p) })
-	return CSVReport{report.Rows, report.Saved, report.Operations, report.Failed, problems}, db.wrap(err)
+	lines := func(list []transfer.LineProblem) []LineProblem {
+		return mapped(list, func(p transfer.LineProblem) LineProblem { return LineProblem(p) })
+	}
+	return CSVReport{report.Rows, report.Saved, report.Unchanged, report.Operations, report.Failed, lines(report.Problems), lines(report.Notes)}, db.wrap(err)
 }
 
 const progressGap = 200 * time.Millisecond

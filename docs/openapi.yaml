@@ -359,6 +359,7 @@ paths:
       summary: Insert the rows of a CSV file, if every one passes.
       parameters:
         - {name: table, in: query, required: true, schema: {type: string}}
+        - {name: update, in: query, description: Update the rows whose keys the table has., schema: {type: boolean}}
         - {name: dry_run, in: query, schema: {type: boolean}}
       requestBody:
         required: true
@@ -1160,13 +1161,15 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         result:
           type: object
-          required: [rows, saved, operations, failed, problems]
+          required: [rows, saved, unchanged, operations, failed, problems, notes]
           properties:
             rows: {type: integer}
             saved: {type: integer}
+            unchanged: {type: integer}
             operations: {type: integer}
             failed: {type: integer}
             problems: {type: array, items: {type: object, properties: {line: {type: integer}, message: {type: string}}}}
+            notes: {type: array, items: {type: object, properties: {line: {type: integer}, message: {type: string}}}}
     ImportLine:
       type: object
       properties:

@@ -149,9 +149,14 @@ func (s *server) importCSV(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	// tidewatch.CSVOptions.Update says the same of this. See journal/reading-files.md.
+	update, err := flag(r, "update")
+	if err != nil {
+		return err
+	}
 	out := newStream(w, jsonLines)
 	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.CSVReport, error) {
-		o := tidewatch.CSVOptions{Table: r.URL.Query().Get("table"), DryRun: dryRun, Progress: progress}
+		o := tidewatch.CSVOptions{Table: r.URL.Query().Get("table"), Update: update, DryRun: dryRun, Progress: progress}
 		return s.db.ImportCSV(r.Context(), impatient{r.Body, out.control}, o)
 	})
 }

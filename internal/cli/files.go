@@ -205,17 +205,18 @@ func importCommand(g *globals) *cobra.Command {
 fails if any is refused, and keeps the rest. Importing a file twice does no harm, and an
 empty folder gets the whole database. '-' is standard input.
 
-With --csv, insert rows into a table. The first line names the columns. An empty field is
-NULL, or where that is not allowed, empty text or the column's default. Every row is tried
-first: if any fails, it lists their lines and saves nothing.`,
+With --csv, insert rows into a table. The file is UTF-8, with commas, semicolons or tabs, and
+a line above the rows names the columns. An empty field is NULL, or where that is not allowed,
+empty text or the column's default. Every row is tried first: if any fails, it lists their
+lines and saves nothing. With --update, a row whose key the table has is updated.`,
 		Example: "  tidewatch import backup.ops\n  tidewatch import --csv shelters.csv --table shelters --dry-run",
 		Args:    fileOrFlag(&rows.file),
 		RunE: interruptible(func(ctx context.Context, args []string) error {
 			if rows.file != "" {
 				return g.importCSV(ctx, rows)
 			}
-			if rows.dryRun {
-				return errors.New("--dry-run is only for --csv")
+			if rows.dryRun || rows.update {
+				return errors.New("--update or --dry-run is only for --csv")
 			}
 			file, size, err := openInput(args[0])
 			if err != nil {
@@ -235,6 +236,8 @@ first: if any fails, it lists their lines and saves nothing.`,
 	}
 	cmd.Flags().StringVar(&rows.file, "csv", "", "insert the rows in this `file`")
 	cmd.Flags().StringVar(&rows.table, "table", "", "the `table` for those rows")
+	// tidewatch.CSVOptions.Update says what this gains, why it is off and when to turn it on. See journal/reading-files.md.
+	cmd.Flags().BoolVar(&rows.update, "update", false, "update the rows whose keys the table has")
 	// tidewatch.CSVOptions.DryRun says what this gains, why it is off and when to turn it on. See journal/apps.md.
 	cmd.Flags().BoolVar(&rows.dryRun, "dry-run", false, "only try the rows")
 	cmd.MarkFlagsRequiredTogether("csv", "table")

@@ -94,8 +94,8 @@ func omissionsOf(file string) (names []string, groups string, err error) {
 }
 
 type csvFlags struct {
-	file, table string
-	dryRun      bool
+	file, table    string
+	update, dryRun bool
 }
 
 // errPartlySaved is for an import that has ended without the replica's own account of what it saved.
@@ -119,7 +119,7 @@ func (g *globals) importCSV(ctx context.Context, f csvFlags) error {
 	if _, err := c.Catalog(ctx); err != nil { // this waits for the replica, as the file can be sent only once
 		return err
 	}
-	query := url.Values{"table": {f.table}, "dry_run": {fmt.Sprint(f.dryRun)}}
+	query := url.Values{"table": {f.table}, "update": {fmt.Sprint(f.update)}, "dry_run": {fmt.Sprint(f.dryRun)}}
 	r, err := runJob[tidewatch.CSVReport](ctx, c, terminal.NewBar("importing").Of("row"), "/v1/import/csv?"+query.Encode(), file, size)
 	_, isAnswer := errors.AsType[*tidewatch.Error](err)
 	switch {
@@ -127,15 +127,25 @@ func (g *globals) importCSV(ctx context.Context, f csvFlags) error {
 		return fmt.Errorf("%w: %w", errPartlySaved, cmp.Or(context.Cause(ctx), err))
 	case err != nil:
 		return err
-	case r.Failed > 0:
-		failure := fmt.Errorf("%s of %s cannot be inserted, so nothing was saved", terminal.Number(r.Failed), terminal.Count(r.Rows, "row"))
-		return errors.Join(failure, g.show(r, func() {
-			for _, p := range r.Problems[:min(len(r.Problems), shownProblems)] {
-				fmt.Fprintf(g.notes, "%s, line %d: %s\n", f.file, p.Line, terminal.Line(p.Message))
-			}
-		}))
-	case f.dryRun:
-		return g.showf(r, "%s can be inserted. Nothing was saved.\n", terminal.Count(r.Rows, "row"))
 	}
-	return g.showf(r, "Saved %s, as %s.\n", terminal.Count(r.Saved, "row"), terminal.Count(r.Operations, "operation"))
+	list := func(lines []tidewatch.LineProblem) {
+		for _, p := range lines[:min(len(lines), shownProblems)] {
+			fmt.Fprintf(g.notes, "%s, line %d: %s\n", f.file, p.Line, terminal.Line(p.Message))
+		}
+	}
+	if r.Failed > 0 {
+		failure := fmt.Errorf("%s of %s cannot be inserted, so nothing was saved", terminal.Number(r.Failed), terminal.Count(r.Rows, "row"))
+		return errors.Join(failure, g.show(r, func() { list(r.Problems) }))
+	}
+	return g.show(r, func() {
+		list(r.Notes)
+		if r.Unchanged > 0 {
+			fmt.Fprintf(g.out, "No change comes of %s. ", terminal.Count(r.Unchanged, "row"))
+		}
+		if f.dryRun {
+			fmt.Fprintf(g.out, "%s can be saved. Nothing was saved.\n", terminal.Count(r.Rows-r.Unchanged, "row"))
+		} else {
+			fmt.Fprintf(g.out, "Saved %s, as %s.\n", terminal.Count(r.Saved, "row"), terminal.Count(r.Operations, "operation"))
+		}
+	})
 }

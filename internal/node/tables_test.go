@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 func foundWith(t *testing.T, schema string) *host {
@@ -68,7 +69,7 @@ func TestEveryCallThatMeetsDamagedTablesStartsARepair(t *testing.T) {
 		"a past view":     query(`SELECT * FROM posts`, *first.Op),
 		"the hidden rows": query(`SELECT * FROM tidewatch_hidden`),
 		"importing CSV": func(h *host) error {
-			report, err := h.ImportCSV(h.ctx(), []byte("id,body\n2,cots\n"), "posts", false, func(int, float64) {})
+			report, err := transfer.ImportCSV(h.ctx(), h, []byte("id,body\n2,cots\n"), transfer.CSVOptions{Table: "posts"})
 			if err == nil && report.Failed > 0 {
 				err = fmt.Errorf("line %d is blamed: %s", report.Problems[0].Line, report.Problems[0].Message)
 			}

@@ -81,14 +81,18 @@ func (s *Shell) printRows(rows tidewatch.Rows) error {
 }
 
 func (s *Shell) printCSV(rows tidewatch.Rows) error {
-	records := [][]string{rows.Columns}
-	for _, row := range rows.Rows {
-		records = append(records, cells(row, ""))
-	}
 	var text strings.Builder // so that no write splits a character
-	if err := csv.NewWriter(&text).WriteAll(records); err != nil {
-		return err
+	records := csv.NewWriter(&text)
+	records.Write(rows.Columns)
+	for _, row := range rows.Rows {
+		fields := cells(row, "")
+		if strings.Join(fields, "") == "" { // An import would skip a line with nothing but commas.
+			records.Flush()
+			text.WriteString(`""`)
+		}
+		records.Write(fields)
 	}
+	records.Flush() // No write to text can fail.
 	_, err := io.WriteString(s.Data, text.String())
 	return err
 }

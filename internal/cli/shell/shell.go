@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // A Shell runs statements on one replica.
@@ -37,7 +38,7 @@ type Shell struct {
 	pending string // a statement that has yet to end
 	warned  bool
 	begun   bool
-	writes  []client.Statement // since BEGIN
+	writes  []string // since BEGIN
 	// keysOff is set after PRAGMA foreign_keys = OFF. Each request is a connection of its own, so each must repeat that.
 	keysOff bool
 }
@@ -71,6 +72,9 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) (err error) {
 
 // feed takes one line, and runs the statements that it completes.
 func (s *Shell) feed(ctx context.Context, line string) error {
+	if s.pending == "" {
+		line = strings.TrimPrefix(line, "\ufeff") // Some editors begin a file with this mark.
+	}
 	if s.pending == "" && strings.HasPrefix(line, ".") {
 		return s.command(ctx, strings.Fields(line))
 	}
@@ -107,11 +111,11 @@ func (s *Shell) statement(ctx context.Context, sql string) error {
 		return errors.New("here a savepoint must come between BEGIN and COMMIT")
 	case write && len(s.Version.At)+len(s.Version.From) > 0:
 		return errors.New("a past view can only be read")
-	case s.begun && (write || isSavepoint):
-		s.writes = append(s.writes, client.Statement{SQL: sql})
+	case s.begun && (write || isSavepoint || s.keysOff && transfer.IsDumpsOwn(sql)):
+		s.writes = append(s.writes, sql)
 		return nil
 	case write:
-		return s.execute(ctx, client.Statement{SQL: sql})
+		return s.execute(ctx, sql)
 	case s.begun:
 		return errors.New("only writes and savepoints may come between BEGIN and COMMIT, as none of them runs before the COMMIT")
 	}
@@ -134,15 +138,37 @@ func (s *Shell) transact(ctx context.Context, verb string) error {
 	if verb == "ROLLBACK" || len(writes) == 0 {
 		return nil
 	}
+	if s.keysOff {
+		if transactions, isDump := transfer.PlanDump(writes); isDump {
+			return s.loadDump(ctx, transactions)
+		}
+	}
 	return s.execute(ctx, writes...)
 }
 
-func (s *Shell) execute(ctx context.Context, statements ...client.Statement) error {
+// loadDump saves the transactions that a dump of sqlite3's comes to.
+func (s *Shell) loadDump(ctx context.Context, transactions [][]string) error {
+	for i, transaction := range transactions {
+		err := s.execute(ctx, transaction...)
+		if err != nil && i > 0 {
+			return fmt.Errorf("the dump takes %d transactions, and only the first %d are saved; drop its tables before you load it again: %w", len(transactions), i, err)
+		} else if err != nil {
+			return fmt.Errorf("loading the dump, with its tables and indexes first: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *Shell) execute(ctx context.Context, writes ...string) error {
 	if err := s.attach(ctx); err != nil {
 		return err
 	}
+	var statements []client.Statement
 	if s.keysOff {
-		statements = append([]client.Statement{{SQL: "PRAGMA foreign_keys = OFF"}}, statements...)
+		statements = append(statements, client.Statement{SQL: "PRAGMA foreign_keys = OFF"})
+	}
+	for _, sql := range writes {
+		statements = append(statements, client.Statement{SQL: sql})
 	}
 	result, err := s.replica.Execute(ctx, s.Version.After, statements...)
 	if _, answered := errors.AsType[*tidewatch.Error](err); err != nil && !answered {
@@ -186,7 +212,11 @@ func (s *Shell) noteCoverage(rows tidewatch.Rows) {
 	if s.Version.Stale && !rows.Synced {
 		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
 	}
-	if rows.Groups != nil && !slices.Contains(rows.Groups, "*") {
+	switch {
+	case rows.Groups == nil || slices.Contains(rows.Groups, "*"):
+	case len(s.Version.At) > 0:
+		fmt.Fprintf(s.Notes, "note: of the groups, this view has only %q; give --at an operation in each group that you want, of those that this device follows\n", rows.Groups)
+	default:
 		fmt.Fprintf(s.Notes, "note: of the groups, this device follows only %q\n", rows.Groups)
 	}
 	if unsynced := rows.UnsyncedGroups; len(unsynced) > namedGroups {

@@ -54,14 +54,22 @@ func (s *Snapshot) NewTrial(ctx context.Context, sign func(op.Rows) error) (*Tri
 type Footprint struct {
 	Changes, Bytes int
 	Partition      string
+	RowsAffected   int64 // by the statements themselves
 }
 
-// Try runs one write as a transaction of its own.
-func (t *Trial) Try(ctx context.Context, st sandbox.Statement) (f Footprint, err error) {
+// Catalog is the schema of the trial's tables.
+func (t *Trial) Catalog() *schema.Catalog { return t.draft.base.view.Catalog }
+
+// Try runs some writes as a transaction of their own.
+func (t *Trial) Try(ctx context.Context, statements []sandbox.Statement) (f Footprint, err error) {
 	d := t.draft
 	defer d.next()
-	if _, err := d.Run(ctx, st); err != nil {
-		return f, err
+	for _, st := range statements {
+		result, err := d.Run(ctx, st)
+		if err != nil {
+			return f, err
+		}
+		f.RowsAffected += result.RowsAffected
 	}
 	steps, err := d.scratch.Steps()
 	if err != nil {

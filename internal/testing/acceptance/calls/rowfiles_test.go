@@ -20,7 +20,7 @@ func TestCSVIsImportedAsItIsWritten(t *testing.T) {
 	for file, want := range map[string]string{
 		"note\r\n\"a\nb\"\r\n":                       `[["a\nb" NULL]] []`,
 		"note\n\"a\r\nb\"\n":                         `[["a\r\nb" NULL]] []`,
-		"note\na\n\r\nb":                             `[[NULL NULL] ["a" NULL] ["b" NULL]] []`,
+		"note\na\n\r\n\"\"\nb":                       `[[NULL NULL] ["a" NULL] ["b" NULL]] []`,
 		"note,tag\n\na\r,\"\"\"b,\"\r\n\nc,\r":       `[["a\r" "\"b,"] ["c" NULL]] []`,
 		"note,tag\n\"a\n\",b\nc\nd\",e\n\"f\"g,\n\"": `[] [4 5 6 7]`,
 	} {
@@ -108,5 +108,29 @@ func TestTheSQLiteExportKeepsTextInAColumnOfAnyType(t *testing.T) {
 	defer query.Close()
 	if !query.Step() || query.ColumnText(0) != `'007'` {
 		t.Errorf("the export has %s", query.ColumnText(0))
+	}
+}
+
+// An index of over 2 MB is sorted in a temporary file.
+func TestTheSQLiteExportNeedsNoTemporaryFolder(t *testing.T) {
+	db := Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT); CREATE INDEX by_v ON t (v)`)
+	for range 5 {
+		must(db.Exec(t.Context(), `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)
+			INSERT INTO t (v) SELECT hex(randomblob(400)) FROM n`))
+	}
+	dir := t.TempDir()
+	for _, name := range []string{"TMPDIR", "SQLITE_TMPDIR"} {
+		t.Setenv(name, filepath.Join(dir, "absent"))
+	}
+	var file bytes.Buffer
+	must(0, db.ExportSQLite(t.Context(), &file))
+	must(0, os.WriteFile(filepath.Join(dir, "export.sqlite"), file.Bytes(), 0o600))
+	exported := must(sqlite3.Open(filepath.Join(dir, "export.sqlite")))
+	defer exported.Close()
+	query, _, err := exported.Prepare(`SELECT count(v) FROM t INDEXED BY by_v`)
+	must(0, err)
+	defer query.Close()
+	if !query.Step() || query.ColumnInt(0) != 5000 {
+		t.Errorf("the index has %d rows in the export", query.ColumnInt(0))
 	}
 }

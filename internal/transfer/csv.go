@@ -1,0 +1,219 @@
+// Package transfer brings rows in from files that other programs make: CSV, and the dumps of sqlite3.
+//
+// A file is read as its author meant it, or is refused with the line and the cause.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A Replica is where rows go.
+type Replica interface {
+	// Trial calls try with a private copy of the tables as they are now.
+	Trial(ctx context.Context, try func(context.Context, *replica.Trial) error) error
+	// Execute saves statements as one transaction.
+	Execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error)
+}
+
+// CSVOptions says where a file's rows go. tidewatch.CSVOptions explains each field.
+type CSVOptions struct {
+	Table          string
+	Update, DryRun bool
+	Progress       func(rows int, fraction float64) // may be nil
+}
+
+// A CSVReport is the outcome of importing rows. tidewatch.CSVReport explains each field.
+type CSVReport struct {
+	Rows, Saved, Unchanged, Operations, Failed int
+	Problems, Notes                            []LineProblem
+}
+
+// A LineProblem says what is wrong with the row that starts at a line of a file.
+type LineProblem struct {
+	Line    int
+	Message string
+}
+
+// A csvImport is one run of ImportCSV.
+type csvImport struct {
+	CSVOptions
+	replica Replica
+	sheet   *sheet
+	report  CSVReport
+	// batches is how many rows go in each operation. The trial finds that.
+	batches []int
+}
+
+// ImportCSV saves a file's rows in a table. It first tries every one, and saves
+// none unless all pass. A large file then takes several operations.
+func ImportCSV(ctx context.Context, r Replica, file []byte, o CSVOptions) (CSVReport, error) {
+	job := &csvImport{CSVOptions: o, replica: r}
+	err := r.Trial(ctx, func(ctx context.Context, trial *replica.Trial) error {
+		if err := job.open(file, trial); err != nil {
+			return err
+		}
+		return job.try(ctx, trial)
+	})
+	if err == nil && !o.DryRun && job.report.Failed == 0 {
+		err = job.save(ctx)
+	}
+	return job.report, err
+}
+
+func (job *csvImport) open(file []byte, trial *replica.Trial) (err error) {
+	table := trial.Catalog().Table(job.Table)
+	if table == nil {
+		return fmt.Errorf("%w: there is no table %q", replica.ErrNotFound, job.Table)
+	}
+	if job.sheet, err = readSheet(file, table); err != nil {
+		return err
+	}
+	for _, number := range table.Key {
+		if job.Update && !slices.Contains(job.sheet.columns, number) {
+			return badFile(job.sheet.header.line, "to update rows, the file needs the key's column %s", table.Columns[number].Name)
+		}
+	}
+	job.report = CSVReport{Notes: job.sheet.notes}
+	return nil
+}
+
+// try notes each row's problem in the report, and divides the rows into operations.
+func (job *csvImport) try(ctx context.Context, trial *replica.Trial) error {
+	var batch replica.Footprint
+	linesByKey := map[string]int{}
+	for r := range job.sheet.rows(job.note) {
+		f, err := job.tryRow(ctx, trial, r, linesByKey)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if replica.IsDamage(err) {
+			return err
+		}
+		job.report.Rows++
+		switch {
+		case err != nil:
+			job.report.Failed++
+			job.report.Problems = listed(job.report.Problems, r.line, err.Error())
+		case f.RowsAffected == 0:
+			job.report.Unchanged++
+			if !job.Update {
+				job.note(r.line, "not saved, since the table's ON CONFLICT IGNORE, or a trigger, passes over it")
+			}
+		}
+		isFull := batch.Changes+f.Changes > limit.Changes/2 || batch.Bytes+f.Bytes > limit.OpBytes/2
+		isElsewhere := f.Changes > 0 && f.Partition != batch.Partition
+		if len(job.batches) == 0 || isFull || isElsewhere {
+			job.batches, batch = append(job.batches, 0), replica.Footprint{Partition: f.Partition}
+		}
+		job.batches[len(job.batches)-1]++
+		batch.Changes += max(f.Changes, 1)
+		batch.Bytes += f.Bytes
+		job.tell(job.report.Rows, r.fraction)
+	}
+	return nil
+}
+
+// tryRow also fails if a row would silently take the place of an earlier one of the file.
+func (job *csvImport) tryRow(ctx context.Context, trial *replica.Trial, r row, linesByKey map[string]int) (replica.Footprint, error) {
+	if r.err != nil {
+		return replica.Footprint{}, r.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+	defer cancel()
+	f, err := trial.Try(ctx, job.sheet.statements(r, job.Update))
+	if refusal, ok := errors.AsType[*sandbox.Refusal](err); ok && refusal.Code() == "SQLITE_CONSTRAINT_FOREIGNKEY" {
+		return f, fmt.Errorf("%w; the row that it points at must be saved before it, and rows cannot be imported in a cycle", err)
+	}
+	mayReplace := job.Update || job.sheet.table.HasKeyConflictClause()
+	if key := r.keyIn(job.sheet.table.Key); err == nil && mayReplace && key != "" {
+		if earlier, isSeen := linesByKey[key]; !isSeen {
+			linesByKey[key] = r.line
+		} else if f.RowsAffected > 0 {
+			return f, fmt.Errorf("line %d has the same key, and one of the two would be lost", earlier)
+		}
+	}
+	return f, err
+}
+
+func (job *csvImport) save(ctx context.Context) error {
+	job.report.Unchanged = 0 // The tables may have changed since the trial.
+	var batch []row
+	for r := range job.sheet.rows(func(int, string) {}) {
+		if batch = append(batch, r); len(batch) < job.batches[0] {
+			continue
+		}
+		if err := job.saveBatch(ctx, batch); err != nil {
+			return err
+		}
+		batch, job.batches = nil, job.batches[1:]
+		job.tell(job.report.Saved+job.report.Unchanged, 1+r.fraction)
+	}
+	return nil
+}
+
+// saveBatch saves rows as one operation, or in halves if that is too large. Trying them one by one
+// does not show all that the operation must carry.
+func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
+	var statements []sandbox.Statement
+	counts := make([]int, len(rows)) // of each row's statements
+	for i, r := range rows {
+		own := job.sheet.statements(r, job.Update)
+		statements, counts[i] = append(statements, own...), len(own)
+	}
+	saved, err := job.replica.Execute(ctx, statements, nil, "")
+	if half := len(rows) / 2; half > 0 && errors.Is(err, op.ErrTooLarge) {
+		if err := job.saveBatch(ctx, rows[:half]); err != nil {
+			return err
+		}
+		return job.saveBatch(ctx, rows[half:])
+	}
+	if err != nil && len(job.sheet.keysToItself()) > 0 {
+		return fmt.Errorf("%d rows are saved, each after the row that it points at, and the rest are not; "+
+			"to carry on, import the file again as an update: %w", job.report.Saved, err)
+	} else if err != nil {
+		return fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", job.report.Saved, rows[0].line, err)
+	}
+	results := saved.Results
+	for _, n := range counts {
+		if slices.ContainsFunc(results[:n], func(r sandbox.Result) bool { return r.RowsAffected > 0 }) {
+			job.report.Saved++
+		} else {
+			job.report.Unchanged++
+		}
+		results = results[n:]
+	}
+	if saved.Op != nil {
+		job.report.Operations++
+	}
+	return nil
+}
+
+// tell reports progress. Passes runs to 1 during the trial, and on to 2 while the rows are saved.
+func (job *csvImport) tell(rows int, passes float64) {
+	if !job.DryRun {
+		passes /= 2
+	}
+	if job.Progress != nil {
+		job.Progress(rows, passes)
+	}
+}
+
+func (job *csvImport) note(line int, message string) {
+	job.report.Notes = listed(job.report.Notes, line, message)
+}
+
+// listed adds to a list unless the list is full.
+func listed(list []LineProblem, line int, message string) []LineProblem {
+	if len(list) >= limit.Listed {
+		return list
+	}
+	return append(list, LineProblem{line, message})
+}

@@ -1,0 +1,203 @@
+package transfer
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A row is the values of a record, or why the record has none.
+type row struct {
+	line int
+	// values has the columns that the record sets, by their numbers. The others keep their defaults, or what they hold.
+	values   map[int]op.Value
+	err      error
+	fraction float64 // of the file that ends with this row
+}
+
+// rows yields the file's rows in the order in which to save them.
+func (s *sheet) rows(note func(line int, why string)) iter.Seq[row] {
+	inFileOrder := func(note func(int, string)) iter.Seq[row] {
+		return func(yield func(row) bool) {
+			for r, fraction := range s.records(note) {
+				values, err := s.valuesOf(r)
+				if doubt := s.doubtAbout(r); err == nil && doubt != "" {
+					note(r.line, doubt)
+				}
+				if !yield(row{r.line, values, err, fraction}) {
+					return
+				}
+			}
+		}
+	}
+	if len(s.keysToItself()) == 0 {
+		return inFileOrder(note)
+	}
+	keys := map[string]bool{}
+	for r := range inFileOrder(func(int, string) {}) {
+		keys[r.keyIn(s.table.Key)] = true
+	}
+	delete(keys, "")
+	return s.parentsFirst(inFileOrder(note), keys)
+}
+
+// valuesOf takes an empty field for NULL. Where NULL is not allowed, the field is empty text, or else sets nothing.
+func (s *sheet) valuesOf(r record) (map[int]op.Value, error) {
+	if err := s.checkWidth(r); err != nil {
+		return nil, err
+	}
+	values := map[int]op.Value{}
+	for i, number := range s.columns {
+		if number < 0 {
+			continue
+		}
+		column, f := s.table.Columns[number], r.fields[i]
+		if !keepsSpaces(column) || s.isPadded && !f.isQuoted {
+			f.text = f.trimmed()
+		}
+		switch {
+		case f.text != "":
+			value, err := valueOf(column, f.text, s.decimalMark)
+			if err != nil {
+				return nil, err
+			}
+			values[number] = value
+		case !column.NotNull:
+			values[number] = op.Value{}
+		case column.Type == op.TypeText && column.Cell >= 0:
+			values[number] = op.Text("")
+		}
+	}
+	return values, nil
+}
+
+// doubtAbout says why a record, which is saved as it stands, may not be what its author meant. It is "" for most.
+func (s *sheet) doubtAbout(r record) string {
+	if len(r.fields) > 1 && slices.Contains([]string{"total", "totals", "grand total"}, strings.ToLower(r.fields[0].trimmed())) {
+		return "this looks like a total, and is taken for a row"
+	}
+	for i, f := range r.fields[:min(len(r.fields), len(s.columns))] {
+		hasStraySpace := !s.isPadded && !f.isQuoted && f.text != f.trimmed()
+		if number := s.columns[i]; hasStraySpace && number >= 0 && keepsSpaces(s.table.Columns[number]) {
+			return fmt.Sprintf("%s is %.80q, and keeps the spaces at its ends", s.table.Columns[number].Name, f.text)
+		}
+	}
+	return ""
+}
+
+func keepsSpaces(c *schema.Column) bool { return contentOf(c) == texts || contentOf(c) == anything }
+
+// keyIn encodes the row's values in some columns. It is "" if any of them is NULL, or is not set.
+func (r row) keyIn(columns []int) string {
+	var key []byte
+	for _, number := range columns {
+		if r.values[number].Type() == op.TypeNull {
+			return ""
+		}
+		key = op.AppendValue(key, r.values[number])
+	}
+	return string(key)
+}
+
+func (s *sheet) keysToItself() []schema.ForeignKey {
+	return slices.DeleteFunc(slices.Clone(s.table.ForeignKeys), func(fk schema.ForeignKey) bool { return fk.Parent != s.table.ID })
+}
+
+// parentsFirst holds a row back until the rows of the file that it points at have come. Pending has the keys
+// of all the rows, and is used up. Rows that point at each other in a cycle come last.
+func (s *sheet) parentsFirst(rows iter.Seq[row], pending map[string]bool) iter.Seq[row] {
+	foreignKeys := s.keysToItself()
+	awaitedBy := func(r row) string {
+		for _, fk := range foreignKeys {
+			if parent := r.keyIn(fk.Columns); pending[parent] && parent != r.keyIn(s.table.Key) {
+				return parent
+			}
+		}
+		return ""
+	}
+	return func(yield func(row) bool) {
+		waiting := map[string][]row{} // by the parent's key
+		for read := range rows {
+			for due := []row{read}; len(due) > 0; due = due[1:] {
+				r := due[0]
+				r.fraction = read.fraction
+				if parent := awaitedBy(r); parent != "" {
+					waiting[parent] = append(waiting[parent], r)
+					continue
+				}
+				if !yield(r) {
+					return
+				}
+				key := r.keyIn(s.table.Key)
+				due = append(due, waiting[key]...)
+				delete(waiting, key)
+				delete(pending, key)
+			}
+		}
+		var cyclic []row
+		for _, children := range waiting {
+			cyclic = append(cyclic, children...)
+		}
+		slices.SortFunc(cyclic, func(a, b row) int { return a.line - b.line })
+		for _, r := range cyclic {
+			if r.fraction = 1; !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// statements gives the SQL that saves a row. To update, that sets the row if it exists and differs, and otherwise inserts it.
+func (s *sheet) statements(r row, update bool) []sandbox.Statement {
+	table := sandbox.Quote(s.table.Name)
+	given := slices.DeleteFunc(slices.Clone(s.columns), func(number int) bool {
+		_, isSet := r.values[number]
+		return !isSet
+	})
+	if len(given) == 0 {
+		return []sandbox.Statement{{SQL: "INSERT INTO " + table + " DEFAULT VALUES"}}
+	}
+	each := func(columns []int, format, between string) string {
+		parts := make([]string, len(columns))
+		for i, number := range columns {
+			parts[i] = strings.Replace(format, "NAME", sandbox.Quote(s.table.Columns[number].Name), 1)
+		}
+		return strings.Join(parts, between)
+	}
+	params := func(lists ...[]int) (values []op.Value) {
+		for _, number := range slices.Concat(lists...) {
+			values = append(values, r.values[number])
+		}
+		return values
+	}
+	insert := fmt.Sprintf("INSERT INTO %s (%s)", table, each(given, "NAME", ", "))
+	if !update || r.keyIn(s.table.Key) == "" {
+		return []sandbox.Statement{{SQL: fmt.Sprintf("%s VALUES (%s)", insert, each(given, "?", ", ")), Params: params(given)}}
+	}
+
+	// Each counter has a statement of its own, so that only one which differs is recounted.
+	sets := [][]int{nil}
+	for _, number := range given {
+		if column := s.table.Columns[number]; column.Counter {
+			sets = append(sets, []int{number})
+		} else if column.Cell >= 0 {
+			sets[0] = append(sets[0], number)
+		}
+	}
+	var statements []sandbox.Statement
+	hasKey := each(s.table.Key, "NAME = ?", " AND ")
+	for _, set := range sets {
+		if len(set) > 0 {
+			differs := each(set, "NAME IS NOT ? COLLATE BINARY", " OR ")
+			sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s AND (%s)", table, each(set, "NAME = ?", ", "), hasKey, differs)
+			statements = append(statements, sandbox.Statement{SQL: sql, Params: params(set, s.table.Key, set)})
+		}
+	}
+	sql := fmt.Sprintf("%s SELECT %s WHERE NOT EXISTS (SELECT 1 FROM %s WHERE %s)", insert, each(given, "?", ", "), table, hasKey)
+	return append(statements, sandbox.Statement{SQL: sql, Params: params(given, s.table.Key)})
+}

@@ -1,0 +1,167 @@
+package transfer
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A content is what a column's declared type says that it is for.
+type content int
+
+const (
+	anything content = iota
+	texts
+	blobs
+	integers
+	numbers
+	booleans
+	dates
+)
+
+func contentOf(c *schema.Column) content {
+	switch c.Type {
+	case op.TypeText:
+		return texts
+	case op.TypeBlob:
+		return blobs
+	case op.TypeInt:
+		return integers
+	case op.TypeReal:
+		return numbers
+	}
+	name, _, _ := strings.Cut(strings.ToUpper(c.TypeName()), "(")
+	name, _, _ = strings.Cut(name, " ")
+	return contentsByTypeName[name]
+}
+
+// contentsByTypeName is for the types whose columns could hold any value.
+var contentsByTypeName = map[string]content{
+	"BOOL": booleans, "BOOLEAN": booleans,
+	"NUMERIC": numbers, "DECIMAL": numbers, "NUMBER": numbers, "MONEY": numbers,
+	"DATE": dates, "DATETIME": dates, "TIMESTAMP": dates, "TIMESTAMPTZ": dates,
+}
+
+var truths = map[string]int64{"true": 1, "t": 1, "yes": 1, "y": 1, "false": 0, "f": 0, "no": 0, "n": 0}
+
+var (
+	integerForm = regexp.MustCompile(`^[+-]?\d+(\.0*)?$`)
+	numberForm  = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
+	// thousandsForm is a number whose mark may be a decimal mark, or may set off thousands.
+	thousandsForm = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
+	// dateForm is what SQLite's date functions read.
+	dateForm = regexp.MustCompile(`^\d{4}-\d\d-\d\d([T ]\d\d:\d\d.*)?$`)
+	blobForm = regexp.MustCompile(`^[xX]'([[:xdigit:]]{2})*'$`)
+)
+
+// hasDecimalComma reports whether a field is a number whose comma can only be a decimal mark.
+func hasDecimalComma(c *schema.Column, text string) bool {
+	if !strings.Contains(text, ",") || thousandsForm.MatchString(withPoint(text, ",")) {
+		return false
+	}
+	kind := contentOf(c)
+	return (kind == numbers || kind == integers) && numberForm.MatchString(withPoint(text, ","))
+}
+
+// valueOf reads a field that is not empty. A text that the column could hold, but that is not what the column is for, is refused.
+func valueOf(c *schema.Column, text, decimalMark string) (op.Value, error) {
+	kind, word := contentOf(c), strings.TrimSpace(text)
+	truth, isTruth := truths[strings.ToLower(word)]
+	var value op.Value
+	var err error
+	switch {
+	case kind == texts:
+		value = op.Text(text)
+	case kind == blobs || c.Type == op.TypeNull && blobForm.MatchString(text):
+		value, err = blobOf(word)
+	case isTruth && (kind == booleans || kind == integers && len(word) > len("yes")):
+		value = op.Int(truth)
+	case kind == booleans:
+		if value, err = integerOf(word, decimalMark); err != nil {
+			err = errors.New("true or false, or 1 or 0")
+		}
+	case kind == integers:
+		value, err = integerOf(word, decimalMark)
+	case kind == numbers:
+		value, err = numberOf(word, decimalMark)
+	case kind == dates && isDate(word):
+		value = op.Text(word)
+	case kind == dates:
+		err = errors.New("a date as 2027-01-31, or with a time as 2027-01-31 14:05")
+	default:
+		value = anyValueOf(text)
+	}
+	if err != nil {
+		return value, fmt.Errorf("%s is %.80q, and must be %w", c.Name, text, err)
+	}
+	return c.Convert(value), nil
+}
+
+// isDate reports whether SQLite's date functions can read a field: as text, a Julian day or a Unix time.
+// That leaves out 31/01/2027, 20270131, and a spreadsheet's count of days.
+func isDate(word string) bool {
+	const firstJulianDay, lastJulianDay, firstUnixTime = 1_721_059, 5_373_485, 100_000_000
+	n, err := strconv.ParseFloat(word, 64)
+	if err != nil || !numberForm.MatchString(word) {
+		return dateForm.MatchString(word)
+	}
+	return n <= 0 || n >= firstJulianDay && n <= lastJulianDay || n >= firstUnixTime
+}
+
+func blobOf(word string) (op.Value, error) {
+	blob, err := hex.DecodeString(strings.TrimSuffix(strings.TrimPrefix(strings.ToLower(word), "x'"), "'"))
+	if err != nil {
+		return op.Value{}, errors.New("a BLOB, which is written in hex")
+	}
+	return op.Blob(blob), nil
+}
+
+// withPoint spells a number as SQL does. If the decimal mark is a comma, a point is made one, which no number has.
+func withPoint(word, decimalMark string) string {
+	word = strings.Replace(word, "\u2212", "-", 1)
+	if decimalMark == "," {
+		return decimalMarkSwap.Replace(word)
+	}
+	return word
+}
+
+var decimalMarkSwap = strings.NewReplacer(",", ".", ".", ",")
+
+// integerOf takes no exponent, since a spreadsheet that writes one has dropped digits.
+func integerOf(word, decimalMark string) (op.Value, error) {
+	word = withPoint(word, decimalMark)
+	digits, _, _ := strings.Cut(word, ".")
+	n, err := strconv.ParseInt(digits, 10, 64)
+	if err != nil || !integerForm.MatchString(word) || thousandsForm.MatchString(word) {
+		return op.Value{}, errors.New("a whole number of up to 64 bits, in plain digits with no mark between thousands")
+	}
+	return op.Int(n), nil
+}
+
+func numberOf(word, decimalMark string) (op.Value, error) {
+	word = withPoint(word, decimalMark)
+	if n, err := strconv.ParseInt(word, 10, 64); err == nil {
+		return op.Int(n), nil
+	}
+	f, err := strconv.ParseFloat(word, 64)
+	if err != nil || !numberForm.MatchString(word) {
+		return op.Value{}, fmt.Errorf("a number such as 1234%s5, with no unit and no mark between thousands", decimalMark)
+	}
+	return op.Real(f), nil
+}
+
+// anyValueOf takes a text for a number only if the number would be written out in just that way. So 007 stays a text.
+func anyValueOf(text string) op.Value {
+	if number, err := numberOf(text, "."); err == nil {
+		if spelt, _ := number.MarshalJSON(); string(spelt) == text {
+			return number
+		}
+	}
+	return op.Text(text)
+}
