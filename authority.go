@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -94,6 +95,10 @@ type Action struct {
 	Withdraw *ID    // a revocation
 	Schema   string // the whole new schema
 
+	// Role and Scope go with TopUp, which then renews that role alone. That is needed if the device
+	// may have been enrolled in either of two. Scope may be left out if the device has the role in only one.
+	Role, Scope string
+
 	// BasedOn, if not empty, is the text from [DB.Schema] that Schema was edited from. The action
 	// is refused if that is no longer the schema, since it would undo what has been changed meanwhile.
 	// Set it whenever Schema is an edit of that text. It is optional because a schema may also come from a file.
@@ -107,7 +112,7 @@ func (a Action) internal() replica.Action {
 	return replica.Action{
 		Grants: mapped(a.Grants, func(g Grant) replica.Grant { return replica.Grant(g) }),
 		TopUp:  a.TopUp, Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
-		BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
+		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
 	}
 }
 
@@ -195,10 +200,17 @@ func (db *DB) TopUp(ctx context.Context, device Key) (Result, error) {
 // Renewals lists the grants that would top a device up: one for each role and scope in which it
 // has an allowance, and which this device could grant. A role must have come with the device's
 // enrolment, from this device or from the founders, since one that a thief gave would outlast
-// the thief. TopUp warns of any that are left out.
+// the thief. TopUp warns of any that are left out. If either of two grants may be the enrolment, it fails with [ErrConstraint]: see [Action.Role].
 func (db *DB) Renewals(ctx context.Context, device Key) ([]Grant, error) {
-	grants, _, err := db.node.Load().Renewals(ctx, device, true)
+	grants, _, err := db.node.Load().Renewals(ctx, ledger.RenewalRequest{Target: device, Limited: true})
 	return mapped(grants, func(g replica.Grant) Grant { return Grant(g) }), db.wrap(err)
+}
+
+// Accept lets this device use the grants that an operation has made for it. Work under a grant falls if the granter
+// proves to be a thief, so let only a person ask for this. No call is needed for a device's first grant, a ticket's,
+// the founders', or one from the same granter as before. Any other raises the alert unaccepted_grant.
+func (db *DB) Accept(ctx context.Context, op ID) error {
+	return db.wrap(db.node.Load().Accept(ctx, op))
 }
 
 // Revoke ends a device's grants, and cancels what it did after the cut.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/store/replica"
-
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // An Invitation is what a ticket is good for.
@@ -94,6 +94,8 @@ func (db *DB) VoidTicket(id ID) error { return db.wrap(db.node.Load().VoidTicket
 // A Replacement revokes a lost device, and invites its successor.
 type Replacement struct {
 	Revocation
+	// Role and Scope name the one role to renew, as in an [Action].
+	Role, Scope string
 	// Life and Addrs are the ticket's, as in an [Invitation].
 	Life  time.Duration
 	Addrs []string
@@ -140,7 +142,7 @@ func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (
 
 func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
 	n := db.node.Load()
-	grants, leftOut, err := n.Renewals(ctx, r.Key, false)
+	grants, leftOut, err := n.Renewals(ctx, ledger.RenewalRequest{Target: r.Key, Role: r.Role, Scope: r.Scope})
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}

@@ -82,7 +82,7 @@ type Allowance struct {
 
 // An Alert is something that a person should look at.
 type Alert struct {
-	// Kind is upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer, carrier,
+	// Kind is upgrade_needed, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier,
 	// failing_text or dropped_unique.
 	Kind string `json:"kind"`
 	// Key is the device that it is about, which may be this one.
@@ -94,6 +94,8 @@ type Alert struct {
 	Message string `json:"message"`
 	// Command deals with it, on a device that outranks the other.
 	Command string `json:"command,omitempty"`
+	// Op made an unaccepted grant, and EnrolledBy is then its author. See [DB.Accept].
+	Op ID `json:"op,omitzero"`
 	// SinceMs is the time of a disputed cut. A dry run of a move to that time lists the operations to look at.
 	SinceMs int64 `json:"since_ms,omitempty"`
 }
@@ -162,7 +164,7 @@ func statusOf(s node.Status) Status {
 		status.Partitions = append(status.Partitions, Partition(p))
 	}
 	status.Alerts = mapped(s.Alerts, func(a alert.Alert) Alert {
-		return Alert{Kind: a.Kind, Key: a.Key, EnrolledBy: a.EnrolledBy, Message: a.Message, Command: a.Command, SinceMs: a.SinceMs}
+		return Alert{Kind: a.Kind, Key: a.Key, EnrolledBy: a.EnrolledBy, Message: a.Message, Command: a.Command, Op: a.Op, SinceMs: a.SinceMs}
 	})
 	status.Writers = mapped(s.Writers, func(w alert.Writer) Writer { return Writer{Key: w.Key, Spent: w.Spent, Recent: w.Recent} })
 	if s.Own != nil {

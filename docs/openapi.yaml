@@ -186,6 +186,17 @@ paths:
         "200": {$ref: "#/components/responses/Enrolment"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/acceptances:
+    post:
+      operationId: accept
+      summary: Let this device use the grants that an operation has made for it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AcceptRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/revocations:
     post:
       operationId: revoke
@@ -796,6 +807,7 @@ components:
         addrs: {type: array, items: {type: string}}
     ReplaceRequest:
       allOf:
+        - {$ref: "#/components/schemas/NamedRole"}
         - {$ref: "#/components/schemas/ActionOptions"}
         - {$ref: "#/components/schemas/Revocation"}
         - type: object
@@ -1256,13 +1268,14 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [upgrade_needed, suspended, forked, cancelled_work, disputed_cut, low_allowance, rival_top_ups, heavy_writer, carrier, failing_text, dropped_unique]}
+        kind: {type: string, enum: [upgrade_needed, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, failing_text, dropped_unique]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}
         enrolled_by_name: {type: string}
         message: {type: string}
         command: {type: string}
+        op: {$ref: "#/components/schemas/Hex"}
         since_ms: {type: integer, format: int64, description: "The time of a disputed cut."}
     Writer:
       type: object
@@ -1272,8 +1285,16 @@ components:
         name: {type: string}
         spent: {type: integer, format: int64}
         recent: {type: integer, format: int64}
+    NamedRole:
+      description: The one role to renew. It is needed if the device may have been enrolled in either of two.
+      type: object
+      properties:
+        role: {type: string}
+        scope: {type: string, description: "Needed only if the device has the role in several."}
+    AcceptRequest: {type: object, required: [op], properties: {op: {$ref: "#/components/schemas/Prefix"}}}
     TopUpRequest:
       allOf:
+        - {$ref: "#/components/schemas/NamedRole"}
         - {$ref: "#/components/schemas/ActionOptions"}
         - {type: object, required: [key], properties: {key: {$ref: "#/components/schemas/Prefix"}}}
     Peer:

@@ -308,7 +308,10 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).At("op")
 	}
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
-	act("POST /v1/top-ups", `"key": %q`, lost)
+	topUp := act("POST /v1/top-ups", `%s`, grant)
+	c.call(a, 404, "POST /v1/acceptances", `{"op": %q}`, topUp)
+	c.call(a, 200, "POST /v1/acceptances", `{"op": %q}`, c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "observer", "scope": "north"}`, a.Key).At("op"))
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "role": "volunteer", "scope": "south", "dry_run": true}`, lost)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
 	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)

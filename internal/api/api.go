@@ -156,6 +156,7 @@ func (s *server) writeRoutes() []route {
 
 		{"POST /v1/grants", call(retrying(s, s.grant))},
 		{"POST /v1/top-ups", call(retrying(s, s.topUp))},
+		{"POST /v1/acceptances", call(s.accept)},
 		{"POST /v1/names", call(retrying(s, s.rename))},
 		{"POST /v1/invites", call(s.invite)},
 		{"GET /v1/invites", get(s.tickets)},

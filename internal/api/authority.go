@@ -124,8 +124,15 @@ func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
 	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
 }
 
+// namedRole is the one role that a renewal is for, if it names any.
+type namedRole struct {
+	Role  string `json:"role"`
+	Scope string `json:"scope"`
+}
+
 type topUpRequest struct {
 	Key string `json:"key"`
+	namedRole
 	actionOptions
 }
 
@@ -134,7 +141,19 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.act(r, tidewatch.Action{TopUp: &key}, in.actionOptions)
+	return s.act(r, tidewatch.Action{TopUp: &key, Role: in.Role, Scope: in.Scope}, in.actionOptions)
+}
+
+type acceptRequest struct {
+	Op string `json:"op"`
+}
+
+func (s *server) accept(r *http.Request, in acceptRequest) (any, error) {
+	id, err := s.db.FindOp(in.Op)
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.db.Accept(r.Context(), id)
 }
 
 type revocation struct {

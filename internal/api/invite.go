@@ -102,6 +102,7 @@ func (s *server) voidTicket(r *http.Request) (any, error) {
 
 type replaceRequest struct {
 	revocation
+	namedRole
 	ticketOptions
 	actionOptions
 }
@@ -115,7 +116,7 @@ type Replaced struct {
 }
 
 func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
-	replacement := tidewatch.Replacement{Life: in.life(), Addrs: in.Addrs, RequestID: in.RequestID}
+	replacement := tidewatch.Replacement{Role: in.Role, Scope: in.Scope, Life: in.life(), Addrs: in.Addrs, RequestID: in.RequestID}
 	revocation, refusal := s.resolveRevocation(in.revocation)
 	if refusal == nil {
 		replacement.Revocation = *revocation

@@ -200,23 +200,60 @@ with id. For one that can reach this device, invite is easier.`,
 }
 
 func topUpAction() action {
-	return action{
-		cmd: &cobra.Command{
-			Use:   "top-up DEVICE",
-			Short: "Give a device another allowance",
-			Long: `Give a device another allowance, by granting it its roles again. That is taken from this
+	cmd := &cobra.Command{
+		Use:   "top-up DEVICE",
+		Short: "Give a device another allowance",
+		Long: `Give a device another allowance, by granting it its roles again. That is taken from this
 device's own. Ask first why it needs one: a thief spends an allowance fast.
 
 It renews the roles that the device was enrolled with, or has from this one or the founders,
-and names any other. One that a thief gave would outlast the thief.`,
-			Example: "  tidewatch top-up Vera",
-			Args:    takes(1, 1),
-		},
+and names any other. One that a thief gave would outlast the thief. If the device may have
+been enrolled in either of two roles, you have to name the right one.
+
+Unless this device has given it a grant before, its owner must accept the top-up.`,
+		Example: "  tidewatch top-up Vera\n  tidewatch top-up Carla --role coordinator",
+		Args:    takes(1, 1),
+	}
+	addRole := addRoleFlags(cmd)
+	return action{
+		cmd:      cmd,
 		onDevice: true,
 		request: func(args []string) (request, error) {
-			return request{http.MethodPost, "/v1/top-ups", client.Object{"key": args[0]}, nil}, nil
+			return request{http.MethodPost, "/v1/top-ups", addRole(client.Object{"key": args[0]}), nil}, nil
 		},
 		done: "Topped up, by operation %s.",
+	}
+}
+
+// addRoleFlags lets a renewal name its role. The result puts that in a call's body.
+func addRoleFlags(cmd *cobra.Command) func(client.Object) client.Object {
+	role := cmd.Flags().String("role", "", "renew only this `role` of the device's")
+	scope := cmd.Flags().String("scope", "", "with --role, if the device has that in more than one `scope`")
+	return func(body client.Object) client.Object {
+		body["role"], body["scope"] = *role, *scope
+		return body
+	}
+}
+
+func acceptCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept OP",
+		Short: "Let this device use a grant that it has been given",
+		Long: `Accept the grant that an operation has made for this device; status names any that wait.
+Do so only if you expected it. If its granter proves to be a thief, all the work that this
+device has done under the grant is cancelled.
+
+A device needs no command for its first grant, a ticket's, the founders', or one from the
+same granter as before.`,
+		Example: "  tidewatch accept 5c1e",
+		Args:    takes(1, 1),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+			answer, err := client.Post[struct{}](ctx, c, "/v1/acceptances", client.Object{"op": args[0]})
+			if err != nil {
+				return err
+			}
+			return g.showf(answer, "Accepted. This device may now use that grant.\n")
+		}),
 	}
 }
 

@@ -89,7 +89,7 @@ assignments. The cut is chosen as for revoke.`,
 		Example: "  tidewatch replace Vera --since 14:00    stolen at two\n  tidewatch replace Vera --keep-all       dropped in the river",
 		Args:    takes(1, 1),
 	}
-	cut, ticket := addCutFlags(cmd), addTicketFlags(cmd)
+	cut, ticket, addRole := addCutFlags(cmd), addTicketFlags(cmd), addRoleFlags(cmd)
 	// This lets a script run unattended. It is off so that a person sees the effect first. Set it once that is known.
 	// The gain was not measured. See journal/command-line.md.
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
@@ -107,7 +107,7 @@ assignments. The cut is chosen as for revoke.`,
 		if err := ticket.addTo(r.body); err != nil {
 			return err
 		}
-		replaced, err := client.Post[api.Replaced](ctx, c, "/v1/replacements", r.body)
+		replaced, err := client.Post[api.Replaced](ctx, c, "/v1/replacements", addRole(r.body))
 		if err != nil {
 			return err
 		}

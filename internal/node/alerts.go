@@ -24,11 +24,19 @@ type alertCache struct {
 	watch       alert.Watch
 	schemaWatch alert.SchemaWatch
 
-	mu       sync.Mutex
-	making   chan struct{} // closed once the report that is being made is there; nil if none is
-	report   alert.Report
-	position replica.Pos // that it is of
-	made     time.Time
+	mu        sync.Mutex
+	making    chan struct{} // closed once the report that is being made is there; nil if none is
+	report    alert.Report
+	position  replica.Pos // that it is of
+	made      time.Time
+	expiredAt time.Time // A report that was begun before this will not do.
+}
+
+// expire has the next caller wait for a fresh report, after a change that is no operation.
+func (c *alertCache) expire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.expiredAt = time.Now()
 }
 
 // alerts returns a recent report, which the caller must not modify.
@@ -57,7 +65,7 @@ func (n *Node) refreshAlerts(wanted replica.Pos) <-chan struct{} {
 	age := time.Since(c.made)
 	current := c.position >= wanted && age < limit.RecentSpending
 	resting := c.report.Keys > limit.QuickAlerts && age < limit.AlertGap
-	if current || resting {
+	if (current || resting) && !c.made.Before(c.expiredAt) {
 		return nil
 	}
 	if c.making != nil {

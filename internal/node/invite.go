@@ -294,11 +294,11 @@ func readJoined(folder disk.FS) joined {
 	return j
 }
 
-// accept has the device prefer the grants that its tickets gave it. The caller holds n.mu, or the node has not begun.
+// accept has the device accept the grants that its tickets gave it. The caller holds n.mu, or the node has not begun.
 func (n *Node) accept(enrolments ...invite.Enrolment) {
 	for _, e := range enrolments {
 		if e.Key == n.key {
-			n.replica.Ledger.Accept(e.Op)
+			n.replica.NoteTicket(e.Op)
 			n.ticketScope = e.Scope
 		}
 	}

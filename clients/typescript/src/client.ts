@@ -136,8 +136,13 @@ export class Tidewatch {
   }
 
   /** Gives a device another allowance. Let only a person ask for that: a thief spends one fast. */
-  topUp(key: T.Key, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
-    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id } }));
+  topUp(key: T.Key, { after, role, scope, ...options }: T.WriteOptions & T.NamedRole = {}): Promise<T.Written> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/top-ups", body: { key, role, scope, after, request_id } }));
+  }
+
+  /** Lets this device use the grants that an operation has made for it. Let only a person ask for that. */
+  async accept(op: T.Id, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/v1/acceptances", body: { op }, signal });
   }
 
   /** Gives a device a name, or corrects it. */
@@ -186,7 +191,7 @@ export class Tidewatch {
   }
 
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement: T.Revocation & T.TicketOptions, { after, ...options }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
+  replace(replacement: T.Revocation & T.NamedRole & T.TicketOptions, { after, ...options }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
   }
 

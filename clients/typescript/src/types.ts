@@ -165,6 +165,12 @@ export type Revocation = Cut & {
   move?: boolean;
 };
 
+/** The one role to renew, for a device that may have been enrolled in either of two. */
+export interface NamedRole {
+  role?: string;
+  scope?: string;
+}
+
 export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
 
 export interface Namesake extends Required<Grant> {
@@ -284,7 +290,7 @@ export interface Peer {
 
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
-  kind: "upgrade_needed" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "rival_top_ups" | "heavy_writer" | "carrier"
+  kind: "upgrade_needed" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier"
     | "failing_text" | "dropped_unique";
   key: Key;
   name?: string;
@@ -293,6 +299,8 @@ export interface Alert {
   /** Goes on from the device's name: "has 2 branches: ...". */
   message: string;
   command?: string;
+  /** The operation that made an unaccepted grant. `enrolled_by` is then its author. */
+  op?: Id;
   /** The time of a disputed cut. */
   since_ms?: number;
 }

@@ -20,7 +20,12 @@ export function topUpButton(key, failure) {
 
 /** ownAlerts draws those about this device, for the top of every page. */
 export const ownAlerts = ({ key, alerts }) => alerts.filter((a) => a.key === key).map((a) =>
-  h(a.kind === "low_allowance" ? "p.notice.warn" : "p.notice.bad", `This device ${a.message}.`));
+  h(["low_allowance", "unaccepted_grant"].includes(a.kind) ? "p.notice.warn" : "p.notice.bad", `This device ${a.message}. `, a.op && acceptButton(a.op)));
+
+function acceptButton(op) {
+  const onclick = () => post("/v1/acceptances", { op }).catch((error) => warn(error.message));
+  return h("button.link", { "data-key": `accept ${op}`, onclick }, "Accept");
+}
 
 function drawAlert(a, failure) {
   return h("li.entry",

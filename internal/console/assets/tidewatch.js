@@ -518,8 +518,12 @@ var Tidewatch = class {
     return this.#act({ grants: [grants].flat() }, options);
   }
   /** Gives a device another allowance. Let only a person ask for that: a thief spends one fast. */
-  topUp(key, { after, ...options } = {}) {
-    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id } }));
+  topUp(key, { after, role, scope, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/top-ups", body: { key, role, scope, after, request_id } }));
+  }
+  /** Lets this device use the grants that an operation has made for it. Let only a person ask for that. */
+  async accept(op, { signal } = {}) {
+    await this.#transport.call({ method: "POST", path: "/v1/acceptances", body: { op }, signal });
   }
   /** Gives a device a name, or corrects it. */
   rename(key, name, { after, ...options } = {}) {

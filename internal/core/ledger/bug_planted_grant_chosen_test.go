@@ -6,16 +6,6 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// Two other coordinators each give a volunteer a grant. The first of them is a thief.
-func TestBugAStrangersTopUpIsUsedBeforeAPlantedGrant(t *testing.T) {
-	knownbug.Expect(t, "planted-grant-chosen")
-	g := newGroup()
-	g.enrol(g.enrol(g.lead, "thief", "coordinator", "a"), "volunteer", "volunteer", "a")
-	g.enrol(g.enrol(g.lead, "colleague", "coordinator", "a"), "volunteer", "volunteer", "a")
-	topUp := g.last()
-	wantUses(t, spendOneAllowance(g.replica(t), g.volunteer.Signer), topUp)
-}
-
 // The thief is the volunteer's own coordinator, whose key was stolen after it had enrolled her.
 func TestBugATopUpIsUsedBeforeAGrantThatHerEnrollersThiefPlanted(t *testing.T) {
 	knownbug.Expect(t, "planted-grant-chosen")

@@ -206,7 +206,7 @@ func TestFoundersTwoOfThree(t *testing.T) {
 	wantErr(t, err, ledger.ErrInvalid, op.ErrSignature)
 
 	// A founder writes alone under an ordinary grant, and plans for them all.
-	r.Do(lead.Signer, grant("a", "volunteer", "a"))
+	r.Accept(r.Do(lead.Signer, grant("a", "volunteer", "a")))
 	work := r.Do(a, report("a", "s", 1))
 	plan := must(r.PlanRevocation(a.Key(), lead.Key(), ledger.Keep{None: true})).Revocations
 	r.Add(must(a.Cosign(must(b.Cosign(must(r.Propose(signer("twice"), 1, plan[0])))))))

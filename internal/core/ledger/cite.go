@@ -61,11 +61,31 @@ func (l *Ledger) usable(k op.Key, partition string) (grants []authority.Grant, _
 
 // cite chooses the grants for k to use in a draft that will name that many heads.
 func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, error) {
-	c := l.catalog()
-	candidates, err := l.usable(k, d.Partition)
+	usable, err := l.usable(k, d.Partition)
 	if err != nil {
 		return nil, err
 	}
+	if len(usable) == 1 && usable[0].ID == authority.Founders {
+		return l.citeAmong(usable, k, d, n, heads)
+	}
+	own := acceptance{l, k}
+	accepted, others := own.sort(usable)
+	refs, refusal := l.citeAmong(accepted, k, d, n, heads)
+	if refusal == nil || len(others) == 0 {
+		return refs, refusal
+	}
+	refs, _ = l.citeAmong(slices.Concat(accepted, others), k, d, n, heads)
+	for _, g := range others {
+		if slices.Contains(refs, l.ref(g.ID)) {
+			return nil, own.hint(refusal, g)
+		}
+	}
+	return nil, refusal
+}
+
+// citeAmong is cite for some grants, which are in order of preference.
+func (l *Ledger) citeAmong(candidates []authority.Grant, k op.Key, d *op.Draft, n need, heads int) (_ []op.GrantRef, err error) {
+	c := l.catalog()
 	allows := func([]schema.Held) error { return nil }
 	if rows, ok := d.Body.(op.Rows); ok {
 		allows = func(held []schema.Held) error { return allowRows(c, rows, k, held) }
@@ -77,12 +97,6 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	}
 	if len(candidates) == 0 {
 		return nil, l.refusal(k, fmt.Errorf("%w: %s", schema.ErrForbidden, l.whyNoGrant(k, d.Partition)))
-	}
-	if len(candidates) > 1 {
-		ordered, began := l.beganFirst(k, d.Partition, candidates)
-		// The first grant decides whose top-ups are familiar, and then those must not pass an accepted one.
-		ordered = l.plantedLast(l.acceptedFirst(l.foundersFirst(ordered, began), began))
-		candidates = l.acceptedFirst(ordered, began)
 	}
 	uses, err := earliestSufficient(candidates, allows)
 	if err != nil {
@@ -105,67 +119,6 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 		refs[i] = l.ref(g.ID)
 	}
 	return refs, nil
-}
-
-// plantedLast reorders some grants, which are in order of arrival, so that one which a thief has
-// planted does not go before a later top-up.
-func (l *Ledger) plantedLast(grants []authority.Grant) []authority.Grant {
-	places := map[schema.Held][]int{}
-	for i, g := range grants {
-		places[g.Held] = append(places[g.Held], i)
-	}
-	ordered := slices.Clone(grants)
-	for _, at := range places {
-		if len(at) == 1 {
-			continue
-		}
-		isFamiliar := l.familiarTo(grants[at[0]])
-		var familiar, others []authority.Grant
-		for _, i := range at {
-			if isFamiliar(grants[i]) {
-				familiar = append(familiar, grants[i])
-			} else {
-				others = append(others, grants[i])
-			}
-		}
-		for n, g := range append(familiar, others...) {
-			ordered[at[n]] = g
-		}
-	}
-	if len(places) > 1 && len(places[ordered[0].Held]) > 1 {
-		return l.topUpsFirst(ordered)
-	}
-	return ordered
-}
-
-// topUpsFirst moves the top-ups of the first grant ahead of what strangers have granted, in any role or scope.
-func (l *Ledger) topUpsFirst(grants []authority.Grant) (ordered []authority.Grant) {
-	isFamiliar := l.familiarTo(grants[0])
-	var passed []authority.Grant
-	for _, g := range grants {
-		switch {
-		case !isFamiliar(g):
-			passed = append(passed, g)
-		case g.Held == grants[0].Held:
-			ordered = append(ordered, g)
-		default:
-			ordered = append(append(ordered, passed...), g)
-			passed = nil
-		}
-	}
-	return append(ordered, passed...)
-}
-
-// familiarTo returns a test for the grants that were made by the founders, or by a key on which own rests already.
-func (l *Ledger) familiarTo(own authority.Grant) func(authority.Grant) bool {
-	above := map[op.Key]bool{}
-	for _, p := range l.credentialsOf(own.ID) {
-		above[l.authorAt(p)] = true
-	}
-	return func(g authority.Grant) bool {
-		maker := g.ID.Pos()
-		return above[l.authorAt(maker)] || slices.Contains(l.source.Op(maker).Uses, authority.Founders)
-	}
 }
 
 func (l *Ledger) whyNoGrant(k op.Key, partition string) string {
@@ -274,9 +227,8 @@ func firstOver(c *schema.Catalog, grants []authority.Grant, target schema.Held) 
 }
 
 // earliestSufficient picks grants that allows accepts, of which the latest is as
-// early as can be, then the next latest, and so on. None is to spare. Age comes
-// before number: one broad grant that a thief planted must not displace two
-// honest ones. More grants must never allow less.
+// early in the list as can be, then the next latest, and so on. None is to spare. Preference comes
+// before number: one broad grant must not displace two that are better founded. More grants must never allow less.
 func earliestSufficient(grants []authority.Grant, allows func([]schema.Held) error) ([]authority.Grant, error) {
 	if len(grants) == 0 {
 		return nil, schema.ErrForbidden

@@ -36,7 +36,7 @@ type Ledger struct {
 	log      *oplog.Log
 	wanted   op.ID     // the database, if it was named before its genesis arrived
 	follower *follower // nil unless SetFollower has been called
-	accepted []op.ID   // see Accept
+	consent  Consent   // see SetConsent
 
 	waivedVersions int // see WaiveMarks
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -191,37 +190,96 @@ func TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst(t *testing.T
 	wantUses(t, g.replica(t).Do(steward.Signer, grant("recruit", "volunteer", "north")), own)
 }
 
-// The renewer's replica fetches a thief's back-dated grant before the one that enrolled the device.
-func TestARenewalLeavesOutAPlantedGrantThatComesFirst(t *testing.T) {
+// Two other coordinators each give a volunteer a grant. The first of them is a thief.
+func TestADeviceUsesNoStrangersGrantUntilItIsAccepted(t *testing.T) {
 	g := newGroup()
-	g.enrol(g.enrol(g.founder, "thief", "lead", "a"), "accomplice", "coordinator", "a")
-	accomplice := g.enrol(g.coordinator, "accomplice", "volunteer", "a")
-	r := g.replica(t)
-	renewal, _ := r.PlanRenewal(g.lead.Key(), accomplice.Key(), true)
-	for _, held := range renewal.Roles {
-		if role := r.Catalog().RoleName(held.Role); role != "volunteer" {
-			t.Errorf("a top-up renews the role %s", role)
+	g.enrol(g.enrol(g.lead, "thief", "coordinator", "a"), "volunteer", "volunteer", "a")
+	colleague := g.enrol(g.lead, "colleague", "coordinator", "a")
+	g.enrol(colleague, "volunteer", "volunteer", "a")
+	topUp, r := g.last(), g.replica(t)
+	large := slices.Repeat(report("a", strings.Repeat("x", 200), 1), 2900)
+	var err error
+	for writes := 0; err == nil && writes < 7; writes++ {
+		_, err = r.Write(g.volunteer.Signer, r.Now, large)
+		r.Save()
+	}
+	wantErr(t, err, ledger.ErrAllowanceSpent)
+	if !strings.Contains(err.Error(), "tidewatch accept") || len(r.Unaccepted(g.volunteer.Key())) != 2 {
+		t.Errorf("with two grants to accept, the refusal is %q", err)
+	}
+	r.Accept(topUp)
+	wantUses(t, r.Do(g.volunteer.Signer, large), topUp)
+
+	second := r.Do(colleague.Signer, grant("volunteer", "volunteer", "a"))
+	wantUses(t, spendOneAllowance(r, g.volunteer.Signer), second)
+}
+
+// A thief revokes a volunteer and grants her the role again, so that her later work would fall with it.
+func TestAGrantThatReplacesARevokedOneMustBeAccepted(t *testing.T) {
+	g := newGroup()
+	thief := g.enrol(g.lead, "thief", "coordinator", "a")
+	g.add(thief.Revoke(g.volunteer))
+	g.enrol(thief, "volunteer", "volunteer", "a")
+	planted, r := g.last(), g.replica(t)
+	_, err := r.Write(g.volunteer.Signer, r.Now, report("a", "1", 1))
+	wantErr(t, err, schema.ErrForbidden)
+	r.SetConsent(ledger.Consent{Held: []op.ID{planted.Op().ID}})
+	wantUses(t, r.Do(g.volunteer.Signer, report("a", "1", 1)), planted)
+}
+
+// The thief's grant is dated back, and arrives before the one that the device's ticket came to.
+func TestTheFirstGrantToArriveDoesNotDisplaceATickets(t *testing.T) {
+	g := newGroup()
+	g.enrol(g.enrol(g.founder, "thief", "lead", "a"), "newcomer", "coordinator", "a")
+	newcomer := g.enrol(g.coordinator, "newcomer", "volunteer", "a")
+	own, r := g.last(), g.replica(t)
+	r.SetConsent(ledger.Consent{Tickets: []op.ID{own.Op().ID}})
+	_, err := r.Write(newcomer.Signer, r.Now, grant("recruit", "volunteer", "a"))
+	wantErr(t, err, schema.ErrForbidden)
+	wantUses(t, r.Do(newcomer.Signer, report("a", "1", 1)), own)
+}
+
+// A key has two concurrent grants, in either order of arrival. Either may be its enrolment, and the other a thief's.
+func TestARenewalThatCouldMeanEitherOfTwoRolesIsRefusedUntilOneIsNamed(t *testing.T) {
+	for _, partition := range []string{schema.Root, "north"} {
+		for _, roles := range [][]string{{"coordinator", "volunteer"}, {"volunteer", "coordinator"}} {
+			g, scope := newGroupIn(partition)
+			renewer := g.enrol(g.founder, "renewer", "lead", scope)
+			for _, role := range roles {
+				granter := g.enrol(g.founder, "granter of "+role, "lead", scope)
+				if role == "volunteer" {
+					granter = in(partition, granter)
+				}
+				g.enrol(granter, "device", role, scope)
+			}
+			r, request := g.replica(t), ledger.RenewalRequest{Target: signer("device").Key(), Limited: true}
+			_, err := r.PlanRenewal(renewer.Key(), request)
+			wantErr(t, err, schema.ErrConstraint)
+			for _, request.Role = range roles {
+				if got := renewedRoles(r, renewer.Key(), request); got != request.Role {
+					t.Errorf("in %q, a top-up as %s renews %q", partition, request.Role, got)
+				}
+			}
+			request.Role = "observer"
+			_, err = r.PlanRenewal(renewer.Key(), request)
+			wantErr(t, err, ledger.ErrNotFound)
 		}
 	}
 }
 
-// Only a grant that may have been made first can cast doubt on an enrolment.
+// Only a grant that may have been made first can cast doubt on an enrolment, and not on one that the renewer made.
 func TestALaterGrantDoesNotLowerARenewal(t *testing.T) {
-	for _, later := range []string{"descends from it", "comes long after"} {
+	for _, descends := range []bool{true, false} {
 		g := newGroup()
-		enrolment, renewer := g.ops[2], g.enrol(g.founder, "renewer", "lead", "a")
+		enrolment, renewer := g.ops[2], g.lead
 		thief := g.enrol(g.founder, "thief", "coordinator", "a")
-		r := g.replica(t)
 		var parents []op.Verified
-		if later == "descends from it" {
-			parents = append(parents, enrolment)
-		} else {
-			r.Now += 2 * limit.FetchedTogether.Milliseconds()
+		if descends {
+			parents, renewer = append(parents, enrolment), g.enrol(g.founder, "renewer", "lead", "a")
 		}
-		r.Add(thief.Next(grant("coordinator", "volunteer", "a"), parents...))
-		roles := must(r.PlanRenewal(renewer.Key(), g.coordinator.Key(), true)).Roles
-		if len(roles) != 1 || r.Catalog().RoleName(roles[0].Role) != "coordinator" {
-			t.Errorf("with a planted grant that %s, a top-up renews %v", later, roles)
+		g.add(thief.Next(grant("coordinator", "volunteer", "a"), parents...))
+		if got := renewedRoles(g.replica(t), renewer.Key(), ledger.RenewalRequest{Target: g.coordinator.Key(), Limited: true}); got != "coordinator" {
+			t.Errorf("with a planted grant that descends from the enrolment (%v), a top-up renews %q", descends, got)
 		}
 	}
 }
@@ -238,7 +296,7 @@ func TestATicketsGrantIsUsedBeforeAPlantedOne(t *testing.T) {
 		g.enrol(thief, "volunteer", "volunteer", "a")
 		g.enrol(g.enrol(g.lead, "colleague", "coordinator", "a"), "volunteer", "volunteer", "a")
 		topUp, r := g.last(), g.replica(t)
-		r.Accept(topUp.Op().ID)
+		r.SetConsent(ledger.Consent{Tickets: []op.ID{topUp.Op().ID}})
 		wantUses(t, r.Do(g.volunteer.Signer, report("a", "1", 1)), enrolment)
 		wantUses(t, spendOneAllowance(r, g.volunteer.Signer), topUp)
 	}
@@ -262,49 +320,10 @@ func TestAHomeIsNotAThiefsChoice(t *testing.T) {
 	}
 }
 
-// The thief's grant is dated back, and has been fetched together with the enrolment. But someone whom the
-// renewer trusts had built on the enrolment before the thief's grant came.
-func TestAWitnessedEnrolmentIsRenewedInFull(t *testing.T) {
-	for _, partition := range []string{schema.Root, "north"} {
-		for witness, want := range map[string]string{"renewer": "coordinator", "founder": "coordinator", "accomplice": "volunteer"} {
-			g, scope := newGroupIn(partition)
-			authors := map[string]*ledgertest.Author{"founder": g.founder}
-			for _, name := range []string{"renewer", "accomplice"} {
-				authors[name] = g.enrol(g.founder, name, "lead", scope)
-			}
-			thief := in(partition, g.enrol(g.founder, "thief", "coordinator", scope))
-			device := g.enrol(g.lead, "device", "coordinator", scope)
-			enrolment, by := g.last(), authors[witness]
-			if partition != schema.Root {
-				by = in(partition, by)
-			}
-			g.add(by.Next(op.Merge{}, enrolment))
-			g.enrol(thief, "device", "volunteer", scope)
-			g.add(by.Next(op.Merge{}, g.last()))
-			if got := renewedRoles(g.replica(t), signer("renewer").Key(), device.Key()); got != want {
-				t.Errorf("in %q, with the %s as witness, a top-up renews %q", partition, witness, got)
-			}
-		}
-	}
-}
-
-// An operation in the root cannot descend from an enrolment in a group, so it does not show that the thief's grant came first.
-func TestAWitnessInTheRootSaysNothingOfAGroup(t *testing.T) {
-	g := newPartitioned()
-	coordinator := in("north", g.enrol(g.lead, "coordinator", "coordinator", "north"))
-	accomplice := g.enrol(g.enrol(g.founder, "thief", "lead", "north"), "accomplice", "coordinator", "north")
-	planted := g.last()
-	g.enrol(coordinator, "accomplice", "volunteer", "north")
-	g.add(g.lead.Next(op.Merge{}, planted))
-	if got := renewedRoles(g.replica(t), g.lead.Key(), accomplice.Key()); got != "volunteer" {
-		t.Errorf("a top-up renews %q", got)
-	}
-}
-
 // renewedRoles is the names of the roles that a top-up would grant.
-func renewedRoles(r *ledgertest.Replica, by, device op.Key) string {
+func renewedRoles(r *ledgertest.Replica, by op.Key, request ledger.RenewalRequest) string {
 	var names []string
-	for _, held := range must(r.PlanRenewal(by, device, true)).Roles {
+	for _, held := range must(r.PlanRenewal(by, request)).Roles {
 		names = append(names, r.Catalog().RoleName(held.Role))
 	}
 	return strings.Join(names, " ")

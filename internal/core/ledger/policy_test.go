@@ -425,7 +425,9 @@ func TestAPolicySparesTheLeftoversThatItCouldBarWithAnother(t *testing.T) {
 func promotedWritesOffline(t *testing.T, g *group, promoter *ledgertest.Author) {
 	r := g.replica(t)
 	before := r.Do(g.volunteer.Signer, report("a", "1", 1))
-	r.Add(promoter.Next(grant("volunteer", "coordinator", "a"), before))
+	promotion := promoter.Next(grant("volunteer", "coordinator", "a"), before)
+	r.Add(promotion)
+	r.Accept(promotion)
 	founder := ledgertest.New(t, r.Ops()...)
 	r.Do(g.volunteer.Signer, report("a", "1", 2))
 	r.Add(founder.Do(g.founder.Signer, op.Schema{Text: "DROP POLICY report ON shelters"}))

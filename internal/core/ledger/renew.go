@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -15,6 +14,7 @@ import (
 // A top-up or a replacement grants a key's roles anew, under the renewer's own grant. A role that
 // a thief gave would so outlast the thief, and nobody can tell a thief from an honest granter.
 // So a role is renewed only if it came with the key's enrolment, from the renewer, or from the founders.
+// If either of two grants could be the enrolment, the renewer must name the role.
 
 // A Renewal is the roles that one key may grant again, of those that another holds.
 type Renewal struct {
@@ -22,45 +22,124 @@ type Renewal struct {
 	Warning string        // if the key holds others
 }
 
-// PlanRenewal works out what by may renew of target's live grants. With limited set, it considers
-// only the roles that have an allowance.
-func (l *Ledger) PlanRenewal(by, target op.Key, limited bool) (Renewal, error) {
+// A RenewalRequest says what to renew of a key's grants.
+type RenewalRequest struct {
+	Target op.Key
+	// Limited considers only the roles that have an allowance.
+	Limited bool
+	// Role, if set, renews that role alone, whoever gave it. Scope is needed only if the key has the role in several.
+	Role, Scope string
+}
+
+// A renewer works out one Renewal.
+type renewer struct {
+	RenewalRequest
+	l      *Ledger
+	key    op.Key
+	mine   []authority.Grant
+	theirs []authority.Grant // live, in order of arrival
+}
+
+// PlanRenewal works out what by may renew of another key's live grants.
+func (l *Ledger) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error) {
 	if l.log.Len() == 0 {
 		return Renewal{}, ErrNoDatabase
 	}
 	l.settle()
-	theirs := l.liveGrants(target)
-	if len(theirs) == 0 {
-		return Renewal{}, fmt.Errorf("%w: the device %s holds no live grant; invite its owner afresh", ErrNotFound, target.Short())
+	r := renewer{request, l, by, l.acceptedGrants(by), l.liveGrants(request.Target)}
+	if len(r.theirs) == 0 {
+		return Renewal{}, fmt.Errorf("%w: the device %s holds no live grant; invite its owner afresh", ErrNotFound, r.Target.Short())
 	}
-	mine := l.liveGrants(by)
 	if l.isFounder(by) {
-		mine = []authority.Grant{foundersGrant}
+		r.mine = []authority.Grant{foundersGrant}
 	}
-	c, enrolment := l.catalog(), l.undisputed(by, l.enrolmentOf(target, by, theirs[0]), theirs)
-	var renewed, others []authority.Grant
-	for _, g := range theirs {
-		isSound := includes(c, enrolment, g) || l.isWordOf(by, g.ID.Pos())
-		if isSound && firstOver(c, mine, g.Held) >= 0 {
-			renewed = append(renewed, g)
-		} else {
-			others = append(others, g)
-		}
+	choose := r.sound
+	if r.Role != "" || r.Scope != "" {
+		choose = r.named
 	}
-	renewed = withoutIncluded(c, renewed)
-	others = slices.DeleteFunc(others, func(g authority.Grant) bool { return includes(c, renewed, g) })
-	if limited {
-		isUnlimited := func(g authority.Grant) bool { return !c.HasAllowance(g.Role) }
-		renewed, others = slices.DeleteFunc(renewed, isUnlimited), slices.DeleteFunc(others, isUnlimited)
-	}
-	r := Renewal{Roles: appendHeld(nil, renewed), Warning: l.describeLeftOut(others)}
-	if err := l.failure(); err != nil {
+	renewed, err := choose()
+	c := l.catalog()
+	others := slices.DeleteFunc(slices.Clone(r.theirs), func(g authority.Grant) bool { return includes(c, renewed, g) })
+	renewed, others = r.considered(renewed), r.considered(others)
+	renewal := Renewal{Roles: appendHeld(nil, renewed), Warning: l.describeLeftOut(others)}
+	if err := cmp.Or(l.failure(), err); err != nil {
 		return Renewal{}, err
 	}
 	if len(renewed) == 0 && len(others) > 0 {
-		return Renewal{}, fmt.Errorf("%w: there is nothing to renew: %s", schema.ErrForbidden, r.Warning)
+		return Renewal{}, fmt.Errorf("%w: there is nothing to renew: %s", schema.ErrForbidden, renewal.Warning)
 	}
-	return r, nil
+	return renewal, nil
+}
+
+func (r *renewer) considered(grants []authority.Grant) []authority.Grant {
+	return slices.DeleteFunc(slices.Clone(grants), func(g authority.Grant) bool { return r.Limited && !r.l.catalog().HasAllowance(g.Role) })
+}
+
+func (r *renewer) mayGrant(g authority.Grant) bool {
+	return firstOver(r.l.catalog(), r.mine, g.Held) >= 0
+}
+
+// named is the grant that the request names.
+func (r *renewer) named() ([]authority.Grant, error) {
+	c := r.l.catalog()
+	role, _ := c.Role(r.Role)
+	named := slices.DeleteFunc(slices.Clone(r.theirs), func(g authority.Grant) bool { return g.Role != role || r.Scope != "" && g.Scope != r.Scope })
+	if len(named) == 0 {
+		return nil, fmt.Errorf("%w: the device %s holds no live grant of the role %.130q there; name one of its roles, or grant it this one", ErrNotFound, r.Target.Short(), r.Role)
+	}
+	for _, g := range named {
+		if g.Scope != named[0].Scope {
+			return nil, fmt.Errorf("%w: the device %s is %s in both %q and %q; name the scope too (--scope)", schema.ErrConstraint, r.Target.Short(), r.Role, named[0].Scope, g.Scope)
+		}
+	}
+	if !r.mayGrant(named[0]) {
+		return nil, fmt.Errorf("%w: this device holds no role above %s in scope %q", schema.ErrForbidden, r.Role, named[0].Scope)
+	}
+	return named[:1], nil
+}
+
+// sound is what may be renewed without naming it. The grant that arrived first counts as the enrolment. But concurrent grants
+// arrive in any order, and a thief can date one back. So it is refused if such a rival would lead to other roles.
+func (r *renewer) sound() ([]authority.Grant, error) {
+	l, enrolment := r.l, r.l.enrolmentOf(r.Target, r.key, r.theirs[0])
+	renewed := r.given(enrolment)
+	if len(enrolment) == 0 || l.isWordOf(r.key, enrolment[0].ID.Pos()) {
+		return renewed, nil
+	}
+	first, rivals := enrolment[0], 0
+	roles := appendHeld(nil, r.considered(renewed))
+	for _, rival := range r.theirs {
+		isSame := func(g authority.Grant) bool { return g.Held == rival.Held }
+		if slices.ContainsFunc(enrolment, isSame) || !r.mayGrant(rival) {
+			continue
+		}
+		// A thief can plant any number, so only the first few are looked into.
+		if rivals++; rivals <= limit.RivalGrants {
+			otherwise := appendHeld(nil, r.considered(r.given([]authority.Grant{rival})))
+			if len(otherwise) == 0 || slices.Equal(otherwise, roles) || l.precedes(first.ID.Pos(), rival.ID.Pos()) {
+				continue
+			}
+		}
+		return nil, fmt.Errorf("%w: nothing was renewed, since the device %s may have been enrolled either as %s or as %s and the other grant may be a thief's. "+
+			"Name the role that is rightly its own (--role)", schema.ErrConstraint, r.Target.Short(), r.describe(first), r.describe(rival))
+	}
+	return renewed, nil
+}
+
+// given is what to renew if some grants were the enrolment.
+func (r *renewer) given(enrolment []authority.Grant) (renewed []authority.Grant) {
+	c := r.l.catalog()
+	for _, g := range r.theirs {
+		isSound := includes(c, enrolment, g) || r.l.isWordOf(r.key, g.ID.Pos())
+		if isSound && r.mayGrant(g) {
+			renewed = append(renewed, g)
+		}
+	}
+	return withoutIncluded(c, renewed)
+}
+
+func (r *renewer) describe(g authority.Grant) string {
+	return fmt.Sprintf("%s in %q, by key %s,", r.l.catalog().RoleName(g.Role), g.Scope, r.l.authorAt(g.ID.Pos()).Short())
 }
 
 // enrolmentOf is the live grants to k of the first operation that made any, given k's first live
@@ -77,68 +156,6 @@ func (l *Ledger) enrolmentOf(k, trusted op.Key, firstLive authority.Grant) []aut
 	return slices.DeleteFunc(l.source.act(first.Pos()).Makes, func(g authority.Grant) bool {
 		return g.Key != k || l.now.verdicts.IsRevoked(g.ID)
 	})
-}
-
-// undisputed lowers the grants that seem to be a key's enrolment to what they are sure to have given.
-// Of two concurrent grants that were fetched together, either may be the enrolment and the other a
-// thief's, dated back. If one includes the other, the key is sure to have been given the lesser.
-// There is no doubt if the renewer or the founders have built on the first without the other.
-func (l *Ledger) undisputed(renewer op.Key, enrolment, theirs []authority.Grant) []authority.Grant {
-	if len(enrolment) == 0 {
-		return nil
-	}
-	c, first, searches := l.catalog(), enrolment[0].ID.Pos(), 0
-	if slices.Contains(l.cachedOp(first).Uses, authority.Founders) {
-		return enrolment
-	}
-	until := l.source.read(first).Received + limit.FetchedTogether.Milliseconds()
-	var witnesses []Pos
-	for _, rival := range theirs {
-		maker := rival.ID.Pos()
-		isAbove := func(g authority.Grant) bool { return g.Held != rival.Held && includes(c, []authority.Grant{g}, rival) }
-		if maker <= first || !slices.ContainsFunc(enrolment, isAbove) {
-			continue
-		}
-		if l.source.read(maker).Received > until {
-			break
-		}
-		if searches == 0 {
-			witnesses = l.witnessesOf(first, renewer, rival.Scope)
-		}
-		// A thief can plant any number, so the later ones are settled only by what needs no search.
-		searches++
-		maySearch := searches <= limit.RivalGrants
-		lacksRival := func(witness Pos) bool {
-			couldName := rival.Partition == schema.Root || rival.Partition == l.source.partitionAt(witness)
-			return couldName && (witness < maker || maySearch && !l.precedes(maker, witness))
-		}
-		cameLater := slices.ContainsFunc(witnesses, lacksRival) || maySearch && l.precedes(first, maker)
-		if !cameLater {
-			enrolment = append(slices.DeleteFunc(enrolment, isAbove), rival)
-		}
-	}
-	return enrolment
-}
-
-// witnessesOf lists early operations, in the root or in a group, that descend from the one at p and are the word of k or of the founders.
-func (l *Ledger) witnessesOf(p Pos, k op.Key, group string) (witnesses []Pos) {
-	founders, _ := l.Founders()
-	depth := l.log.Entry(p).Depth
-	for _, key := range append([]op.Key{k}, founders...) {
-		for _, partition := range []string{schema.Root, group} {
-			chain, known := l.log.AuthorIn(key, partition)
-			if !known {
-				continue
-			}
-			at := func(index int) Pos { return l.log.At(chain, uint32(index+1)) }
-			length := int(l.log.Top(chain))
-			index := sort.Search(length, func(i int) bool { return at(i) > p && l.log.Entry(at(i)).Depth > depth })
-			if index < length && l.isWordOf(k, at(index)) && l.precedes(p, at(index)) {
-				witnesses = append(witnesses, at(index))
-			}
-		}
-	}
-	return witnesses
 }
 
 // isWordOf reports whether the operation at p is k's or the founders'.

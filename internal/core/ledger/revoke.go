@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -50,7 +51,13 @@ func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) (Plan, error) {
 		return l.PlanFoundersRevocation(target, keep)
 	}
 	l.settle()
-	return l.planRevocation(l.liveGrants(by), target, keep)
+	own := acceptance{l, by}
+	accepted, others := own.sort(l.liveGrants(by))
+	plan, err := l.planRevocation(accepted, target, keep)
+	if errors.Is(err, schema.ErrForbidden) && len(others) > 0 {
+		err = own.hint(err, others[0])
+	}
+	return plan, err
 }
 
 // PlanFoundersRevocation is PlanRevocation for the founders together, whoever drafts it.

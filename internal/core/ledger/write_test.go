@@ -377,9 +377,13 @@ func TestATopUpIsUsedBeforeAGrantThatAThiefPlanted(t *testing.T) {
 	g := newGroup()
 	for _, topper := range []*ledgertest.Author{g.founder, g.lead, g.coordinator} {
 		r := g.replica(t)
+		r.Do(g.volunteer.Signer, report("a", "1", 1)) // Her key begins with her enrolment.
 		r.Do(g.lead.Signer, grant("thief", "coordinator", "a"))
 		r.Do(signer("thief"), grant("volunteer", "volunteer", "a"))
 		topUp := r.Do(topper.Signer, grant("volunteer", "volunteer", "a"))
+		if topper == g.lead { // The lead has given her no grant before.
+			r.Accept(topUp)
+		}
 		wantUses(t, spendOneAllowance(r, g.volunteer.Signer), topUp)
 	}
 }

@@ -103,13 +103,13 @@ var (
 
 // The ledger's caches. A miss costs time, and changes no answer.
 const (
-	CachedCatalogs  = 32        // merged from sets of schema changes other than the latest
-	CachedBranches  = 64        // branches of forked keys whose spending is remembered
-	CachedLineages  = 1 << 16   // grants operations and revocations whose own grants are remembered, for the parent rule
-	TriedKeepers    = 8         // standing revocations that are looked for among an operation's parents, before its past is searched
-	RivalGrants     = 8         // lesser grants to one key, of which a renewal finds out whether they came after its enrolment
-	FetchedTogether = time.Hour // within which the order in which two grants arrived says nothing of which was made first
-	Searches        = 32        // searches of pasts for a forked key's branches, at up to 4 bytes an operation
+	CachedCatalogs = 32      // merged from sets of schema changes other than the latest
+	CachedBranches = 64      // branches of forked keys whose spending is remembered
+	CachedLineages = 1 << 16 // grants operations and revocations whose own grants are remembered, for the parent rule
+	TriedKeepers   = 8       // standing revocations that are looked for among an operation's parents, before its past is searched
+	RivalGrants    = 8       // other grants to one key, of which a renewal finds out whether they came after its enrolment
+
+	Searches = 32 // searches of pasts for a forked key's branches, at up to 4 bytes an operation
 
 	// UnfinishedChecks is how many operations keep their own progress in those searches. Others wait their turn.
 	UnfinishedChecks = 8

@@ -19,29 +19,30 @@ import (
 
 // The kinds of alert.
 const (
-	UpgradeNeeded = "upgrade_needed"
-	Suspended     = "suspended"
-	Forked        = "forked"
-	CancelledWork = "cancelled_work"
-	DisputedCut   = "disputed_cut"
-	LowAllowance  = "low_allowance"
-	RivalTopUps   = "rival_top_ups"
-	HeavyWriter   = "heavy_writer"
-	Carrier       = "carrier"
-	FailingText   = "failing_text"
-	DroppedUnique = "dropped_unique"
+	UpgradeNeeded   = "upgrade_needed"
+	Suspended       = "suspended"
+	Forked          = "forked"
+	CancelledWork   = "cancelled_work"
+	DisputedCut     = "disputed_cut"
+	LowAllowance    = "low_allowance"
+	UnacceptedGrant = "unaccepted_grant"
+	HeavyWriter     = "heavy_writer"
+	Carrier         = "carrier"
+	FailingText     = "failing_text"
+	DroppedUnique   = "dropped_unique"
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{UpgradeNeeded, Suspended, Forked, CancelledWork, DisputedCut, LowAllowance, RivalTopUps, HeavyWriter, Carrier, FailingText, DroppedUnique}
+var Kinds = []string{UpgradeNeeded, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {
 	Kind       string
 	Key        op.Key // the device that it is about, which may be this one
-	EnrolledBy op.Key // who made its first live grant, or zero
+	EnrolledBy op.Key // who made its first live grant, or zero; for an unaccepted grant, who made that
 	Message    string // what to say after the device's name
 	Command    string // that deals with it, or ""
+	Op         op.ID  // that made an unaccepted grant
 	SinceMs    int64  // the time of a disputed cut
 }
 
@@ -123,7 +124,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 	if l.Catalog() == nil {
 		return Report{}
 	}
-	s := survey{ledger: l, self: self}
+	s := survey{ledger: l, self: self, unaccepted: l.Unaccepted(self)}
 	spent := make(map[op.Key]uint64, len(w.newer))
 	var halfSpent []op.Key
 	l.Spending(0, func(key op.Key, bytes, allowance uint64) bool {
@@ -140,8 +141,8 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 	s.checkRules()
 	s.checkForks()
 	s.checkOwnWork()
+	s.checkUnaccepted()
 	s.checkAllowances(halfSpent)
-	s.checkTopUps()
 	s.checkWriters()
 	s.checkCarriers()
 	return s.Report
@@ -172,9 +173,10 @@ func (w *Watch) rank(spent map[op.Key]uint64, now time.Time) (top []Writer) {
 // A survey is one Look.
 type survey struct {
 	Report
-	ledger *ledger.Ledger
-	self   op.Key
-	counts map[string]int // of alerts, by kind
+	ledger     *ledger.Ledger
+	self       op.Key
+	unaccepted []ledger.Grant // this device's
+	counts     map[string]int // of alerts, by kind
 }
 
 // add spells the key in a command where that has %s.
@@ -235,6 +237,9 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 	catalog := s.ledger.Catalog()
 	grants, spent := map[schema.Held]map[op.GrantRef]ledger.Grant{}, map[account]uint64{}
 	for _, use := range s.ledger.SpendingOf(key) {
+		if slices.ContainsFunc(s.unaccepted, func(g ledger.Grant) bool { return g.Ref == use.Grant.Ref }) {
+			continue
+		}
 		role, _ := catalog.Role(use.Grant.Role)
 		held := schema.Held{Role: role, Scope: use.Grant.Scope}
 		if grants[held] == nil {
@@ -311,32 +316,14 @@ func (s *survey) authority() func(schema.Held) bool {
 	}
 }
 
-// checkTopUps tells of fresh top-ups that this device has from different keys. Either may be a
-// thief's, and the device cannot know which to use unless its owner has spent a ticket for one.
-func (s *survey) checkTopUps() {
-	type post struct{ role, scope string }
-	enrolments, granters := map[post]op.GrantRef{}, map[post][]op.Key{}
-	isSettled := map[post]bool{}
-	for _, use := range s.ledger.SpendingOf(s.self) {
-		g, p := use.Grant, post{use.Grant.Role, use.Grant.Scope}
-		if _, known := enrolments[p]; !known {
-			enrolments[p] = g.Ref
-		}
-		if g.Ref == enrolments[p] || g.Allowance == schema.Unlimited || use.Spent > g.Allowance/2 {
-			continue
-		}
-		isSettled[p] = isSettled[p] || s.ledger.IsAccepted(g.Ref.Op)
-		if !slices.Contains(granters[p], g.Granter) {
-			granters[p] = append(granters[p], g.Granter)
-		}
-	}
-	for _, use := range s.ledger.SpendingOf(s.self) {
-		p := post{use.Grant.Role, use.Grant.Scope}
-		if keys := granters[p]; len(keys) > 1 && !isSettled[p] {
-			s.add(RivalTopUps, s.self, "", "has top-ups from both %s and %s. If either key is stolen, work under its grant falls with it. "+
-				"Ask the one that you trust for a ticket, and join with that", keys[0].Short(), keys[1].Short())
-			return
-		}
+// checkUnaccepted tells of the grants that this device will not use until its owner says so.
+func (s *survey) checkUnaccepted() {
+	for _, g := range s.unaccepted[:min(len(s.unaccepted), limit.Alerts)] {
+		s.add(UnacceptedGrant, s.self, "tidewatch accept "+g.Ref.Op.Short(),
+			"has been given the role %s in %q by key %s, and will not use it until it is accepted. Accept it only if you expected it: "+
+				"if that key is stolen, work under its grant falls with it", g.Role, g.Scope, g.Granter.Short())
+		last := &s.Alerts[len(s.Alerts)-1]
+		last.Op, last.EnrolledBy = g.Ref.Op, g.Granter
 	}
 }
 

@@ -35,6 +35,9 @@ type Action struct {
 	// BasedOn, if not empty, is the text of the schema that Schema was edited from.
 	BasedOn string
 
+	// Role and Scope go with TopUp, and name what to renew.
+	Role, Scope string
+
 	// NamesAsked says that the holders of Grants chose their names themselves.
 	NamesAsked bool
 
@@ -83,7 +86,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	case len(a.Grants) > 0:
 		return r.planGrants(a.Grants, a.NamesAsked, by)
 	case a.TopUp != nil:
-		return r.planTopUp(*a.TopUp)
+		return r.planTopUp(ledger.RenewalRequest{Target: *a.TopUp, Limited: true, Role: a.Role, Scope: a.Scope})
 	case a.Rename != nil:
 		return r.planRename(*a.Rename)
 	case a.Revoke != nil:
@@ -178,8 +181,8 @@ func (r *Replica) planGrants(grants []Grant, namesAsked bool, by actor) (plan, e
 	return p, nil
 }
 
-func (r *Replica) planTopUp(device op.Key) (plan, error) {
-	grants, warning, err := r.Renewals(device, true)
+func (r *Replica) planTopUp(request ledger.RenewalRequest) (plan, error) {
+	grants, warning, err := r.Renewals(request)
 	if err != nil {
 		return plan{}, err
 	}
@@ -189,9 +192,10 @@ func (r *Replica) planTopUp(device op.Key) (plan, error) {
 }
 
 // Renewals lists the grants of another device that this one may make again, highest first, and
-// warns of any others. For a top-up, those are only the ones that have an allowance.
-func (r *Replica) Renewals(device op.Key, topUp bool) (grants []Grant, warning string, _ error) {
-	renewal, err := r.Ledger.PlanRenewal(r.Signer.Key(), device, topUp)
+// warns of any others.
+func (r *Replica) Renewals(request ledger.RenewalRequest) (grants []Grant, warning string, _ error) {
+	device := request.Target
+	renewal, err := r.Ledger.PlanRenewal(r.Signer.Key(), request)
 	if err != nil {
 		return nil, "", err
 	}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -13,21 +16,52 @@ const choicesFile = "choices.json"
 
 // choices is what the device's owner has decided about its authority, or has yet to. No peer can give that back.
 type choices struct {
+	Accepted []op.ID   `json:"accepted,omitempty"` // see ledger.Consent
+	Held     []op.ID   `json:"held,omitempty"`
 	Disputes []Dispute `json:"disputes,omitempty"`
 }
 
-func (r *Replica) loadChoices() error {
+// loadChoices takes a record that cannot be read for an empty one. The device then asks again about the grants that it has not used.
+func (r *Replica) loadChoices() {
 	text, err := disk.ReadFile(r.folder, choicesFile)
 	if errors.Is(err, fs.ErrNotExist) {
+		r.beginChoices()
+		return
+	}
+	_ = json.Unmarshal(text, &r.choices)
+	r.tellConsent()
+}
+
+// beginChoices is for a new folder, or one from a build that used every grant. The device goes on using those that it holds.
+func (r *Replica) beginChoices() {
+	r.choices.Held = r.Ledger.MakersFor(r.Signer.Key())
+	r.tellConsent()
+	_ = r.saveChoices(r.choices) // A full disk must not keep the folder from opening. The next start tries again.
+}
+
+func (r *Replica) tellConsent() {
+	r.Ledger.SetConsent(ledger.Consent{Tickets: r.tickets, Accepted: r.choices.Accepted, Held: r.choices.Held})
+}
+
+// NoteTicket accepts, until the folder is closed, the grants that a ticket came to.
+func (r *Replica) NoteTicket(maker op.ID) {
+	if !slices.Contains(r.tickets, maker) {
+		r.tickets = append(r.tickets, maker)
+	}
+	r.tellConsent()
+}
+
+// Accept lets the device use the grants that an operation has made for it, from now on. Nothing may be staged.
+func (r *Replica) Accept(maker op.ID) error {
+	if !slices.Contains(r.Ledger.MakersFor(r.Signer.Key()), maker) {
+		return fmt.Errorf("%w: no live operation %s here gives this device a grant", ErrNotFound, maker.Short())
+	}
+	if slices.Contains(r.choices.Accepted, maker) {
 		return nil
 	}
-	if err == nil {
-		err = json.Unmarshal(text, &r.choices)
-	}
-	if err != nil {
-		return fmt.Errorf("reading %s: %w", choicesFile, err)
-	}
-	return nil
+	next := r.choices
+	next.Accepted = append(slices.Clip(next.Accepted), maker)
+	return r.saveChoices(next)
 }
 
 // saveChoices makes new choices durable, and then takes them up.
@@ -40,5 +74,6 @@ func (r *Replica) saveChoices(next choices) error {
 		return fmt.Errorf("saving %s: %w", choicesFile, err)
 	}
 	r.choices = next
+	r.tellConsent()
 	return nil
 }

@@ -83,6 +83,7 @@ type Replica struct {
 
 	folder          disk.FS
 	choices         choices
+	tickets         []op.ID // see NoteTicket
 	requests        *requests
 	droppedReceipts map[op.RequestTag]keptReceipt
 	answers         []answer // to the staged writes
@@ -154,14 +155,12 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	if err == nil {
 		err = r.requests.recover(r.Ledger)
 	}
-	if err == nil {
-		err = r.loadChoices()
-	}
 	if err != nil {
 		r.Log.Close()
 		r.requests.Close()
 		return nil, err
 	}
+	r.loadChoices()
 	return r, nil
 }
 

@@ -207,6 +207,11 @@ func (r *Replica) Do(s *op.Signer, body op.Body) op.Verified {
 	return r.Get(p)
 }
 
+// Accept lets the holders of the grants that an operation makes use them, and forgets any earlier consent.
+func (r *Replica) Accept(maker op.Verified) {
+	r.SetConsent(ledger.Consent{Accepted: []op.ID{maker.Op().ID}})
+}
+
 // Get is the operation at p.
 func (r *Replica) Get(p ledger.Pos) op.Verified {
 	r.t.Helper()

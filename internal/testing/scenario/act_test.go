@@ -48,6 +48,13 @@ func (a *act) do(action replica.Action) []string {
 	return a.finish(err)
 }
 
+func (a *act) accept(args []string) []string {
+	if err := a.saved(a.by).Accept(a.ids(args[0])[0]); err != nil {
+		return refusal(err)
+	}
+	return nil
+}
+
 func (a *act) read(args []string) []string {
 	d := a.shown(a.by)
 	return tabulate(d.query(d.shown, a.sql(args[0])))

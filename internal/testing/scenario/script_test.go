@@ -38,6 +38,7 @@ import (
 //	grant NAME ROLE SCOPE
 //	[preview] revoke NAME [keep none | keep through LABEL... | since LABEL]
 //	withdraw LABEL
+//	accept LABEL
 //	migrate TEXT                       the text of a schema change
 //	forge ACTION                       sign it whatever the rules say, citing every grant held
 //	propose ACTION signed by NAME...
@@ -148,6 +149,7 @@ func init() {
 		when(`grant (\w+) (\w+) (\S+)`, (*act).grant),
 		when(`(preview )?revoke (\w+)(?: (keep none)| keep through (.+)| since (\S+))?`, (*act).revoke),
 		when(`withdraw (\S+)`, (*act).withdraw),
+		when(`accept (\S+)`, (*act).accept),
 		when(`migrate (.+)`, (*act).migrate),
 		when(`forge (.+)`, (*act).forge),
 		when(`propose (.+) signed by (.+)`, (*act).propose),

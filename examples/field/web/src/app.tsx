@@ -8,11 +8,11 @@ import { useState } from "react";
 import { createRoot } from "react-dom/client";
 import { signIn } from "tidewatch/browser";
 import type { Alert } from "tidewatch/index";
-import { TidewatchProvider, useStatus } from "tidewatch/react";
+import { TidewatchProvider, useStatus, useTidewatch } from "tidewatch/react";
 
 import { useDeviceConditions } from "./conditions";
 import { nameOf, peopleSql, type Person, useRows, useUnanswered, useWorld, WorldProvider } from "./data";
-import { Avatar, Boundary } from "./parts";
+import { Avatar, Boundary, useAttempt } from "./parts";
 import { People } from "./people";
 import { Shelters } from "./shelters";
 import { Notices, SyncPill } from "./sync";
@@ -48,6 +48,7 @@ function Frame({ stopped }: { stopped: boolean }) {
         <Boundary><SyncPill /></Boundary>
       </header>
       <Warning stopped={stopped} />
+      <Boundary><Offer /></Boundary>
       <main><Boundary key={current}><Screen /></Boundary></main>
       <Boundary><Notices /></Boundary>
       <nav>
@@ -92,6 +93,30 @@ function Warning({ stopped }: { stopped: boolean }) {
   if (has("forked")) return say("warn", `This phone was restored or copied. Ask ${superior} to replace it, or its work may be put on hold.`);
   if (has("low_allowance")) return say("warn", `Over half of this phone's allowance is used. Ask ${superior} for a top-up.`);
   return null;
+}
+
+/** Asks about a grant from someone new. The phone uses none until its owner says so, since a thief can make one too. */
+function Offer() {
+  const db = useTidewatch(), { me, status } = useWorld();
+  const [attempt, problem, busy] = useAttempt();
+  const [ignored, setIgnored] = useState<string[]>([]);
+  const alert = status.alerts.find(({ kind, op }) => kind === "unaccepted_grant" && !ignored.includes(op!));
+  const [grant] = useRows<Person>(peopleSql("key = ? AND op = ?"), [me.key, alert?.op ?? ""]);
+  if (!alert || !grant) return null;
+  const granter = alert.enrolled_by!;
+  return (
+    <div className="banner wide warn">
+      <p>
+        {nameOf({ key: granter, name: alert.enrolled_by_name })} ({granter.slice(0, 8)}) has given this phone a role or a top-up, as {grant.role} in {grant.scope}.
+        Use it only if you expected that: if their phone was stolen, what you do under it will be undone.
+      </p>
+      {problem}
+      <div className="buttons">
+        <button className="small" disabled={busy} onClick={() => attempt(() => db.accept(alert.op!))}>Use it</button>
+        <button className="small" onClick={() => setIgnored([...ignored, alert.op!])}>Not now</button>
+      </div>
+    </div>
+  );
 }
 
 const root = createRoot(document.getElementById("root")!);

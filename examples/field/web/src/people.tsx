@@ -2,7 +2,7 @@
 
 import { ChevronRight, QrCode } from "lucide-react";
 import { useEffect, useState } from "react";
-import type { Alert, IssuedTicket, Ticket } from "tidewatch/index";
+import { type Alert, type IssuedTicket, type NamedRole, type Ticket, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 import { encode } from "uqr";
 
@@ -11,7 +11,7 @@ import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
 const alertLabels: Partial<Record<Alert["kind"], string>> = {
-  suspended: "On hold", forked: "Copied", disputed_cut: "Check what was undone", low_allowance: "Needs a top-up", rival_top_ups: "Topped up twice", heavy_writer: "Writing a lot", carrier: "Suspicious",
+  suspended: "On hold", forked: "Copied", disputed_cut: "Check what was undone", low_allowance: "Needs a top-up", unaccepted_grant: "New role", heavy_writer: "Writing a lot", carrier: "Suspicious",
 };
 
 export function People() {
@@ -64,6 +64,11 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
   const left = useRows<Person>(peopleSql("key = ? AND role = ?"), [p.key, p.role])[0]?.left ?? null;
   // A name is only a claim, so the sheet always says whose.
   const source = namedBy && ` · named by ${namedBy === me.key ? "you" : nameOf(namer ?? { key: namedBy })}`;
+  const [mustNameRole, setMustNameRole] = useState(false);
+  const topUp = (named?: NamedRole) => attempt(() => db.topUp(p.key, named).then((saved) => setWarning(saved.warning), (error) => {
+    setMustNameRole(error instanceof TidewatchError && error.code === "constraint");
+    throw error;
+  }));
   const mayManage = p.live === 1 && outranks(me.role, p.role);
   return (
     <Sheet title={nameOf(p)} note={<>{p.role} · {p.key.slice(0, 8)}{source}</>} onClose={onClose}>
@@ -84,7 +89,8 @@ function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person;
       {!step && mayManage && (
         <>
           <div className="buttons">
-            {left !== null && <button disabled={busy} onClick={() => attempt(() => db.topUp(p.key).then((saved) => setWarning(saved.warning)))}>Top up</button>}
+            {left !== null && <button disabled={busy} onClick={() => topUp()}>Top up</button>}
+            {mustNameRole && <button disabled={busy} onClick={() => topUp({ role: p.role, scope: p.scope })}>Renew as {p.role}</button>}
             <button onClick={() => setStep("rename")}>Correct the name</button>
           </div>
           <button className="danger" onClick={() => setStep("revoke")}>Stolen, lost or leaving</button>

@@ -120,9 +120,10 @@ func TestTwoMembersOfTwoGroupsTradeTheSecond(t *testing.T) {
 
 	var phones []*tidewatch.DB
 	for i, coordinator := range []*tidewatch.DB{first, other} {
-		must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: "south"}))
+		second := must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: "south"}))
 		phone := c.Open(dirs[i], tidewatch.Options{Peers: must(coordinator.Status()).Addrs})
 		must(0, phone.Ready(t.Context()))
+		must(0, phone.Accept(t.Context(), *second.Op))
 		must(0, coordinator.Close())
 		must(phone.Exec(t.Context(), stock, fmt.Sprint(i)))
 		phones = append(phones, phone)

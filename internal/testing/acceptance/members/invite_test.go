@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 
@@ -268,33 +267,6 @@ func TestAReplacementDoesNotVouchForAnothersNaming(t *testing.T) {
 	if first := must(inviter.Named(ctx, "Vera"))[0]; !first.Asked || first.Status != "live" {
 		t.Errorf("the name now counts as the inviter's choice: %+v", first)
 	}
-}
-
-func TestADeviceAsksWhichOfTwoTopUpsIsMeant(t *testing.T) {
-	ctx, dir := t.Context(), t.TempDir()
-	founder, ticket := newInviter(t, t.TempDir())
-	offline := tidewatch.Options{DB: ticket.DB, Offline: true}
-	vera, thief := onLoopback(t, dir, offline), onLoopback(t, t.TempDir(), offline)
-	volunteer := tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "north"}
-	must(founder.Grant(ctx, volunteer, tidewatch.Grant{Key: thief.Key(), Role: "coordinator", Scope: "north"}))
-	Carry(t, founder, thief)
-	wantAlert := func(when string, want bool) {
-		t.Helper()
-		Carry(t, founder, vera)
-		must(0, vera.Close()) // Alerts may be some seconds old, but not after a start.
-		vera = onLoopback(t, dir, offline)
-		alerts := must(vera.Status()).Alerts
-		if slices.ContainsFunc(alerts, func(a tidewatch.Alert) bool { return a.Kind == "rival_top_ups" }) != want {
-			t.Errorf("%s, the alerts are %v", when, alerts)
-		}
-	}
-	must(thief.Grant(ctx, volunteer))
-	Carry(t, thief, founder)
-	wantAlert("with one top-up", false)
-	must(founder.Grant(ctx, volunteer))
-	wantAlert("with two top-ups", true)
-	must(vera.Join(ctx, ticket))
-	wantAlert("after a ticket", false)
 }
 
 func TestARestoredInviterListsAUseThatOnlyTheHistoryShows(t *testing.T) {

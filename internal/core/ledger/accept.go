@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Anyone above a role can give a device a further grant, and work under that grant falls with its maker. A grant does not
+// say whether its maker's key was stolen. So a device uses only the grants that it has accepted. None of this bears on a verdict.
+
+// A Consent is what a device's folder records about its grants. Each list has the operations that made them, which need not have arrived.
+type Consent struct {
+	Tickets  []op.ID // its owner spent a ticket for these
+	Accepted []op.ID // its owner accepted these by name
+	Held     []op.ID // it held these when a build first asked for acceptance
+}
+
+// A ground is why a device accepts a grant. It prefers the grants whose grounds come first.
+type ground int
+
+const (
+	isFirst    ground = iota // its key began with the grant
+	isAskedFor               // by a ticket, or by name
+	isFounders               // no single thief can make such a grant
+	isUsed                   // by its chains already, or the grant was the first to arrive
+	isFamiliar               // the granter made a grant that has one of the grounds above, or is the device itself
+	wasHeld                  // see Consent.Held
+	isUnaccepted
+)
+
+// SetConsent tells the ledger what the folder records.
+func (l *Ledger) SetConsent(c Consent) { l.consent = c }
+
+// acceptance judges one key's grants.
+type acceptance struct {
+	l   *Ledger
+	key op.Key
+}
+
+// sort splits some of the key's grants, which are in order of arrival, and puts the accepted ones in order of preference.
+func (a acceptance) sort(grants []authority.Grant) (accepted, others []authority.Grant) {
+	if len(grants) == 0 || len(grants) == 1 && a.hasUsed(grants[0]) {
+		return grants, nil
+	}
+	grounds := a.grounds()
+	for _, g := range grants {
+		if grounds[g.ID] == isUnaccepted {
+			others = append(others, g)
+		} else {
+			accepted = append(accepted, g)
+		}
+	}
+	slices.SortStableFunc(accepted, func(x, y authority.Grant) int { return cmp.Compare(grounds[x.ID], grounds[y.ID]) })
+	return accepted, others
+}
+
+// grounds judges all the key's live and revoked grants.
+func (a acceptance) grounds() map[authority.GrantID]ground {
+	l, made := a.l, a.l.authority.MadeGrants(a.key)
+	grounds, familiar := map[authority.GrantID]ground{}, map[op.Key]bool{a.key: true}
+	began, firstWork := a.beginning()
+	if firstWork != 0 {
+		familiar[l.authorAt(began.Pos())] = true // That grant may have been cancelled since.
+	}
+	for _, g := range made {
+		maker := l.log.ID(g.ID.Pos())
+		switch {
+		case g.ID == began:
+			grounds[g.ID] = isFirst
+		case slices.Contains(l.consent.Tickets, maker) || slices.Contains(l.consent.Accepted, maker):
+			grounds[g.ID] = isAskedFor
+		case slices.Contains(l.cachedOp(g.ID.Pos()).Uses, authority.Founders):
+			grounds[g.ID] = isFounders
+		case a.hasUsed(g):
+			grounds[g.ID] = isUsed
+		case g.ID.Pos() == made[0].ID.Pos() && a.isEnrolment(g.ID.Pos(), firstWork):
+			grounds[g.ID] = isUsed
+		default:
+			grounds[g.ID] = isUnaccepted
+			continue
+		}
+		familiar[l.authorAt(g.ID.Pos())] = true
+	}
+	for _, g := range made {
+		switch {
+		case grounds[g.ID] != isUnaccepted:
+		case familiar[l.authorAt(g.ID.Pos())]:
+			grounds[g.ID] = isFamiliar
+		case slices.Contains(l.consent.Held, l.log.ID(g.ID.Pos())):
+			grounds[g.ID] = wasHeld
+		}
+	}
+	return grounds
+}
+
+// beginning is the key's first operation here, and the first grant that this uses. Both are zero if it has written nothing.
+func (a acceptance) beginning() (authority.GrantID, Pos) {
+	chain, known := a.l.firstChain(a.key)
+	if !known {
+		return 0, 0
+	}
+	return a.l.source.usualUses(chain)[0], a.l.log.At(chain, 1)
+}
+
+func (a acceptance) hasUsed(g authority.Grant) bool {
+	for range a.l.authority.Accounts(g.ID) {
+		return true
+	}
+	return false
+}
+
+// isEnrolment reports whether the first operation to arrive with a grant for the key counts as its first. Concurrent operations
+// arrive in any order, so it does not if the device knows of another beginning that lacks it: a ticket, or work in an earlier folder.
+func (a acceptance) isEnrolment(maker, firstWork Pos) bool {
+	l := a.l
+	if firstWork != 0 && !l.IsLocal(firstWork) && !l.precedes(maker, firstWork) {
+		return false
+	}
+	if len(l.consent.Tickets) == 0 {
+		return true
+	}
+	return l.precedes(maker, l.find(l.consent.Tickets[0]))
+}
+
+// acceptedGrants is the live grants that k may act under, without the founders'.
+func (l *Ledger) acceptedGrants(k op.Key) []authority.Grant {
+	accepted, _ := acceptance{l, k}.sort(l.liveGrants(k))
+	return accepted
+}
+
+// MakersFor lists the operations that have made a key's live and revoked grants.
+func (l *Ledger) MakersFor(k op.Key) (makers []op.ID) {
+	for _, g := range l.authority.MadeGrants(k) {
+		makers = append(makers, l.log.ID(g.ID.Pos()))
+	}
+	return slices.Compact(makers)
+}
+
+// Unaccepted lists the live grants that k has not accepted.
+func (l *Ledger) Unaccepted(k op.Key) (grants []Grant) {
+	_, others := acceptance{l, k}.sort(l.liveGrants(k))
+	for _, g := range others {
+		grants = append(grants, l.now.grantAt(g.ID, &l.acts))
+	}
+	return grants
+}
+
+// hint adds to a refusal that the key has a grant which may overcome it, once accepted.
+func (a acceptance) hint(refusal error, g authority.Grant) error {
+	return fmt.Errorf("%w. This device has not accepted the grant of %s in %q from key %s; if you expected it, run: tidewatch accept %s",
+		refusal, a.l.catalog().RoleName(g.Role), g.Scope, a.l.authorAt(g.ID.Pos()).Short(), a.l.log.ID(g.ID.Pos()).Short())
+}
