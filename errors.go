@@ -99,6 +99,8 @@ var codes = []struct {
 	{invite.ErrUsed, ErrTicketUsed},
 	{invite.ErrVoid, ErrTicketVoid},
 	{invite.ErrExpired, ErrTicketExpired},
+	{invite.ErrSpent, ErrAllowanceSpent},
+	{invite.ErrNoRoom, ErrOverloaded},
 	{invite.ErrOtherBuild, ErrBadRequest},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrRevoked, ErrForbidden},

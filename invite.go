@@ -59,11 +59,17 @@ func (t Ticket) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 func (t Ticket) ID() ID { return invite.Secret(t.Secret).ID() }
 
 // Invite issues a ticket. This replica must be running, and within the new
-// device's reach, when it is used.
+// device's reach, when it is used. It fails with [ErrAllowanceSpent] unless this device can pay for all the ticket's uses.
 func (db *DB) Invite(ctx context.Context, in Invitation) (Ticket, error) {
 	offer := invite.Offer{Rights: []invite.Right{{Role: in.Role, Scope: in.Scope}}, Uses: in.Uses, Label: in.Label, Name: in.Name}
 	t, err := db.node.Load().Invite(ctx, offer, in.Life, in.Addrs)
 	return ticketOf(t), db.wrap(err)
+}
+
+// Affords is how many devices this one's allowance can pay to enrol in a role, or [math.MaxInt] if it has no limit.
+func (db *DB) Affords(ctx context.Context, role, scope string) (int, error) {
+	devices, err := db.node.Load().Affords(ctx, invite.Right{Role: role, Scope: scope})
+	return devices, db.wrap(err)
 }
 
 // An IssuedTicket is what an inviter remembers of a ticket, which is all but its secret.

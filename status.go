@@ -78,6 +78,8 @@ type Partition struct {
 type Allowance struct {
 	Left uint64 `json:"left"`
 	Each uint64 `json:"each"` // what one grant, or one top-up, gives
+	// Reserve is how much of Left only revocations may spend.
+	Reserve uint64 `json:"reserve,omitempty"`
 }
 
 // An Alert is something that a person should look at.
@@ -168,7 +170,7 @@ func statusOf(s node.Status) Status {
 	})
 	status.Writers = mapped(s.Writers, func(w alert.Writer) Writer { return Writer{Key: w.Key, Spent: w.Spent, Recent: w.Recent} })
 	if s.Own != nil {
-		status.Allowance = &Allowance{s.Own.Left, s.Own.Each}
+		status.Allowance = &Allowance{s.Own.Left, s.Own.Each, s.Own.Reserve}
 	}
 	return status
 }

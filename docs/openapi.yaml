@@ -1028,6 +1028,7 @@ components:
       type: object
       required: [id, ticket, expires, addrs]
       properties:
+        affords: {type: integer, description: "How many such devices the allowance can pay for. Absent if there is no limit."}
         qr: {type: array, items: {type: string}, description: Rows in which 1 is dark.}
         id: {$ref: "#/components/schemas/Hex"}
         ticket: {type: string}
@@ -1226,7 +1227,7 @@ components:
         rules: {type: integer}
         upgrade_needed: {type: boolean}
         home: {type: string}
-        allowance: {type: object, nullable: true, properties: {left: {type: integer, format: int64}, each: {type: integer, format: int64}}}
+        allowance: {type: object, nullable: true, properties: {left: {type: integer, format: int64}, each: {type: integer, format: int64}, reserve: {type: integer, format: int64}}}
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
         writers: {type: array, items: {$ref: "#/components/schemas/Writer"}}
         paused: {type: boolean}

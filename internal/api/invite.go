@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -39,6 +40,8 @@ type Invite struct {
 	Ticket  string       `json:"ticket"`
 	Expires time.Time    `json:"expires"`
 	Addrs   []string     `json:"addrs"`
+	// Affords is how many such devices the inviter's allowance can pay for, if there is a limit.
+	Affords *int `json:"affords,omitempty"`
 	// QR is the ticket's code, if it was asked for: rows in which 1 is dark.
 	QR []string `json:"qr,omitempty"`
 }
@@ -71,7 +74,14 @@ func (s *server) invite(r *http.Request, in inviteRequest) (any, error) {
 	t, err := s.db.Invite(r.Context(), tidewatch.Invitation{
 		Role: in.Role, Scope: in.Scope, Name: in.Name, Label: in.Label, Uses: in.Uses, Life: in.life(), Addrs: in.Addrs,
 	})
-	return in.answer(t), err
+	if err != nil {
+		return nil, err
+	}
+	invite := in.answer(t)
+	if devices, err := s.db.Affords(r.Context(), in.Role, in.Scope); err == nil && devices < math.MaxInt {
+		invite.Affords = &devices
+	}
+	return invite, nil
 }
 
 // Invites is the answer of GET /v1/invites.

@@ -51,6 +51,7 @@ func inviteCommand(g *globals) *cobra.Command {
 		Long: `Print a ticket, and the same as a QR code. The first device that gives it to join gets
 this role within this scope; '*' is every scope. Keep it secret until then. This device
 must be serving when the ticket is used, at an address that the other can reach.
+Its allowance must be able to pay for all the ticket's uses.
 
 Only the ticket goes to standard output.`,
 		Example: `  tidewatch invite volunteer north --name "Vera Lind"
@@ -227,6 +228,9 @@ func (g *globals) printInvite(invite api.Invite, uses int, served bool) {
 	}
 	fmt.Fprintf(g.notes, "On the new device, run: tidewatch join TICKET\nIt works %s, until %s, and leads to %s.\n",
 		times, invite.Expires.Local().Format(time.DateTime), strings.Join(invite.Addrs, " or "))
+	if invite.Affords != nil {
+		fmt.Fprintf(g.notes, "This device's allowance can pay for %s in that role.\n", terminal.Count(*invite.Affords, "device"))
+	}
 	if !served {
 		fmt.Fprintln(g.notes, "Before that, start tidewatch serve here, without --listen.")
 	}

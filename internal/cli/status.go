@@ -56,7 +56,11 @@ func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 		t.Add("last synced", time.UnixMilli(*s.LastSyncMs).Format(time.DateTime))
 	}
 	if s.Allowance != nil {
-		t.Add("allowance", terminal.Bytes(s.Allowance.Left)+" left")
+		left := terminal.Bytes(s.Allowance.Left) + " left"
+		if s.Allowance.Reserve > 0 {
+			left += ", of which " + terminal.Bytes(s.Allowance.Reserve) + " only for revocations"
+		}
+		t.Add("allowance", left)
 	}
 	if s.Metered || s.BatteryLow {
 		t.Add("relaying", "as little as it can: its app says that the link is metered or the battery low")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -22,13 +23,16 @@ import (
 // Invite issues a ticket, if this device could make its grants now. The addresses
 // are where the new device can reach this one: by default, where it listens.
 func (n *Node) Invite(ctx context.Context, offer invite.Offer, life time.Duration, addrs []string) (invite.Ticket, error) {
-	return ready(ctx, n, nil, func(context.Context) (invite.Ticket, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) (invite.Ticket, error) {
 		now, life := time.Now(), cmp.Or(life, limit.TicketLife)
 		offer.Uses, offer.Expires = cmp.Or(offer.Uses, 1), time.Unix(now.Add(life).Unix(), 0)
 		if err := checkOffer(offer, life); err != nil {
 			return invite.Ticket{}, fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
 		}
 		t, err := locked(n, func() (invite.Ticket, error) { return n.draftTicket(now, offer, addrs) })
+		if err == nil {
+			err = n.checkPlaces(ctx, offer)
+		}
 		if err != nil {
 			return invite.Ticket{}, err
 		}
@@ -197,6 +201,10 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	}
 	if errors.Is(err, schema.ErrForbidden) {
 		err = fmt.Errorf("%w: %w", invite.ErrRefused, err)
+	} else if errors.Is(err, ledger.ErrAllowanceSpent) {
+		err = fmt.Errorf("%w: %w", invite.ErrSpent, err)
+	} else if disk.IsFull(err) {
+		err = fmt.Errorf("%w: %w", invite.ErrNoRoom, err)
 	}
 	if err != nil {
 		n.logger.Warn("cannot honour a ticket", "key", c.Key, "error", err)

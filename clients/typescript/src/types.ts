@@ -330,7 +330,7 @@ export interface Status extends Required<Conditions> {
   /** The founders have moved to rules that this build lacks, so it shows nothing new. */
   upgrade_needed: boolean;
   /** The bytes that this device may still write, and what one top-up gives. Null if it has no limit. */
-  allowance: { left: number; each: number } | null;
+  allowance: { left: number; each: number; reserve?: number } | null;
   alerts: Alert[];
   /** The few devices that write most: their bytes in all, and in the last minute or two. */
   writers: { key: Key; name?: string; spent: number; recent: number }[];
@@ -386,6 +386,8 @@ export interface Invitation extends TicketOptions {
 export interface Ticket {
   id: Id;
   ticket: string;
+  /** How many such devices the inviter's allowance can pay for. It is absent if there is no limit. */
+  affords?: number;
   /** Rows in which 1 is dark. */
   qr?: string[];
   expires: string;

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -142,6 +144,33 @@ func estimateCost(c *schema.Catalog, counter authority.Counter, body op.Body, a 
 	return cost(c, counter, body, a, bytes, heads+mentioned+ownParents) + weighed(counter, uint64(merges)*(limit.OpCost+ownParents))
 }
 
+// TimesAffordable is at least how often k could pay for an operation that makes some grants, or math.MaxInt if it need not pay.
+func (l *Ledger) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error) {
+	const roomForHeads = 256 // A row with the new device's name fits in this too.
+	d, n, err := l.draft(0, grants)
+	if err != nil {
+		return 0, err
+	}
+	usable, err := l.usable(k, d.Partition)
+	if len(usable) == 1 && usable[0].ID == authority.Founders {
+		return math.MaxInt, err
+	}
+	accepted, _ := acceptance{l, k}.sort(usable)
+	p := purse{l: l, account: l.accountFor(d.Partition, n.act), tip: l.ownTip(k, d.Partition)}
+	p.cost = estimateCost(l.catalog(), p.counter, d.Body, n.act, roomForHeads)
+	for _, g := range accepted {
+		if allowAct(l.catalog(), op.KindGrants, n.managed, []schema.Held{g.Held}) != nil {
+			continue
+		}
+		left, _ := p.left(g)
+		if left == schema.Unlimited {
+			return math.MaxInt, nil
+		}
+		times += int(min(left/p.cost, limit.TicketUses*limit.Tickets))
+	}
+	return times, cmp.Or(err, l.failure())
+}
+
 // A purse says which grants can pay for a write.
 type purse struct {
 	l *Ledger
@@ -159,10 +188,18 @@ func (p *purse) left(g authority.Grant) (left, reserve uint64) {
 	if allowance == schema.Unlimited {
 		return allowance, 0
 	}
-	if !p.revoking && canGrant(c, g.Role) {
-		reserve = allowance / limit.ReserveShare
+	if !p.revoking {
+		reserve = Reserve(c, g.Role, allowance)
 	}
 	return allowance - min(allowance, reserve+p.l.spentThrough(p.tip, g.ID, p.counter)), reserve
+}
+
+// Reserve is the part of an allowance that a holder of a role spends only on revocations.
+func Reserve(c *schema.Catalog, role schema.RoleID, allowance uint64) uint64 {
+	if !canGrant(c, role) {
+		return 0
+	}
+	return allowance / limit.ReserveShare
 }
 
 func (p *purse) isShort(g authority.Grant) bool {

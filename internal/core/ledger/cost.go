@@ -205,6 +205,26 @@ func (l *Ledger) SpendingOf(k op.Key) (all []Spender) {
 	return all
 }
 
+// ActivitySince is what a key's live operations after a position have done: the cost of those that
+// make no grants, and how many grants the others make. It stops counting once either has reached its most.
+func (l *Ledger) ActivitySince(k op.Key, after Pos, mostBytes uint64, mostGrants int) (bytes uint64, grants int) {
+	for _, chain := range l.chainsOfKey(k) {
+		for o := range l.walkBack(l.log.Tips(chain)) {
+			if o.Pos <= after || bytes >= mostBytes || grants >= mostGrants {
+				break
+			}
+			switch {
+			case l.view.Cancelled.Has(o.Pos):
+			case o.Kind == op.KindGrants:
+				grants += len(l.source.act(o.Pos).Makes)
+			default:
+				bytes += o.Cost
+			}
+		}
+	}
+	return bytes, grants
+}
+
 // A Carrier is a key whose operations have brought cancelled ones into the history.
 type Carrier struct {
 	Key op.Key

@@ -54,8 +54,9 @@ type Writer struct {
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {
-	Left uint64
-	Each uint64 // one grant's allowance there
+	Left    uint64
+	Each    uint64 // one grant's allowance there
+	Reserve uint64 // how much of Left only revocations may spend
 
 	role schema.Held
 }
@@ -91,8 +92,9 @@ func (r *Report) Add(a Alert) {
 // A Watch remembers what each key had spent a while ago. Its zero value is ready.
 type Watch struct {
 	// older and newer are the spending at two moments, of which the later is newerAt.
-	older, newer spending
-	newerAt      time.Time
+	older, newer       spending
+	newerAt            time.Time
+	olderLen, newerLen ledger.Pos // the log's length at those moments
 }
 
 // A spending is what each key had spent, in order of word. To stay small, it names a key by its first eight bytes.
@@ -135,7 +137,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 		return false
 	})
 	delete(spent, op.Key{}) // the founders' grant has no key
-	s.Writers = w.rank(spent, now)
+	s.Writers = w.rank(spent, now, l.View().Len)
 	s.Keys = len(spent)
 	s.Own = s.budget(self)
 	s.checkRules()
@@ -143,18 +145,19 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 	s.checkOwnWork()
 	s.checkUnaccepted()
 	s.checkAllowances(halfSpent)
-	s.checkWriters()
+	s.checkWriters(w.olderLen)
 	s.checkCarriers()
 	return s.Report
 }
 
 // rank lists the keys that have spent most of late, and then in all.
-func (w *Watch) rank(spent map[op.Key]uint64, now time.Time) (top []Writer) {
+func (w *Watch) rank(spent map[op.Key]uint64, now time.Time, length ledger.Pos) (top []Writer) {
 	if now.Sub(w.newerAt) >= limit.RecentSpending {
 		current := newSpending(spent)
 		w.older, w.newer, w.newerAt = w.newer, current, now
+		w.olderLen, w.newerLen = w.newerLen, length
 		if w.older == nil {
-			w.older = current
+			w.older, w.olderLen = current, length
 		}
 	}
 	order := func(a, b Writer) int {
@@ -261,7 +264,8 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 		for _, g := range grants[a.Held] {
 			total += s.ledger.AllowanceIn(g, a.partition)
 		}
-		b := &Budget{total - min(total, bytes), each, a.Held}
+		left := total - min(total, bytes)
+		b := &Budget{left, each, min(left, ledger.Reserve(catalog, a.Role, total)), a.Held}
 		if least == nil || cmp.Or(cmp.Compare(b.share(), least.share()), cmp.Compare(b.Each, least.Each)) < 0 {
 			least = b
 		}
@@ -327,10 +331,18 @@ func (s *survey) checkUnaccepted() {
 	}
 }
 
-func (s *survey) checkWriters() {
+// checkWriters leaves out the allowances that a key has handed on. One enrolment hands on hundreds of megabytes, and stores a few hundred bytes.
+func (s *survey) checkWriters(since ledger.Pos) {
+	const command = "tidewatch log --author %s"
 	for _, w := range s.Writers {
-		if w.Recent >= limit.HeavySpending && w.Key != s.self {
-			s.add(HeavyWriter, w.Key, "tidewatch log --author %s", "has written or handed on %s within two minutes. If it is stolen, revoke it", size(w.Recent))
+		if w.Recent < limit.HeavySpending || w.Key == s.self {
+			continue
+		}
+		switch written, grants := s.ledger.ActivitySince(w.Key, since, limit.HeavySpending, limit.HeavyGranting); {
+		case written >= limit.HeavySpending:
+			s.add(HeavyWriter, w.Key, command, "has written over %s within two minutes. If it is stolen, revoke it", size(limit.HeavySpending))
+		case grants >= limit.HeavyGranting:
+			s.add(HeavyWriter, w.Key, command, "has made %d grants or more within two minutes. If nobody can explain that, revoke it", limit.HeavyGranting)
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 // Why an inviter cannot honour a good ticket.
 var (
+	ErrSpent   = errors.New("the inviter's allowance cannot pay for another device; have it topped up, and try again with the same ticket from this same folder")
+	ErrNoRoom  = errors.New("the inviter's disk is full; have it make room, and try again with the same ticket from this same folder")
 	ErrRefused = errors.New("the inviter may no longer grant that role")
 	ErrRevoked = errors.New("this folder's key has been revoked, and whoever has a copy of it would be let back in too; " +
 		"join from a new folder, with the same ticket")
@@ -32,6 +34,7 @@ type reply struct {
 
 // Anyone may ask, so a refusal is one of these words and gives nothing else away.
 var refusals = map[string]error{
+	"spent": ErrSpent, "no room": ErrNoRoom,
 	"wrong": ErrWrong, "used": ErrUsed, "void": ErrVoid, "expired": ErrExpired, "refused": ErrRefused,
 	"cut off": ErrCutOff, "revoked": ErrRevoked,
 }

@@ -144,7 +144,7 @@ function InviteSheet({ onClose }: { onClose(): void }) {
         <Form action="Show the code" onSubmit={invite}>
           <div className="pair">
             <label>As<select name="role" defaultValue="volunteer">{rolesBelow(me.role).map((role) => <option key={role}>{role}</option>)}</select></label>
-            <label>Phones<input type="number" min={1} max={100} required defaultValue={1} onChange={(e) => setUses(Number(e.target.value))} /></label>
+            <label>Phones<input type="number" min={1} max={1000} required defaultValue={1} onChange={(e) => setUses(Number(e.target.value))} /></label>
           </div>
           <label>{uses > 1 ? "What it is for" : "Their name"}<input name="name" required maxLength={60} /></label>
         </Form>
