@@ -89,9 +89,9 @@ func (d *device) wipe() {
 	must(errors.Join(os.RemoveAll(d.folder.Dir), os.Mkdir(d.folder.Dir, 0o700), os.WriteFile(path, key, 0o600)))
 }
 
-// damage kills the replica, and flips a bit in its log, where that first has some text.
+// damage stops the replica, and flips a bit in its log, where that first has some text. After a kill, the journal would mend that.
 func (d *device) damage(text string) {
-	d.kill()
+	d.stop()
 	path := filepath.Join(d.folder.Dir, "ops.log")
 	log, err := os.ReadFile(path)
 	must(err)

@@ -257,12 +257,12 @@ func (d *disaster) decayLog() {
 	}
 }
 
-// decayCache inverts a bit in a file that can be rebuilt.
+// decayCache inverts a bit in a file that can be rebuilt, or that has two copies of everything.
 func (d *disaster) decayCache() {
 	d.stop()
 	copied := d.fs.Kill()
 	isCache := func(name string) bool {
-		return name == "tables.db" || strings.HasPrefix(name, "ops.") && name != logFile
+		return name == "tables.db" || name == journalFile || strings.HasPrefix(name, "ops.") && name != logFile
 	}
 	caches := slices.DeleteFunc(must(copied.List()), func(name string) bool { return !isCache(name) })
 	if len(caches) == 0 {
@@ -393,6 +393,7 @@ func (d *disaster) zeroASector() {
 	left := d.fs.Crash(nil)
 	d.stop()
 	had, _ := d.peek(left)
+	settleLog(left)
 	file := must(left.Open(logFile))
 	size := int64(len(bytes.TrimRight(must(disk.ReadFile(left, logFile)), "\x00")))
 	at := []int64{size - 1, d.rng.Int64N(size)}[d.rng.IntN(2)] / sector * sector
@@ -414,7 +415,7 @@ func (d *disaster) peek(fs *disktest.FS) (length oplog.Pos, isDamaged bool) {
 // decayNotes inverts a bit in one of the small files in which the replica notes its peers and its losses.
 func (d *disaster) decayNotes() {
 	d.stop()
-	name := []string{peersFile, "salvage.json", "first-received", "requests.results"}[d.rng.IntN(4)]
+	name := []string{peersFile, "salvage.json", "journal.times", "journal.facts"}[d.rng.IntN(4)]
 	if text, _ := disk.ReadFile(d.fs.Kill(), name); len(text) > 0 {
 		d.t.Log("decay:", name)
 		d.fs.Flip(name, d.rng.Int64N(int64(len(text))), d.rng.UintN(8))

@@ -26,7 +26,8 @@ CREATE ROLE clerk GRANTED BY founder;
 CREATE TABLE notes (id TEXT NOT NULL, body BLOB, PRIMARY KEY (id));
 CREATE POLICY anything ON notes FOR ALL USING (has_role('clerk', id));`
 
-const logFile = "ops.log"
+// A save writes both files, and fsyncs the second.
+const logFile, journalFile = "ops.log", "journal"
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -150,7 +151,7 @@ func TestNothingLeavesBeforeItsFsync(t *testing.T) {
 	b := a.enrol()
 	var failed atomic.Bool
 	b.fs.SetHook(func(c disktest.Call) error {
-		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) && !failed.Swap(true) {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) && !failed.Swap(true) {
 			time.Sleep(200 * time.Millisecond) // time for a leak to travel
 			b.wantNotes("")
 			return disktest.ErrInjected

@@ -12,7 +12,7 @@
 // A save (save.go) moves operations into the log and the tables:
 //
 //	stage    local writes or a batch of an import, and then what is due from the window
-//	commit   with one fsync of the log, and one of its length
+//	commit   with one fsync, of the folder's journal
 //	show     in the tables, and wake whoever waits for that
 //
 // So nothing is shown, answered or acknowledged before it is durable. One save runs at a

@@ -31,14 +31,14 @@ func refuseChanges(c disktest.Call) error {
 	return nil
 }
 
-// fillAtNextFsync has the log's next fsync fail, and from then on refuses changes. It reports whether that has happened.
+// fillAtNextFsync has the next save's fsync fail, and from then on refuses changes. It reports whether that has happened.
 func fillAtNextFsync(fs *disktest.FS) (isFull func() bool) {
 	var full atomic.Bool
 	fs.SetHook(func(c disktest.Call) error {
 		if full.Load() {
 			return refuseChanges(c)
 		}
-		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) {
 			full.Store(true)
 			return disk.ErrFull
 		}
@@ -270,7 +270,7 @@ func TestADestroyedWriteThatNoIndexNamesKeepsTheBackupFromBeingReplaced(t *testi
 func TestCallsMayEndWhileASaveIsRolledBack(t *testing.T) {
 	a := foundHost(t)
 	a.fs.SetHook(func(c disktest.Call) error {
-		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) {
 			return disk.ErrFull
 		}
 		return nil
@@ -394,12 +394,12 @@ func tearImitation(t *testing.T, a *host, frame func(member *host) []byte) (vict
 	victim.eventually("the victim is level", func() bool { return victim.shown.position() == a.shown.position() })
 	victim.Node = must(victim.Restart())
 	must(0, victim.WaitReady(victim.ctx()))
-	before := must(disk.ReadFile(victim.fs, logFile))
+	before, journal := must(disk.ReadFile(victim.fs, logFile)), must(disk.ReadFile(victim.fs, journalFile))
 
 	blob := imitationFrames(frame(member), int64(len(before)), 1000, uint64(victim.shown.position()))
 	cut := make(chan *disktest.FS, 1)
 	victim.fs.SetHook(func(c disktest.Call) error {
-		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) && len(cut) == 0 {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) && len(cut) == 0 {
 			cut <- victim.fs.Kill()
 		}
 		return nil
@@ -408,8 +408,9 @@ func tearImitation(t *testing.T, a *host, frame func(member *host) []byte) (vict
 	victim.eventually("the victim begins to save it", func() bool { return len(cut) == 1 })
 	victim.Close()
 
-	// The power fails before that fsync, and the last sector of the write never reaches the disk.
+	// The power fails before that fsync, and neither the journal's record nor the last sector of the write reaches the disk.
 	torn := <-cut
+	must(0, disk.WriteFile(torn, journalFile, journal))
 	file := must(torn.Open(logFile))
 	end := int64(bytes.Index(must(disk.ReadFile(torn, logFile)), blob) + len(blob))
 	must(0, file.Truncate(end/512*512))
@@ -460,7 +461,7 @@ func TestAWriteWhoseFsyncFailsIsNotToldThatNothingWasSaved(t *testing.T) {
 	h := foundHost(t)
 	var once sync.Once
 	h.fs.SetHook(func(c disktest.Call) error {
-		if c != (disktest.Call{Kind: disktest.Sync, Name: logFile}) {
+		if c != (disktest.Call{Kind: disktest.Sync, Name: journalFile}) {
 			return nil
 		}
 		once.Do(func() { h.fail(oplog.ErrDamaged) })

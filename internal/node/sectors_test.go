@@ -91,7 +91,7 @@ func TestABadSectorInTheSalvageFileLosesOnlyItsOperation(t *testing.T) {
 	}
 }
 
-// The answers are too old for a start to read them from the log in any case.
+// Both copies of the answers are damaged in the same place.
 func TestARetryDoesNotWriteTwiceAfterDamageToTheRequestIDs(t *testing.T) {
 	a := foundHost(t)
 	const requests = 3 * sectorBytes / 64
@@ -99,13 +99,15 @@ func TestARetryDoesNotWriteTwiceAfterDamageToTheRequestIDs(t *testing.T) {
 	for i := range requests {
 		first = append(first, must(a.noteOnce(fmt.Sprint(i), fmt.Sprintf(`INSERT INTO notes (id) VALUES (%d)`, i))))
 	}
+	a.Node = must(a.Restart())
+	a.note("the journal begins a new lap")
 	a.Close()
 	flipped := a.fs.Kill()
-	flipped.Flip("requests", 100, 0)
-	flipped.Flip("requests.copy", 100, 0)
-	unreadable := spoilSector(a.fs.Kill(), "requests", 1) // The copy has the same bytes there, and so fails too.
+	flipped.Flip("journal.facts", 100, 0)
+	flipped.Flip("journal.facts.copy", 100, 0)
+	unreadable := spoilSector(a.fs.Kill(), "journal.facts", 1) // The copy has the same bytes there, and so fails too.
 	for damage, fs := range map[string]disk.FS{"a bad bit": flipped, "a bad sector": unreadable} {
-		r, snapshot, err := replica.Open(fs, a.config.Signer, replica.Options{RequestLag: 8})
+		r, snapshot, err := replica.Open(fs, a.config.Signer, replica.Options{})
 		must(0, err)
 		for i, want := range first {
 			if got, found := r.Answered(fmt.Sprint(i)); !found || *got.Op != *want.Op {

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -31,8 +32,16 @@ func (h *host) startOffline(fs *disktest.FS) (*host, error) {
 	return &host{n, h.t, fs}, nil
 }
 
+// settleLog moves the latest saves out of the journal of a folder that is not open, so that the log has their only copy.
+func settleLog(fs disk.FS) {
+	journal, log := must(local.Open(fs, local.Options{})), must(fs.Open(logFile))
+	journal.Guard(log)
+	must(0, errors.Join(journal.Flush(), journal.Close(), log.Close()))
+}
+
 // decay inverts one bit of the first place in the log that holds some text.
 func decay(fs *disktest.FS, text string) {
+	settleLog(fs)
 	fs.Flip(logFile, int64(bytes.Index(must(disk.ReadFile(fs, logFile)), []byte(text))), 2)
 }
 
@@ -153,7 +162,7 @@ func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T)
 		switch {
 		case c.Kind == disktest.Write && strings.Contains(c.Name, ".json"):
 			time.Sleep(time.Second)
-		case c.Kind == disktest.Sync && c.Name == logFile && !hasSaved.Swap(true):
+		case c.Kind == disktest.Sync && c.Name == journalFile && !hasSaved.Swap(true):
 			killed <- fs.Kill()
 		}
 		return nil

@@ -423,7 +423,7 @@ func (l *Ledger) Commit(nowMs int64) (Batch, error) {
 // runs, others may read the ledger and call CheckAhead, and nobody may append or abort.
 func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error) {
 	batch := Batch{From: l.view.Len, To: l.log.Len()}
-	if len(l.staged) == 0 {
+	if !l.log.HasStaged() {
 		return batch, l.failure()
 	}
 	// Judging reads the log, and so can fail. It must come before anything is saved.
@@ -479,6 +479,7 @@ func (l *Ledger) publish() {
 func (l *Ledger) Abort() {
 	l.aborts++
 	if len(l.staged) == 0 {
+		l.log.Rollback() // which may have answers
 		return
 	}
 	if l.now.Generation != l.view.Generation || l.anyUnsettledActs() {

@@ -12,7 +12,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -575,14 +574,11 @@ func TestARevocationByTimeGoesByFirstReceiptOnEachBranch(t *testing.T) {
 	g := newGroup()
 	g.add(g.volunteer.Next(report("a", "1", 1)))
 	stolen, honest := with(g.volunteer).Next(report("a", "1", 2)), g.volunteer.Next(report("a", "1", 3))
-	before := g.replica(t)
-	before.Add(honest)
-	theft := before.Now + 1
-	must(0, before.Log().KeepTimesOf(schema.Root))
-
 	r := g.replica(t)
-	const times = "first-received"
-	must(0, disk.WriteFile(r.FS, times, must(disk.ReadFile(before.FS, times))))
+	kept := r.Ops()
+	r.Add(honest)
+	theft := r.Now + 1
+	r.Replace(kept...)
 	r.Now = theft + 60_000
 	r.Add(stolen, honest)
 	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{SinceMs: &theft})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -78,28 +77,6 @@ func (l *Ledger) Memo(p Pos, rec oplog.Record) []byte {
 		return nil
 	}
 	return l.source.note(p, &rec).tail
-}
-
-// MemoOfCut is Memo for a record that is being cut from a damaged log.
-func MemoOfCut(cut oplog.CutRecord) []byte {
-	if flags(cut.Mark.Flags)&flagLocal == 0 || cut.Op.Body.Kind() != op.KindRows {
-		return nil
-	}
-	n, _ := readNote(cut.Pos, &cut.Record)
-	return n.tail
-}
-
-// LocalRows yields the positions of the row changes in a range that were written in this
-// log, and so may have a memo. It reads only the index.
-func (l *Ledger) LocalRows(from, to Pos) iter.Seq[Pos] {
-	return func(yield func(Pos) bool) {
-		for p, e := range l.log.Entries(from, to) {
-			isLocal := flags(e.Mark.Flags)&flagLocal != 0
-			if isLocal && e.Kind == op.KindRows && !yield(p) {
-				return
-			}
-		}
-	}
 }
 
 // WriteAnswer is Write for the last operation of a request, which carries its receipt. Row changes may also

@@ -65,10 +65,8 @@ const (
 	LogCheckpointOps = 1 << 15
 	// LogCheckpointBytes is the same for large operations.
 	LogCheckpointBytes = 64 << 20
-	// LogZeroedBytes is how far the log is filled with zeros ahead of its end, so that an fsync seldom lengthens it.
-	LogZeroedBytes = 512 << 10
-	// LogZeroedOps is how many of the latest operations must hold two of the device's own for that to be done.
-	LogZeroedOps = 8192
+	// JournalLapBytes is how much the journal takes between two checkpoints. A save of over an eighth of it fsyncs the log too.
+	JournalLapBytes = 1 << 20
 	// LogCheckBytes is the largest log whose every checksum is tested at startup.
 	LogCheckBytes = 32 << 20
 	// LogBadSectors is the most unreadable sectors that are taken for damage, and not for a failing device.
@@ -160,8 +158,7 @@ const (
 // Clients of a running replica.
 const (
 	RequestBytes      = 8 << 20                // the JSON body of a call
-	RequestIDs        = 1 << 16                // how many are remembered, at 64 bytes on disk and about 150 in memory
-	RequestLag        = 8192                   // operations by which their file may be behind the log; never lower it, as Open reads this far back
+	RequestIDs        = 1 << 16                // how many are remembered, at about 150 bytes of memory each
 	QueuedWrites      = 4096                   // waiting for their turn
 	GroupWrites       = 256                    // sharing one fsync
 	Streams           = 4096                   // live queries and change streams

@@ -5,7 +5,7 @@ import "io"
 // A SectorReader reads a file from its start, with zeros for each sector that keeps failing. It is for
 // files whose contents have checksums, and whose sound parts are worth having without the rest.
 type SectorReader struct {
-	file     File
+	file     io.ReaderAt
 	at, size int64
 	failed   bool
 }
@@ -14,6 +14,11 @@ type SectorReader struct {
 func NewSectorReader(file File) (*SectorReader, error) {
 	size, err := file.Size()
 	return &SectorReader{file: file, size: size}, err
+}
+
+// NewSectorRange reads from one offset of a file up to another.
+func NewSectorRange(file io.ReaderAt, from, to int64) *SectorReader {
+	return &SectorReader{file: file, at: from, size: to}
 }
 
 // HasFailed reports whether zeros have been given in place of a sector.

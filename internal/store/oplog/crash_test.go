@@ -2,11 +2,13 @@ package oplog
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
@@ -49,48 +51,24 @@ func inParts(options Options) Options {
 	return options
 }
 
-// preallocated has even a short log filled with zeros ahead of its end.
-func preallocated(options Options) Options {
-	options.zeroBytes = 3 * sectorBytes
+// withLap gives the journal another size. In the smallest, most saves fsync the log too and many are checkpoints. In a roomy one, none is.
+func withLap(options Options, bytes int64) Options {
+	options.Journal.LapBytes = bytes
 	return options
 }
 
-func TestMostSyncsDoNotLengthenAPreallocatedLog(t *testing.T) {
-	const syncs = 50
-	h, folder := newHistory(1, 6), disktest.New()
-	l := mustOpen(t, folder, preallocated(tiny))
-	sizes := map[int64]bool{}
-	for range syncs {
-		h.stage(t, l, 1)
-		check(t, h.sync(l))
-		size, err := l.log.Size()
-		check(t, err)
-		sizes[size] = true
-	}
-	if len(sizes) > syncs/10 {
-		t.Errorf("in %d syncs the file had %d sizes", syncs, len(sizes))
+const smallestLap, roomyLap = 9 << 10, 256 << 10
+
+func TestACrashAtEveryPointWithAJournalOfAnySize(t *testing.T) {
+	for _, bytes := range []int64{smallestLap, roomyLap} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) { crashAtEveryPoint(t, withLap(tiny, bytes)) })
 	}
 }
 
-func TestOnlyADeviceThatWritesPreallocates(t *testing.T) {
-	const writer, reader = 1, 99
-	for _, own := range []int{writer, reader} {
-		h := newHistory(1, 6)
-		l := mustOpen(t, disktest.New(), Options{Own: signer(own).Key(), Inline: true})
-		for _, count := range []int{3000, 1} {
-			h.stage(t, l, count)
-			check(t, h.sync(l))
-		}
-		size, err := l.log.Size()
-		check(t, err)
-		equal(t, "whether zeros follow the log", own, size > l.end+frameHeader, own == writer)
+func TestAFailureAtEveryPointWithAJournalOfAnySize(t *testing.T) {
+	for _, bytes := range []int64{smallestLap, roomyLap} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) { failAtEveryPoint(t, withLap(tiny, bytes)) })
 	}
-}
-
-func TestACrashAtEveryPointOfAPreallocatedLog(t *testing.T) { crashAtEveryPoint(t, preallocated(tiny)) }
-
-func TestAFailureAtEveryPointOfAPreallocatedLog(t *testing.T) {
-	failAtEveryPoint(t, preallocated(tiny))
 }
 
 func TestACrashAtEveryPoint(t *testing.T) { crashAtEveryPoint(t, tiny) }
@@ -126,7 +104,7 @@ func TestACrashWhileRecoveringFromATornSync(t *testing.T) {
 	h.stage(t, l, 40)
 	var torn []*disktest.FS
 	folder.SetHook(func(c disktest.Call) error {
-		for c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) && len(torn) < 8 {
+		for i := 0; c.Kind == disktest.Sync && (c.Name == logFile || c.Name == local.RecentFile) && i < 8; i++ {
 			torn = append(torn, folder.Crash(rng))
 		}
 		return nil
@@ -178,7 +156,8 @@ func failAtEveryPoint(t *testing.T, options Options) {
 			check(t, err)
 			c, err := decodeCheckpoint(old)
 			check(t, err)
-			resumed, err := recoverLog(after, options.withDefaults(), c, true)
+			journal := func() (*local.Journal, error) { return local.Open(after, options.Journal) }
+			resumed, err := recoverLog(after, options.withDefaults(), journal, c, true)
 			check(t, err)
 			equal(t, "Len", n, resumed.Len(), h.len())
 		}
@@ -199,12 +178,15 @@ func TestAKillJustAfterAFailedFsync(t *testing.T) {
 	l := mustOpen(t, folder, tiny)
 	h.grow(t, l, 3)
 	h.stage(t, l, 10)
+	hasFailed := false
 	folder.SetHook(func(c disktest.Call) error {
-		if c.Kind == disktest.Truncate {
+		if hasFailed {
 			folder.SetHook(nil)
-			expectIntact(t, folder.Kill(), h, h.len())
+			expectIntact(t, folder.Kill(), h, l.Saved(), h.len())
+			return nil
 		}
 		if c.Kind == disktest.Sync {
+			hasFailed = true
 			return disktest.ErrInjected
 		}
 		return nil
@@ -292,11 +274,13 @@ func TestOpensOnADiskThatRefusesEveryChange(t *testing.T) {
 	h.grow(t, l, 3)
 	h.stage(t, l, 10)
 	var killed *disktest.FS
+	hasFailed := false
 	folder.SetHook(func(c disktest.Call) error {
-		if c.Kind == disktest.Truncate && killed == nil {
+		if hasFailed && killed == nil {
 			killed = folder.Kill() // the last frames read back, and are not on the disk
 		}
 		if c.Kind == disktest.Sync {
+			hasFailed = true
 			return disktest.ErrInjected
 		}
 		return nil

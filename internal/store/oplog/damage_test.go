@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
@@ -71,7 +72,21 @@ func expectAmong(t *testing.T, got, want []op.ID) {
 }
 
 func removeCaches(t *testing.T, folder disk.FS) {
-	check(t, errors.Join(folder.Remove(indexFile), folder.Remove(checkpointFile), folder.Remove(latestFile)))
+	check(t, errors.Join(folder.Remove(indexFile), folder.Remove(checkpointFile)))
+	removeJournal(t, folder)
+}
+
+func isJournal(name string) bool { return strings.HasPrefix(name, local.RecentFile) }
+
+func removeJournal(t *testing.T, folder disk.FS) {
+	names, err := folder.List()
+	check(t, err)
+	for _, name := range names {
+		if isJournal(name) {
+			check(t, folder.Remove(name))
+		}
+	}
+	check(t, folder.Sync())
 }
 
 func TestABadBitLosesOnlyItsFrame(t *testing.T) {
@@ -192,7 +207,11 @@ func TestCachesAreRebuilt(t *testing.T) {
 			expectWhole(folder)
 		}
 		foreign, _ := disk.ReadFile(other.folder, name)
-		for _, replacement := range [][]byte{nil, contents[:len(contents)/2], foreign} {
+		replacements := [][]byte{nil, contents[:len(contents)/2], foreign}
+		if isJournal(name) { // Another folder's journal is no stale cache, but evidence of operations that this log lacks.
+			replacements = replacements[:2]
+		}
+		for _, replacement := range replacements {
 			folder := s.folder.Kill()
 			check(t, disk.WriteFile(folder, name, replacement))
 			expectWhole(folder)
@@ -388,7 +407,7 @@ func TestAPassingFaultOfTheDiskCutsNothing(t *testing.T) {
 	}
 }
 
-// A power cut has taken the last Sync's receipt, and nothing else says that it was saved.
+// A power cut has taken the last Sync's receipt, and only the journal says that it was saved.
 func TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite(t *testing.T) {
 	t.Parallel()
 	s := newSpecimen(t, 3)
@@ -396,13 +415,10 @@ func TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite(t *testing.T) {
 	for _, p := range lastSync {
 		for _, offset := range []int64{0, frameHeader - 1, frameHeader + s.rng.Int64N(int64(minRecord))} {
 			folder := s.folder.Kill()
-			removeCaches(t, folder)
+			check(t, errors.Join(folder.Remove(indexFile), folder.Remove(checkpointFile)))
 			f, err := folder.Open(logFile)
 			check(t, errors.Join(err, f.Truncate(s.frames[len(s.frames)-1])))
 			folder.Flip(logFile, s.frames[p]+offset, s.rng.UintN(8))
-			if log, _ := disk.ReadFile(folder, logFile); log[s.frames[p]+offset] == 0 {
-				continue // A torn write can leave that too.
-			}
 			l := mustOpen(t, folder, tiny)
 			if l.Damage() == nil {
 				t.Fatalf("with a bad bit in operation %d, the last %d were dropped in silence", p, s.len()-l.Len())

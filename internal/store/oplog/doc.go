@@ -10,21 +10,18 @@
 //	ops.index       an Entry for each position, in checksummed blocks (index.go)
 //	ops.ids.A-B     positions A to B, sorted by id (runs.go)
 //	ops.checkpoint  what is kept in memory, as of some position (checkpoint.go)
-//	ops.latest      the log's length, and the last operation of each of the device's own chains (latest.go)
-//	ops.times       a second copy of when each operation was received (times.go)
 //	ops.damaged     exists from the discovery of damage until its repair
 //	salvage         operations rescued from beyond damage (salvage.go)
 //	salvage.json    what the damage has lost (loss.go)
 //	salvage.unread.*  a file of the log that had an unreadable sector (unread.go)
 //	salvage.torn.*  the device's own operations from a Sync that was dropped as torn (torn.go)
-//	first-received  when the operations that were ever cut had been received, and its .copy (received.go)
 //	draft.ops.*     a log that is being written to replace this one (replace.go)
 //	replacing       exists while a finished draft is moved into place
 //
 // The log and its index go on in further files after each GiB, such as
 // ops.log.part-000001 (series.go).
 //
-// A Sync fsyncs ops.log and then ops.latest, and no other file. Open loads the checkpoint and
+// A Sync writes ops.log and fsyncs only the folder's journal (journal.go, and package local). Open loads the checkpoint and
 // replays the log from there, or from the start if any cache is missing,
 // damaged or belongs to another log.
 //

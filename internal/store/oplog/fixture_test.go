@@ -12,6 +12,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
@@ -25,7 +26,8 @@ func check(t testing.TB, err error) {
 func signer(n int) *op.Signer { return op.NewSigner([32]byte{byte(n), byte(n >> 8), byte(n >> 16), 1}) }
 
 // tiny makes a few hundred operations take every path that millions do.
-var tiny = Options{Own: signer(1).Key(), RecentOps: 20, RecentBytes: 700, CachedEntries: 8, CheckpointOps: 25, Inline: true}
+var tiny = Options{Own: signer(1).Key(), RecentOps: 20, RecentBytes: 700, CachedEntries: 8, CheckpointOps: 25, Inline: true,
+	Journal: local.Options{LapBytes: 32 << 10}}
 
 func mustOpen(t testing.TB, folder disk.FS, o Options) *Log {
 	t.Helper()

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
-	"math/bits"
 	"slices"
 )
 
@@ -22,10 +21,10 @@ import (
 //	received  8  the time of that Sync
 //	records      each after its length
 //
-// A Sync counts only if all its frames are there. The saved field tells damage
-// from a torn write: what a crash tears was never called saved by a later frame.
-// So that this holds for the last Sync too, each is followed by a receipt: a
-// frame with no records, written after the fsync, which the next Sync overwrites.
+// A Sync counts once the journal has it. The saved field shows the same if the journal is
+// lost or out of date: what a crash tears was never called saved by a later frame.
+// So that this holds for the last Sync too, each is followed by a receipt: a frame
+// with no records, written after the journal's fsync, which the next Sync overwrites.
 const (
 	frameHeader = 34
 	// frameBytes bounds a frame of several records, and so what one Read costs
@@ -100,44 +99,6 @@ func (f frame) seal(offset, received int64, last bool) {
 // plausible reports whether the header could be a frame's.
 func (f frame) plausible() bool {
 	return f.size() >= frameHeader && f.size() <= maxFrame && f.saved() < f.first() && f[25] <= 1
-}
-
-// badBit returns the one bit, counted from the start, whose inversion would make the frame at offset sound.
-// A CRC is linear: what a bad bit adds to it depends only on how far that bit is from the end.
-func (f frame) badBit(offset int64) (bit int64, found bool) {
-	syndrome := f.sum() ^ checksum(f[4:f.size()], offset)
-	if bits.OnesCount32(syndrome) == 1 { // It is in the checksum itself.
-		return int64(bits.TrailingZeros32(syndrome)), true
-	}
-	added := uint32(crc32.Castagnoli)
-	for bit := 8*f.size() - 1; bit >= 8*4; bit-- {
-		if added == syndrome {
-			return bit, true
-		}
-		added = added>>1 ^ added&1*crc32.Castagnoli
-	}
-	return 0, false
-}
-
-// mendedHeader is a copy of the header of a frame that has one bad bit, with that bit put right if it lies there.
-func (f frame) mendedHeader(offset int64) frame {
-	header := slices.Clone(f[:frameHeader])
-	if bit, _ := f.badBit(offset); bit/8 < frameHeader {
-		header[bit/8] ^= 1 << (bit % 8)
-	}
-	return header
-}
-
-// mayLackItsEnd reports whether other bytes, in place of the zeros that end the frame at offset, would
-// make it sound. Running the CRC backwards gives the one change to the last four bytes that does so.
-func (f frame) mayLackItsEnd(offset int64) bool {
-	change := f.sum() ^ checksum(f[4:f.size()], offset)
-	for range 32 {
-		carry := change >> 31
-		change = (change^carry*crc32.Castagnoli)<<1 | carry
-	}
-	zeros := bits.LeadingZeros32(le.Uint32(f[f.size()-4:])) / 8
-	return bits.TrailingZeros32(change)/8 >= 4-zeros
 }
 
 // records yields count encoded records. Those that do not fit are empty, and

@@ -158,7 +158,7 @@ func readChecked(f disk.File, name string, b []byte, n int) error {
 // A store is what a Log shares with its snapshots. It is safe for concurrent use.
 type store struct {
 	fs    disk.FS
-	log   *series
+	log   disk.File
 	index disk.File
 	ids   *idIndex
 	err   atomic.Pointer[error]

@@ -11,7 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 )
 
 // A Pos is an operation's place in the log, from 1. Zero means none.
@@ -34,7 +34,8 @@ var ErrDamaged = errors.New("the log is damaged")
 // A Log is for one goroutine at a time. Every lookup sees staged operations.
 type Log struct {
 	Reader
-	files    *store // the Reader's, which unlike that is never assigned again
+	files    *store  // the Reader's, which unlike that is never assigned again
+	parts    *series // of ops.log, which is otherwise used as the journal guards it
 	opts     Options
 	snapshot *Reader // the Reader as of the last Sync
 	damage   *Damage
@@ -48,15 +49,18 @@ type Log struct {
 	heads            headSet
 	stamps           stamps
 	controlOps       []Pos
-	ownTips          tipBook
-	timeCopies       disk.File // see timesFile
+
+	journal     *local.Journal
+	had         hadBook
+	answers     []local.Answer // staged
+	isLevel     bool           // the journal has all that the log has saved
+	lacksHeader bool           // the file's header is damaged, or is that of the earlier version
 
 	undo      []chainUndo
 	refusal   error // why the next Sync must fail
 	openFrame int64 // the offset of the last staged frame, if it may take more
 	lastFrame frameID
 	dirtyTail bool  // a failed Sync may have left frames past end
-	zeroedTo  int64 // the file has been filled with zeros up to here: see preallocate
 	uncut     error // why the log could not be cut at its damage; nothing may be written over that
 	doubtful  int64 // if not zero, the frames from here to end may have been dropped by a failed fsync
 
@@ -68,7 +72,6 @@ type Log struct {
 	peeked       frameReader // see Peek
 	lastFound    Pos         // see At
 	laggingUntil Pos         // see tailLength
-	lastOwn      [2]Pos      // the device's last two operations of this run, the older first: see preallocate
 
 	// These are scratch space.
 	sorter  bitmap.Sorter[Pos]
@@ -149,8 +152,7 @@ func (l *Log) append(v op.Verified, parents []Pos, mark Mark, note []byte, own b
 		flags = hasKey
 	}
 	if own {
-		l.lastOwn = [2]Pos{l.lastOwn[1], p}
-		l.ownTips.staged = append(l.ownTips.staged, ownTip{e.Author, p, o.ID})
+		l.had.stagedOwn = append(l.had.stagedOwn, p)
 		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))
 	}
 	context, isNew := l.numberContext(contextOf(o))
@@ -269,10 +271,10 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	l.ids.add(&e.ID, p)
 }
 
-// Rollback forgets the staged operations.
+// Rollback forgets the staged operations and answers.
 func (l *Log) Rollback() {
 	l.refusal, l.openFrame = nil, 0
-	l.ownTips.staged = l.ownTips.staged[:0]
+	l.had.stagedOwn, l.answers = l.had.stagedOwn[:0], nil
 	if l.len == l.saved {
 		return
 	}
@@ -306,15 +308,13 @@ func (l *Log) Close() error {
 	if l.dirtyTail {
 		_ = l.cutTail() // or else the next Open may find those operations saved after all
 	}
-	l.trimZeros()
 	l.finalCheckpoint()
-	return l.release()
+	return errors.Join(l.journal.Close(), l.release())
 }
 
 func (l *Log) release() error {
 	l.closed = true
 	l.err.CompareAndSwap(nil, new(fmt.Errorf("use the log: %w", fs.ErrClosed)))
 	l.ids.runs.close()
-	l.ownTips.close()
-	return errors.Join(l.log.Close(), l.index.Close(), l.timeCopies.Close())
+	return errors.Join(l.log.Close(), l.index.Close())
 }

@@ -29,10 +29,10 @@ type Loss struct {
 	Kept Pos `json:"kept"`
 	Had  Pos `json:"had"`
 	// Own and Others are the operations that could not be salvaged, as far as the old index or
-	// latestFile named them. Own has the device's own. Each list has the latest, if there are many.
+	// the journal named them. Own has the device's own. Each list has the latest, if there are many.
 	Own    []op.ID `json:"own,omitempty"`
 	Others []op.ID `json:"others,omitempty"`
-	// Prefixes has the beginnings of the ids that only timesFile named. Those operations can only come back after the position Since.
+	// Prefixes has the beginnings of the ids that only a log of version 9 has named so. Those operations can only come back after the position Since.
 	Prefixes []uint64 `json:"prefixes,omitempty"`
 	Since    Pos      `json:"since,omitempty"`
 	// Groups is the groups in which operations could not be salvaged. HasUnplaced is set if it may leave some out.
@@ -197,6 +197,8 @@ func TrimSalvage(folder disk.FS, db op.ID, ops []*op.Op) error {
 		return w.Close()
 	})
 }
+
+var zeroSector [sectorBytes]byte
 
 // HasRoom reports whether the disk takes a file of so many bytes.
 func HasRoom(folder disk.FS, bytes int64) bool {

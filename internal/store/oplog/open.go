@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 )
 
 const (
@@ -29,7 +29,7 @@ const partBytes = 1 << 30
 // The log's header is its magic and a checksum, which tells another version
 // from a damaged first one.
 const (
-	logMagic  = "tidewatch log 9\n"
+	logMagic  = "tidewatch log 10"
 	logHeader = int64(len(logMagic) + 4)
 )
 
@@ -45,9 +45,7 @@ type Options struct {
 	CheckpointOps int   // the operations between checkpoints
 	CheckBytes    int64 // a log up to this size is scrubbed whole by Open
 
-	// BeforeCut, if set, is given the sound records of the device's own that a cut is about to
-	// remove, since salvage keeps no notes. If it fails, nothing is cut.
-	BeforeCut func(had Pos, own iter.Seq[CutRecord]) error
+	Journal local.Options
 
 	// IsOnOwnBranch, if set, tells by its mark whether an operation of Own's belongs in Loss.Branch.
 	IsOnOwnBranch func(Mark) bool
@@ -72,7 +70,6 @@ type Options struct {
 	Inline bool
 
 	partBytes int64 // Only tests set this, as the default is part of the format.
-	zeroBytes int64 // If set, so many zeros are preallocated however short the log is, and whoever writes.
 }
 
 func (o Options) withDefaults() Options {
@@ -89,12 +86,16 @@ func (o Options) withDefaults() Options {
 // It drops a Sync that a crash cut short, rebuilds any index that needs it, and
 // repairs damage: see Log.Damage.
 func Open(folder disk.FS, o Options) (*Log, error) {
+	if err := CheckVersion(folder); err != nil {
+		return nil, err
+	}
 	if err := settleDraft(folder); err != nil {
 		return nil, fmt.Errorf("finish replacing the log: %w", err)
 	}
-	l, err := open(folder, o.withDefaults())
+	journal := func() (*local.Journal, error) { return local.Open(folder, o.Journal) }
+	l, err := open(folder, o.withDefaults(), journal)
 	for try := 1; errors.Is(err, errReadDiffers) && try < openTries; try++ {
-		l, err = open(folder, o.withDefaults())
+		l, err = open(folder, o.withDefaults(), journal)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -102,13 +103,16 @@ func Open(folder disk.FS, o Options) (*Log, error) {
 	return l, nil
 }
 
+// A journalOpener is called afresh for each try at a recovery, since one that fails may have misled the journal.
+type journalOpener func() (*local.Journal, error)
+
 // errReadDiffers ends a recovery whose view of the log the disk has not borne out. Nothing has been cut.
 var errReadDiffers = errors.New("the log reads differently from one time to the next")
 
 // openTries is how many times Open begins afresh for that reason.
 const openTries = 3
 
-func open(folder disk.FS, o Options) (*Log, error) {
+func open(folder disk.FS, o Options, journal journalOpener) (*Log, error) {
 	if err := finishSettingAside(folder); err != nil {
 		return nil, err
 	}
@@ -121,33 +125,35 @@ func open(folder disk.FS, o Options) (*Log, error) {
 		old, _ = decodeCheckpoint(b)
 	}
 	if old != nil && !suspect && !o.Suspect {
-		l, err := recoverLog(folder, o, old, true)
+		l, err := recoverLog(folder, o, journal, old, true)
 		if !errors.Is(err, ErrDamaged) {
 			return l, err
 		}
 	}
-	return recoverLog(folder, o, old, false)
+	return recoverLog(folder, o, journal, old, false)
 }
 
 // A recovery is a Log being opened.
 type recovery struct {
 	*Log
-	file      frameReader
-	sectors   *sectorReader // what file reads through
-	old       *checkpoint   // may be nil, or another log's
-	resumed   bool          // from old; otherwise the caches are being rebuilt
-	lastSync  int64         // the offset of the last Sync that was replayed, if any
-	timesSize int64         // the length of timesFile before the replay
+	file     frameReader
+	sectors  *sectorReader // what file reads through
+	old      *checkpoint   // may be nil, or another log's
+	resumed  bool          // from old; otherwise the caches are being rebuilt
+	lastSync int64         // the offset of the last Sync that was replayed, if any
 
-	endsAtBadBit bool  // the frame at which the replay stopped has one
-	mended       frame // the header of that frame, as it was
-
-	oldTips     []ownTip // what latestFile held
-	hasReadTips bool     // otherwise that is not known
+	extent       local.Extent   // the journal's, before the replay
+	oldHad       []local.Had    // likewise
+	earlier      *local.Earlier // nil unless the folder is being migrated
+	timedThrough Pos            // the journal has the times of receipt up to here
 }
 
-func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, error) {
-	l, err := newLog(folder, o)
+func recoverLog(folder disk.FS, o Options, openJournal journalOpener, old *checkpoint, resume bool) (*Log, error) {
+	journal, err := openJournal()
+	if err != nil {
+		return nil, err
+	}
+	l, err := newLog(folder, o, journal)
 	if err != nil {
 		return nil, err
 	}
@@ -155,40 +161,35 @@ func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, 
 		l.attached = old.attached
 	}
 	r := recovery{Log: l, old: old, resumed: resume}
-	r.oldTips, r.hasReadTips = readOwnTips(folder)
 	if err := r.run(); err != nil {
+		journal.Abandon()
 		l.release()
 		return nil, err
 	}
 	return l, nil
 }
 
-func newLog(folder disk.FS, o Options) (*Log, error) {
-	log, err := openSeries(folder, logFile, o.partBytes)
+func newLog(folder disk.FS, o Options, journal *local.Journal) (*Log, error) {
+	parts, err := openSeries(folder, logFile, o.partBytes)
 	if err != nil {
 		return nil, err
 	}
 	index, err := openSeries(folder, indexFile, o.partBytes)
 	if err != nil {
-		log.Close()
+		parts.Close()
 		return nil, err
 	}
-	times, err := openSeries(folder, timesFile, o.partBytes)
-	if err != nil {
-		log.Close()
-		index.Close()
-		return nil, err
-	}
-	s := &store{fs: folder, log: log, index: index, ids: &idIndex{runs: &runSet{}}, cacheLimit: o.CachedEntries}
+	s := &store{fs: folder, log: journal.Guard(parts), index: index, ids: &idIndex{runs: &runSet{}}, cacheLimit: o.CachedEntries}
 	l := &Log{
 		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
 		files:            s,
+		parts:            parts,
 		opts:             o,
-		timeCopies:       times,
-		ownTips:          tipBook{folder: folder, slots: map[Author]int{}},
+		journal:          journal,
 		partitionNumbers: map[string]Context{},
 		contextNumbers:   map[context]Context{},
 	}
+	l.had = hadBook{heads: l.Heads, own: map[Author]Pos{}}
 	l.publish()
 	return l, nil
 }
@@ -198,12 +199,12 @@ func (r *recovery) run() error {
 	if err != nil {
 		return err
 	}
-	if r.timesSize, err = r.timeCopies.Size(); err != nil {
-		return err
-	}
 	r.sectors = &sectorReader{file: r.log, size: size, bad: map[int64]bool{}}
 	r.file = frameReader{file: r.sectors, end: size}
 	if err := r.checkHeader(); err != nil {
+		return err
+	}
+	if err := r.consultJournal(); err != nil {
 		return err
 	}
 	indexed := r.indexedLen()
@@ -227,7 +228,7 @@ func (r *recovery) run() error {
 			return err
 		}
 	}
-	if err := r.keepTimesAfter(max(known, r.saved)); err != nil && !disk.IsFull(err) {
+	if err := r.compareWithJournal(max(known, r.saved)); err != nil {
 		return err
 	}
 	if known > r.saved {
@@ -285,7 +286,7 @@ func (r *recovery) cut(had Pos) error {
 	r.damage = &Damage{Offset: r.end, Kept: r.saved, Had: had}
 	err := r.salvage()
 	if err == nil {
-		err = r.offerOwnRecords()
+		err = r.journal.Rewind(r.rewind())
 	}
 	if err == nil {
 		err = r.keepUnread()
@@ -297,12 +298,13 @@ func (r *recovery) cut(had Pos) error {
 		return err
 	}
 	r.uncut, r.dirtyTail = err, false
+	r.journal.NoteMissing(r.rewind().Missing)
 	r.damage.Needs = r.roomToCut()
 	return nil
 }
 
-// checkHeader refuses a log of another version, and mends a missing or damaged
-// header, on which no frame depends.
+// checkHeader refuses a log of another version, and gives a new one its header.
+// No frame depends on a header, so levelJournal mends one that is damaged.
 func (r *recovery) checkHeader() error {
 	got := make([]byte, logHeader)
 	if _, err := r.sectors.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
@@ -314,14 +316,14 @@ func (r *recovery) checkHeader() error {
 	if err := refuseOtherVersion(got); err != nil {
 		return err
 	}
-	if r.sectors.bad[0] {
-		return nil // settle writes it, once what follows has been salvaged
+	if r.lacksHeader = r.sectors.size > 0 || local.HasEarlier(r.fs); r.lacksHeader {
+		return nil
 	}
 	return r.writeHeader()
 }
 
-func (r *recovery) writeHeader() error {
-	_, err := r.log.WriteAt(header(), 0)
+func (l *Log) writeHeader() error {
+	_, err := l.log.WriteAt(header(), 0)
 	return err
 }
 
@@ -412,10 +414,6 @@ func (r *recovery) replay() error {
 	defer r.Rollback()
 	for offset := r.end; ; {
 		f, ok, err := r.file.try(offset)
-		r.endsAtBadBit = !ok && f != nil && r.hasOneBadBit(f, offset)
-		if r.endsAtBadBit {
-			r.mended = f.mendedHeader(offset)
-		}
 		if !ok || f.count() == 0 || f.first() != r.len+1 || f.saved() != r.saved {
 			return cmp.Or(err, r.Err())
 		}
@@ -428,9 +426,10 @@ func (r *recovery) replay() error {
 			}
 		}
 		if f.isLast() {
+			if isTorn, err := r.wasNeverCommitted(offset + f.size()); isTorn || err != nil {
+				return err
+			}
 			r.lastSync = r.end
-			r.restoreTimes(f.received())
-			r.ownTips.commit(r.len)
 			r.commit(frameID{offset, f.sum()}, offset+f.size())
 		}
 		offset += f.size()
@@ -476,7 +475,7 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	}
 	r.numberContext(c)
 	if s.isStandalone() {
-		r.ownTips.staged = append(r.ownTips.staged, ownTip{e.Author, p, e.ID})
+		r.had.stagedOwn = append(r.had.stagedOwn, p)
 	}
 	e.frame = frame
 	r.stageEntry(&e, o, r.sorter.Sort(s.Parents, r.len+1))
@@ -505,24 +504,14 @@ func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
 	if r.old != nil {
 		known = max(known, r.old.len)
 	}
-	for _, t := range r.oldTips {
-		known = max(known, t.pos)
+	known = max(known, Pos(r.extent.Length))
+	if r.earlier != nil {
+		known = max(known, Pos(r.earlier.Length))
 	}
-	// Next and last follow the first Sync that is not whole, to its first bad frame and to its end.
-	next, last := r.end, r.saved+1
 	err := r.file.survivors(r.end, r.saved, func(f frame) error {
 		known = max(known, f.saved())
-		if f.saved() == r.saved {
-			last = max(last, f.first()+f.count()-1)
-		}
 		return nil
 	})
-	for f, ok, _ := r.file.try(next); ok && !f.isLast(); f, ok, _ = r.file.try(next) {
-		next += f.size()
-	}
-	if r.hasDecayed(next) {
-		known = max(known, last)
-	}
 	// Everything has been read by now, so a further failure is no damage.
 	r.sectors.confirmed = true
 	if r.sectors.hides(r.end) { // what cannot be read is never taken for a torn write
@@ -543,23 +532,19 @@ func (r *recovery) settle() error {
 	if err := r.cutIndex(); err != nil {
 		return err
 	}
-	if err := r.cutTimes(); err != nil && !disk.IsFull(err) { // The next Syncs write over what stays.
-		return err
-	}
-	if err := r.settleOwnTips(); err != nil {
-		return err
-	}
+	r.recallHad()
 	if err := r.fs.Sync(); err != nil {
 		return err
 	}
 	if r.sectors.bad[0] && r.saved == 0 {
-		if err := errors.Join(r.log.Truncate(0), r.writeHeader()); err != nil {
+		if err := r.log.Truncate(0); err != nil {
 			return err
 		}
 	}
 	// A full disk may refuse even to overwrite or truncate. Reads must not wait for
 	// that, so it is left to the next Sync.
 	r.dirtyTail = true
+	_ = r.journal.Flush() // That the journal was behind may show only in the receipt, which is cut next.
 	if err := r.cutTail(); err != nil && (!disk.IsFull(err) || r.damage != nil) {
 		return err
 	}
@@ -569,7 +554,9 @@ func (r *recovery) settle() error {
 	if r.dirtyTail {
 		return r.Err()
 	}
-	_ = r.ownTips.save() // The next Sync tries again.
+	if r.levelJournal() == nil { // Otherwise the next Sync tries again.
+		local.RemoveEarlier(r.fs)
+	}
 	r.writeIndex(r.saved, 1)
 	r.trimTail()
 	r.drawInterval()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 
 // ownName matches the names of the files of a log and of its indexes. The folder may hold the
 // user's files too, so nothing is removed or renamed for the mere beginning of its name.
+// A draft of version 9 also had the files times and latest.
 var ownName = regexp.MustCompile(`^ops\.((log|index|times)(\.part-\d{6,})?|ids\.\d+-\d+|checkpoint(\.tmp)?|latest|damaged)$`)
 
 // Replace puts a new log in place of the folder's, which must be closed. Fill is given
@@ -33,6 +35,12 @@ func Replace(folder disk.FS, o Options, fill func(old, fresh *Log) error) error 
 		return errors.Join(fmt.Errorf("%w: %v", ErrDamaged, damage), old.Close())
 	}
 	names, err := writeDraft(draftFolder{folder}, o, func(fresh *Log) error { return fill(old, fresh) })
+	if err == nil {
+		err = old.levelJournal()
+	}
+	if err == nil { // The journal then fits either log, and the next Open brings it level.
+		err = old.journal.Rewind(local.Rewind{})
+	}
 	err = errors.Join(err, old.Close())
 	if err == nil {
 		err = disk.WriteFile(folder, replacingFile, []byte(strings.Join(names, "\n")))
@@ -42,7 +50,7 @@ func Replace(folder disk.FS, o Options, fill func(old, fresh *Log) error) error 
 
 // writeDraft makes a durable log, and returns the names of its files.
 func writeDraft(draft draftFolder, o Options, fill func(*Log) error) (names []string, err error) {
-	log, err := open(draft, o.withDefaults())
+	log, err := open(draft, o.withDefaults(), func() (*local.Journal, error) { return local.Unkept(), nil })
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package oplog
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
@@ -52,47 +52,13 @@ func (r *recovery) salvage() error {
 	if disk.IsFull(err) {
 		// Full forms are several times larger. Others' operations have another home.
 		s = r.salvagerOfTail()
-		if err = s.save(); err == nil {
-			r.noteAllTimesLost()
-		}
+		err = s.save()
 	}
 	if err != nil {
 		return fmt.Errorf("%s is damaged after operation %d, and what follows could not be set aside: %w", logFile, r.saved, err)
 	}
 	r.damage.Salvaged = s.count
 	return nil
-}
-
-// A CutRecord is a record beyond damage.
-type CutRecord struct {
-	Record
-	Pos Pos
-	Op  *op.Op
-}
-
-// offerOwnRecords calls Options.BeforeCut.
-func (r *recovery) offerOwnRecords() error {
-	if r.opts.BeforeCut == nil {
-		return nil
-	}
-	var failure error
-	err := r.opts.BeforeCut(r.damage.Had, func(yield func(CutRecord) bool) {
-		more := true
-		err := r.file.survivors(r.end, r.saved, func(f frame) error {
-			for p, b := range f.records() {
-				record, err := decodeRecord(b, p, f.received())
-				if !more || err != nil || !record.isStandalone() || op.Key(record.key) != r.opts.Own {
-					continue
-				}
-				if o, err := record.standalone(); err == nil {
-					more = yield(CutRecord{record.Record, p, o})
-				}
-			}
-			return nil
-		})
-		failure = cmp.Or(failure, err)
-	})
-	return cmp.Or(failure, err)
 }
 
 // roomToCut is about how many free bytes the least salvage takes, with all else that a cut writes.
@@ -122,18 +88,15 @@ type salvager struct {
 	db          op.ID
 	newKeys     map[Author]op.Key
 	newContexts map[Context]context
-	idFile      disk.File       // nil if only the device's own operations are salvaged
-	times       *receivedWriter // nil likewise
-	idCache     []cachedID      // by position, modulo the length
-	idErr       error           // a read of idFile has failed, so operations have been passed over
+	idFile      disk.File  // nil if only the device's own operations are salvaged
+	idCache     []cachedID // by position, modulo the length
+	idErr       error      // a read of idFile has failed, so operations have been passed over
 
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
 	count int
 	loss  Loss
 	next  Pos // the operations before this one are salvaged, or noted as lost
-
-	lastTime int64 // when the last sound frame so far was received
 }
 
 // cachedIDs is the length of a salvager's idCache.
@@ -171,11 +134,7 @@ func (s *salvager) saveAll() (err error) {
 		return err
 	}
 	s.idCache = make([]cachedID, cachedIDs)
-	if s.times, err = appendToReceived(s.fs, s.lastReceived()); err != nil {
-		return err
-	}
-	s.lastTime = s.times.earliest
-	return s.times.finish(s.save())
+	return s.save()
 }
 
 // save writes the salvage file, and before that is in place, the record of what it lacks.
@@ -194,7 +153,7 @@ func (s *salvager) fill(out io.Writer) error {
 	if err := s.frames(s.rescue); err != nil {
 		return err
 	}
-	s.noteLost(s.loss.Had+1, 0)
+	s.noteLost(s.loss.Had + 1)
 	if err := s.keepEarlier(); err != nil {
 		return err
 	}
@@ -202,29 +161,25 @@ func (s *salvager) fill(out io.Writer) error {
 }
 
 // noteLost records the operations that have been passed over before a position.
-// They were received by that time, unless it is zero.
-func (s *salvager) noteLost(end Pos, received int64) {
-	isGapNoted := false
+func (s *salvager) noteLost(end Pos) {
 	for ; s.next < min(end, s.loss.Had+1); s.next++ {
-		e, tip := s.indexed(s.next), s.lostTip(s.next)
-		s.noteGroup(e)
-		if !s.noteTime(e, received) && !isGapNoted {
-			s.times.addGap(s.lastTime, cmp.Or(received, s.openedAt()))
-			isGapNoted = true
-		}
-		if tip != (op.ID{}) && tip != e.ID {
-			s.loss.Own = appendLatest(s.loss.Own, tip)
-			s.loss.Branch = appendLatest(s.loss.Branch, tip) // Its mark is lost.
-			continue
-		}
-		if e.ID == (op.ID{}) {
-			if record, isCopied := s.copiedTime(s.next); isCopied && s.idFile != nil {
-				s.loss.Prefixes, s.loss.Since = appendLatest(s.loss.Prefixes, binary.BigEndian.Uint64(record[4:])), s.loss.Kept
+		e, had := s.indexed(s.next), s.hadAt(s.next)
+		if had.ID != (op.ID{}) && had.ID != e.ID {
+			s.loss.addGroup(had.Partition)
+			if had.IsOwn {
+				s.loss.Own = appendLatest(s.loss.Own, had.ID)
+				s.loss.Branch = appendLatest(s.loss.Branch, had.ID) // Its mark is lost.
+			} else {
+				s.loss.Others = appendLatest(s.loss.Others, had.ID)
 			}
 			continue
 		}
+		s.noteGroup(e)
+		if e.ID == (op.ID{}) {
+			continue
+		}
 		switch {
-		case s.keyOf(e.Author) == s.opts.Own || tip == e.ID:
+		case s.keyOf(e.Author) == s.opts.Own || had.IsOwn:
 			s.loss.Own = appendLatest(s.loss.Own, e.ID)
 			s.noteBranch(e.ID, e.Mark)
 		case s.idFile != nil: // Otherwise the disk has no room for a long list.
@@ -244,28 +199,6 @@ func (s *salvager) noteGroup(e Entry) {
 	default:
 		s.loss.HasUnplaced = true
 	}
-}
-
-// noteTime keeps what is known of when the next operation, which is lost, was received: by that
-// time at the latest, unless it is zero. It reports false if the time should be kept, and is not known exactly.
-func (s *salvager) noteTime(e Entry, by int64) bool {
-	if s.times == nil {
-		return true
-	}
-	record, isCopied := s.copiedTime(s.next)
-	if isCopied && (e.ID == op.ID{} || [8]byte(record[4:]) == [8]byte(e.ID[:])) {
-		s.times.out.Write(record)
-		return true
-	}
-	isExact := by == s.lastTime
-	if f := s.mended; f != nil && f.first() <= s.next && s.next < f.first()+f.count() {
-		by, isExact = f.received(), true
-	}
-	if e.ID == (op.ID{}) || by == 0 {
-		return false
-	}
-	s.times.add(s.keyOf(e.Author), e.ID, by)
-	return isExact
 }
 
 // noteBranch is told of each operation of the device's that is cut.
@@ -293,13 +226,12 @@ func (s *salvager) write(o *op.Op) error {
 
 func (s *salvager) rescue(f frame) error {
 	if f.count() > 0 {
-		s.noteLost(f.first(), f.received())
-		s.lastTime = f.received()
+		s.noteLost(f.first())
 	}
 	for p, b := range f.records() {
 		o := s.rebuild(b, p)
 		if o == nil {
-			s.noteLost(p+1, f.received())
+			s.noteLost(p + 1)
 			continue
 		}
 		s.next = max(s.next, p+1)
@@ -312,9 +244,6 @@ func (s *salvager) rescue(f frame) error {
 		if p < s.from {
 			s.db = cmp.Or(o.DB, o.ID)
 			continue
-		}
-		if s.times != nil {
-			s.times.add(o.Author, o.ID, f.received())
 		}
 		if err := s.write(o); err != nil {
 			return err
@@ -382,10 +311,11 @@ func (s *salvager) wasSubmitted(o *op.Op, chain Author, p Pos) bool {
 		return true
 	}
 	known := s.KeyOf(chain)
-	isVouchedFor := func(t ownTip) bool {
-		return t.id == o.ID || t.chain == chain && t.pos > p && (known == o.Author || known == op.Key{})
+	isVouchedFor := func(h local.Had) bool {
+		isLaterInChain := Author(h.Chain) == chain && Pos(h.Position) > p && (known == o.Author || known == op.Key{})
+		return h.IsOwn && (h.ID == o.ID || isLaterInChain)
 	}
-	return slices.ContainsFunc(s.oldTips, isVouchedFor) || s.indexed(p).ID == o.ID
+	return slices.ContainsFunc(s.oldHad, isVouchedFor) || s.indexed(p).ID == o.ID
 }
 
 // keyOf returns an author's key, or zero if every mention of it is lost.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"tidewatch.example/tidewatch/internal/store/local"
 )
 
 // Sync saves the staged operations, as received at nowMs. If it fails they are
@@ -20,57 +22,66 @@ func (l *Log) Sync(nowMs int64) error {
 // nothing may be appended, rolled back or closed.
 type Flush struct {
 	log        *Log
-	frames     []byte  // the staged frames, which belong at log.end
-	last       frameID // the last of those
-	times      []byte  // the staged operations' records for timesFile
-	checkpoint bool    // a checkpoint is due once the frames are saved
+	save       local.Save // has the staged frames, which belong at log.end
+	last       frameID    // the last of those
+	checkpoint bool       // a checkpoint is due once the frames are saved
 	err        error
 }
 
 // Seal begins to save the staged operations, as received at nowMs. It uses no file.
 func (l *Log) Seal(nowMs int64) *Flush {
 	f := &Flush{log: l, err: cmp.Or(l.Err(), l.refusal)}
-	if l.len > l.saved {
-		f.err = cmp.Or(f.err, l.uncut)
-	}
-	if f.err != nil || l.len == l.saved {
+	if f.err != nil || !l.HasStaged() {
 		return f
 	}
-	f.frames = l.recent[l.end-l.recentAt:]
-	f.times = l.stagedTimes(nowMs)
-	for at := int64(0); at < int64(len(f.frames)); {
-		next := frame(f.frames[at:])
+	if l.len == l.saved {
+		f.save.Had = l.had.saved
+	} else {
+		f.save.Had = l.stagedHad()
+	}
+	frames := l.recent[l.end-l.recentAt:]
+	for at := int64(0); at < int64(len(frames)); {
+		next := frame(frames[at:])
 		next.seal(l.end+at, nowMs, next.size() == int64(len(next)))
 		f.last = frameID{l.end + at, next.sum()}
 		at += next.size()
 	}
+	for _, e := range l.Entries(l.saved+1, l.len) {
+		f.save.Arrivals = local.AppendArrival(f.save.Arrivals, nowMs, l.KeyOf(e.Author), e.ID)
+	}
+	f.save.Extent = local.Extent{Length: uint64(l.len), End: l.end + int64(len(frames))}
+	f.save.Frames, f.save.Answers = frames, l.answers
+	f.err = cmp.Or(l.Err(), l.uncut)
 	return f
 }
+
+// HasStaged reports whether a Sync would save any operation or answer.
+func (l *Log) HasStaged() bool { return l.len > l.saved || len(l.answers) > 0 }
 
 // A FailedSave is the error of a save that may have reached the disk, and so may turn up after a restart.
 type FailedSave struct{ error }
 
 func (f FailedSave) Unwrap() error { return f.error }
 
-// Save writes and fsyncs the sealed operations, on any goroutine. Of the log's
+// Save makes the sealed operations durable, with one fsync of the journal, on any goroutine. Of the log's
 // fields it changes only those that no lookup reads. Finish reports any failure.
 func (f *Flush) Save() {
 	l := f.log
-	if len(f.frames) == 0 {
+	if f.err != nil || !l.HasStaged() {
 		return
 	}
-	if err := l.writeFrames(f.frames); err != nil {
+	if err := l.write(f.save); err != nil {
 		f.err = FailedSave{err}
 		return
 	}
-	l.writeReceipt(l.len, l.end+int64(len(f.frames)))
-	l.writeTimes(f.times)
-	if len(l.ownTips.staged) > 0 && l.opts.AfterOwnSave != nil {
+	if len(f.save.Frames) == 0 {
+		return
+	}
+	l.writeReceipt(l.len, f.save.Extent.End)
+	if len(l.had.stagedOwn) > 0 && l.opts.AfterOwnSave != nil {
 		l.opts.AfterOwnSave()
 	}
-	l.ownTips.commit(l.len)
-	_ = l.ownTips.save() // The operations are durable even if this fails, and the next Sync tries again.
-	f.checkpoint = l.checkpointer.due(l.len, l.end+int64(len(f.frames)))
+	f.checkpoint = l.checkpointer.due(l.len, f.save.Extent.End)
 	if f.checkpoint {
 		l.writeIndex(l.len, 1)
 	} else {
@@ -84,10 +95,12 @@ func (l *Log) Finish(f *Flush) error {
 		l.Rollback()
 		return fmt.Errorf("save the log: %w", f.err)
 	}
-	if len(f.frames) == 0 {
+	l.answers = nil
+	if len(f.save.Frames) == 0 {
 		return nil
 	}
-	l.commit(f.last, l.end+int64(len(f.frames)))
+	l.had.saved = f.save.Had
+	l.commit(f.last, f.save.Extent.End)
 	l.trimTail()
 	if f.checkpoint {
 		l.awaitCheckpoint()
@@ -96,17 +109,16 @@ func (l *Log) Finish(f *Flush) error {
 	return nil
 }
 
-func (l *Log) writeFrames(frames []byte) error {
+func (l *Log) write(save local.Save) error {
 	if l.dirtyTail {
 		if err := l.cutTail(); err != nil {
 			return err
 		}
 	}
-	_, err := l.log.WriteAt(frames, l.end)
-	if err == nil {
-		l.preallocate(int64(len(frames)))
-		err = l.log.Sync()
+	if err := l.levelJournal(); err != nil {
+		return err
 	}
+	err := l.journal.Save(save)
 	if err != nil {
 		l.dirtyTail = true
 		_ = l.cutTail() // If this fails too, the next write tries again.
@@ -129,12 +141,12 @@ func (l *Log) cutTail() error {
 	if err := l.log.Sync(); err != nil {
 		return err
 	}
-	l.dirtyTail, l.doubtful, l.zeroedTo = false, 0, 0
+	l.dirtyTail, l.doubtful = false, 0
 	l.writeReceipt(l.saved, l.end)
 	return nil
 }
 
-// writeReceipt is allowed to fail, since latestFile also shows that the last Sync was saved.
+// writeReceipt is allowed to fail, since the journal also shows that the last Sync was saved.
 func (l *Log) writeReceipt(durable Pos, end int64) {
 	l.scratch = appendReceipt(l.scratch[:0], durable, end)
 	_, _ = l.log.WriteAt(l.scratch, end)
@@ -149,6 +161,7 @@ func appendReceipt(b []byte, durable Pos, offset int64) []byte {
 // commit takes the staged operations as saved, in frames that run up to end.
 func (l *Log) commit(last frameID, end int64) {
 	l.saved, l.end, l.lastFrame, l.openFrame = l.len, end, last, 0
+	l.commitOwn()
 	clear(l.undo)
 	l.undo = l.undo[:0]
 	l.heads.commit()

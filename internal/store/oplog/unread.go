@@ -66,7 +66,7 @@ func (r *recovery) keepUnread() error {
 	}
 	for _, u := range files {
 		start := r.startOf(u)
-		if err := r.log.setAside(start/r.opts.partBytes, u.name(), io.NewSectionReader(r.sectors, start, max(r.end-start, 0))); err != nil {
+		if err := r.parts.setAside(start/r.opts.partBytes, u.name(), io.NewSectionReader(r.sectors, start, max(r.end-start, 0))); err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,7 @@ func TestAnUnreadableSectorOfALogInPartsLosesNoOwnOperation(t *testing.T) {
 	check(t, l.Close())
 	for part := range l.end/sectorBytes + 1 {
 		folder := whole.Kill()
-		check(t, mustOpen(t, &badPart{folder, l.log.partName(part), 0}, options).Close())
+		check(t, mustOpen(t, &badPart{folder, l.parts.partName(part), 0}, options).Close())
 		kept := mustOpen(t, folder, options).Len()
 		for _, p := range h.where(func(p Pos) bool { return p > kept && h.op(p).Author == options.Own }) {
 			if !slices.Contains(salvaged(t, folder), h.op(p).ID) {

@@ -13,6 +13,9 @@ import (
 // operations mean something else.
 var earlierMagics = []string{"tidewatch log 4\n", "tidewatch log 5\n", "tidewatch log 6\n", "tidewatch log 7\n", "tidewatch log 8\n"}
 
+// migratedMagic began the logs of the version that had no journal. Their frames are the same as ours.
+const migratedMagic = "tidewatch log 9\n"
+
 func header() []byte { return headerOf(logMagic) }
 
 func headerOf(magic string) []byte { return appendChecksum([]byte(magic), 0, 0) }
@@ -44,12 +47,12 @@ func magicOf(got []byte) string {
 		return string(magic)
 	}
 	sum := got[len(logMagic):]
-	for _, magic := range append([]string{logMagic}, earlierMagics...) {
+	for _, magic := range append([]string{logMagic, migratedMagic}, earlierMagics...) {
 		if bytes.HasSuffix(headerOf(magic), sum) {
 			return magic
 		}
 	}
-	if magic := string(got[:len(logMagic)]); slices.Contains(earlierMagics, magic) {
+	if magic := string(got[:len(logMagic)]); magic == migratedMagic || slices.Contains(earlierMagics, magic) {
 		return magic
 	}
 	return logMagic
@@ -58,10 +61,10 @@ func magicOf(got []byte) string {
 // refuseOtherVersion returns an error if got is the header of another version's log.
 func refuseOtherVersion(got []byte) error {
 	magic := magicOf(got)
-	if magic == logMagic {
+	if magic == logMagic || magic == migratedMagic {
 		return nil
 	}
-	return fmt.Errorf("%s is a %q, and this build reads only a %q, so the folder was left as it is; "+
+	return fmt.Errorf("%s is a %q, and this build reads only a %q or a %q, so the folder was left as it is; "+
 		"use the older or newer build that made it, which can also give its rows with tidewatch export --sqlite",
-		logFile, strings.TrimSpace(magic), strings.TrimSpace(logMagic))
+		logFile, strings.TrimSpace(magic), strings.TrimSpace(migratedMagic), logMagic)
 }

@@ -177,10 +177,6 @@ type Export struct {
 // PlanExport begins an export of all the saved operations that a replica with
 // these holdings lacks, and of any that they do not prove it to have.
 func (r *Replica) PlanExport(except Holdings) (*Export, error) {
-	if except.IsZero() {
-		// A later backup must not replace this one for want of knowing that a write is lost. A failing disk is no reason to make none.
-		_ = r.Log.SyncOwnTips()
-	}
 	e := &Export{log: r.Log.Snapshot(), tips: r.tips()}
 	e.last = e.log.Len()
 	for _, id := range slices.Concat(except.Heads, except.Checkpoints) {

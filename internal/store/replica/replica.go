@@ -60,11 +60,10 @@ type Options struct {
 	//
 	// A phone then holds only its share. It is off for tools and tests that must take every group, and a node always
 	// sets it. See journal/changing-groups.md, and journal/groups-under-load.md for what was measured.
-	Follower   bool
-	Follow     []string
-	RequestLag Pos // see limit.RequestLag
-	Log        oplog.Options
-	Tables     tables.Options
+	Follower bool
+	Follow   []string
+	Log      oplog.Options
+	Tables   tables.Options
 
 	founding bool // an empty log is for a new database, whichever the folder has held
 }
@@ -81,14 +80,12 @@ type Replica struct {
 	// Postpones lets StageAction, StageProposal and DryRun return a *PostponedError.
 	Postpones bool
 
-	folder          disk.FS
-	choices         choices
-	tickets         []op.ID // see NoteTicket
-	requests        *requests
-	droppedReceipts map[op.RequestTag]keptReceipt
-	answers         []answer // to the staged writes
-	heads           []Pos    // of the saved log
-	headsAt         Pos      // its length then
+	folder   disk.FS
+	choices  choices
+	tickets  []op.ID // see NoteTicket
+	receipts keptReceipts
+	heads    []Pos // of the saved log
+	headsAt  Pos   // its length then
 
 	tables *tables.Tables
 	box    *sqlRunner
@@ -123,7 +120,6 @@ func open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 	}
 	if err != nil {
 		r.Log.Close()
-		r.requests.Close()
 		return nil, nil, err
 	}
 	noteDB(folder, r.Ledger.DB())
@@ -132,16 +128,9 @@ func open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 
 func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err error) {
 	r := &Replica{Signer: signer, folder: folder, Aside: func(f func()) { f() }}
-	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
-		return nil, err
-	}
-	if r.droppedReceipts, err = readReceipts(folder); err != nil {
-		return nil, fmt.Errorf("reading request ids: %w", err)
-	}
-	o.Log.Own, o.Log.BeforeCut = signer.Key(), r.requests.beforeCut
+	o.Log.Own = signer.Key()
 	o.Log.IsOnOwnBranch = ledger.IsOnOwnBranch
 	if r.Log, err = oplog.Open(folder, o.Log); err != nil {
-		r.requests.Close()
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
 	if r.Log.Len() == 0 && !o.founding {
@@ -153,11 +142,11 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 		r.Ledger, err = ledger.Open(r.Log, o.DB)
 	}
 	if err == nil {
-		err = r.requests.recover(r.Ledger)
+		r.Log.TakeHeadsFrom(r.Ledger.Heads)
+		err = r.recallReceipts()
 	}
 	if err != nil {
 		r.Log.Close()
-		r.requests.Close()
 		return nil, err
 	}
 	r.loadChoices()
@@ -233,17 +222,10 @@ func (r *Replica) saved(b ledger.Batch) Saved {
 
 // Commit makes all that is staged durable, or forgets it.
 func (r *Replica) Commit(now time.Time) (Saved, error) {
-	answers, err := r.requests.beforeCommit(r.answers, r.Log.Len(), r.Aside)
-	if err != nil {
-		r.Abort()
-		return Saved{}, fmt.Errorf("saving request ids: %w", err)
-	}
-	r.answers = nil
 	batch, err := r.Ledger.CommitAside(millis(now), r.Aside)
 	if err != nil {
 		return Saved{}, err
 	}
-	r.requests.afterCommit(answers)
 	if batch.From == 0 && batch.To > 0 {
 		// This is not done aside, since nobody may see the verdicts before the owner knows of the save.
 		noteDB(r.folder, r.Log.DB())
@@ -252,10 +234,7 @@ func (r *Replica) Commit(now time.Time) (Saved, error) {
 }
 
 // Abort forgets all that is staged.
-func (r *Replica) Abort() {
-	r.answers = nil
-	r.Ledger.Abort()
-}
+func (r *Replica) Abort() { r.Ledger.Abort() }
 
 // Show brings the tables up to what was saved. After a failure the replica must
 // be opened again.
@@ -304,5 +283,5 @@ func (r *Replica) Checkpoint() func() error { return r.tables.Checkpoint() }
 // Close closes the files, without a checkpoint of the tables.
 func (r *Replica) Close() error {
 	r.box.Close()
-	return errors.Join(r.tables.Close(), r.requests.Close(), r.Log.Close())
+	return errors.Join(r.tables.Close(), r.Log.Close())
 }

@@ -18,6 +18,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -34,7 +35,7 @@ var (
 	founder = ledgertest.Signer("founder")
 	clerk   = ledgertest.Signer("clerk")
 	epoch   = time.UnixMilli(1_800_000_000_000)
-	small   = Options{RequestLag: 5, Log: oplog.Options{Inline: true, CheckpointOps: 4}}
+	small   = Options{Log: oplog.Options{Inline: true, CheckpointOps: 4, Journal: local.Options{LapBytes: 10 << 10}}}
 )
 
 // A device drives a replica as a node's steps do.
@@ -184,25 +185,6 @@ func TestARetryGetsTheFirstAnswer(t *testing.T) {
 	a.wantStock(`[["a" 1]]`)
 }
 
-func TestRequestIDsAreBounded(t *testing.T) {
-	fs := disktest.New()
-	r := must(openRequests(fs, 4, 1))
-	for _, id := range strings.Split("abcdaefg", "") { // "a" is answered twice, as after a failed Commit
-		must(r.beforeCommit([]answer{{key: keyOfRequest(id)}}, 1, func(f func()) { f() }))
-	}
-	for _, r := range []*requests{r, must(openRequests(fs.Crash(nil), 4, 1))} {
-		var known string
-		for _, id := range strings.Split("abcdefg", "") {
-			if _, ok := r.byKey[keyOfRequest(id)]; ok {
-				known += id
-			}
-		}
-		if known != "aefg" || fs.Used() != 2*4*answerBytes {
-			t.Errorf("remembers %q in %d bytes", known, fs.Used())
-		}
-	}
-}
-
 // Two writes fail together, and only the second is tried again. The file must not keep its first answer as the later one.
 func TestTheAnswerOfAFailedWriteDoesNotHideThatOfItsRetry(t *testing.T) {
 	d, txns := foundDevice(t), workload(0)
@@ -219,7 +201,7 @@ func TestTheAnswerOfAFailedWriteDoesNotHideThatOfItsRetry(t *testing.T) {
 	retry := txns[1]
 	must(0, d.group(retry))
 	first := *must(retry.result, retry.err).Op
-	for range small.RequestLag + 1 {
+	for range 6 {
 		d.exec(retry.sql)
 	}
 	must(0, d.Close())
@@ -230,18 +212,6 @@ func TestTheAnswerOfAFailedWriteDoesNotHideThatOfItsRetry(t *testing.T) {
 	if *must(retry.result, retry.err).Op != first {
 		t.Fatal("the retry wrote again")
 	}
-}
-
-func FuzzRequests(f *testing.F) {
-	f.Add(answer{serial: 3, wrote: true}.encode())
-	f.Fuzz(func(t *testing.T, b []byte) {
-		fs := disktest.New()
-		must(0, disk.WriteFile(fs, requestsFile, b))
-		r := must(openRequests(fs, 4, 1))
-		if len(r.byKey) > 4 {
-			t.Fatalf("remembers %d of 4", len(r.byKey))
-		}
-	})
 }
 
 const workloadGroups = 6
@@ -507,33 +477,6 @@ func TestAGroupReadsWhatTheTablesWillHaveOfAKeyThatIsUsedAgain(t *testing.T) {
 	a.wantStock(`[["oats" 2] ["rice" 2]]`)
 }
 
-// The ring has gone round, and the damaged slots are those of its latest answers, which lie further back than the lag.
-func TestAnswersThatAreRecoveredKeepTheirAgeInTheRing(t *testing.T) {
-	const capacity, requests = 8, 12
-	d := foundDevice(t)
-	d.requests = must(openRequests(d.fs, capacity, 1))
-	request := func(i int) {
-		x := &txn{id: fmt.Sprint(i), sql: fmt.Sprintf(`INSERT INTO stock VALUES ('north', '%d', 1)`, i)}
-		must(0, errors.Join(d.group(x), x.err))
-	}
-	for i := range requests {
-		request(i)
-	}
-	d.exec(`DELETE FROM stock`)
-	for _, i := range []int64{requests - 2, requests - 1} {
-		d.fs.Flip(requestsFile, i%capacity*answerBytes, 0)
-		d.fs.Flip(requestsFile+disk.CopySuffix, i%capacity*answerBytes, 0)
-	}
-	d.requests = must(openRequests(d.fs, capacity, 1))
-	must(0, d.requests.recover(d.Ledger))
-	request(requests)
-	for i := requests - capacity + 1; i <= requests; i++ {
-		if _, found := d.Answered(fmt.Sprint(i)); !found {
-			t.Errorf("request %d is forgotten", i)
-		}
-	}
-}
-
 // The owner tells its history of a save once Commit has returned. A step that ran in between would
 // see the new verdicts beside the old history, and judge its links by that mixture for good.
 func TestACommitLetsNobodyInOnceItHasPublished(t *testing.T) {
@@ -557,46 +500,18 @@ func TestARetryOfAWriteThatChangedNothingOutlastsDamage(t *testing.T) {
 	}
 	try()
 	d.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
+	d = openDevice(t, d.fs.Kill(), founder) // which moves the answer to the files of facts
+	for range 20 {
+		d.exec(`INSERT INTO stock VALUES ('north', 'b', 1)`)
+		d.exec(`DELETE FROM stock WHERE item = 'b'`)
+	}
 	// The first start mends the first copy, so that it can stand in for the second.
-	for _, name := range []string{requestsFile, requestsFile + disk.CopySuffix} {
-		fs := d.fs.Kill()
-		fs.Flip(name, 0, 0)
+	for _, name := range []string{"journal.facts", "journal.facts.copy"} {
+		fs, key := d.fs.Kill(), keyOfRequest("once")
+		fs.Flip(name, int64(bytes.Index(must(disk.ReadFile(fs, name)), key[:])), 0)
 		d = openDevice(t, fs, founder)
 		try()
 		d.wantStock(`[["a" 1]]`)
-	}
-}
-
-// The disk loses a write to the first file, whose slot keeps its answer from the ring's last turn.
-func TestOfTwoSoundCopiesOfASlotTheNewerCounts(t *testing.T) {
-	fs := disktest.New()
-	old, fresh := answer{key: keyOfRequest("old"), serial: 1}, answer{key: keyOfRequest("fresh"), serial: 2}
-	must(0, disk.WriteFile(fs, requestsFile, old.encode()))
-	must(0, disk.WriteFile(fs, requestsFile+disk.CopySuffix, fresh.encode()))
-	if _, isKnown := must(openRequests(fs, 1, 1)).byKey[fresh.key]; !isKnown {
-		t.Error("the newer answer is forgotten")
-	}
-}
-
-// The log is cut before all that the ring has, so its last operations have answers that left the ring long ago.
-func TestAnswersThatHaveLeftTheRingDoNotReturnAfterACut(t *testing.T) {
-	const capacity, requests, cutAt = 8, 20, 6
-	d := foundDevice(t)
-	d.requests = must(openRequests(d.fs, capacity, small.RequestLag))
-	var shortened *device
-	for i := range requests {
-		if i == cutAt {
-			shortened = openDevice(t, d.fs.Crash(nil), founder)
-		}
-		x := &txn{id: fmt.Sprint(i), sql: fmt.Sprintf(`INSERT INTO stock VALUES ('north', '%d', 1)`, i)}
-		must(0, errors.Join(d.group(x), x.err))
-	}
-	ring := must(openRequests(d.fs, capacity, small.RequestLag))
-	must(0, ring.recover(shortened.Ledger))
-	for i := requests - capacity; i < requests; i++ {
-		if _, isKnown := ring.byKey[keyOfRequest(fmt.Sprint(i))]; !isKnown {
-			t.Errorf("request %d is forgotten", i)
-		}
 	}
 }
 
@@ -624,5 +539,46 @@ func TestDamageBeforeACheckpointsPolicyChangesIsCutAtTheStart(t *testing.T) {
 	defer r.Close()
 	if r.Log.Damage() == nil {
 		t.Error("the log was not cut")
+	}
+}
+
+func TestASaveNeedsOneFsync(t *testing.T) {
+	fs := disktest.New()
+	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: testSchema}, epoch))
+	must(0, errors.Join(fs.Remove(local.RecentFile), fs.Sync())) // so that it is made again at the usual size
+	r, latest, err := Open(fs, founder, Options{})
+	a, b := &device{must(r, err), t, fs, latest}, openDevice(t, disktest.New(), clerk)
+	defer a.Close()
+	defer b.Close()
+	const insert = `INSERT INTO stock VALUES ('north', hex(randomblob(8)), 1) RETURNING item`
+	for _, save := range []struct {
+		name string
+		run  func()
+	}{
+		{"an action with a request id", func() {
+			must(a.StageAction(epoch, Action{RequestID: "action", Grants: []Grant{{Key: clerk.Key(), Role: "clerk", Scope: "north"}}}))
+			must(0, a.commit())
+		}},
+		{"a write", func() { a.exec(insert) }},
+		{"a write with a request id", func() { must(0, a.group(&txn{id: "write", sql: insert})) }},
+		{"a request that writes nothing", func() { must(0, a.group(&txn{id: "idle", sql: `DELETE FROM stock WHERE n = 7`})) }},
+		{"a peer's write", func() {
+			b.pull(a)
+			b.exec(insert)
+			a.pull(b)
+		}},
+	} {
+		var synced []string
+		fs.SetHook(func(c disktest.Call) error {
+			if c.Kind == disktest.Sync || c.Kind == disktest.SyncDir {
+				synced = append(synced, c.Name)
+			}
+			return nil
+		})
+		save.run()
+		fs.SetHook(nil)
+		if len(synced) != 1 {
+			t.Errorf("%s has fsynced %q", save.name, synced)
+		}
 	}
 }

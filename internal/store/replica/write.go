@@ -10,7 +10,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
@@ -26,143 +25,6 @@ type Result struct {
 	Disputed []op.ID `json:"-"`
 	// Warning says so if a revocation kept less than was asked, or a counter was not recounted.
 	Warning string
-}
-
-// Answered returns the first answer to a request id, if it stands. The answer to a write
-// that is only staged is true once Commit has succeeded.
-func (r *Replica) Answered(requestID string) (Result, bool) { return r.answered(requestID) }
-
-// IsInDoubt reports whether a request id has an answer whose operation is not in the log. Either
-// its save has failed, or the operation has been cut from the log since.
-func (r *Replica) IsInDoubt(requestID string) bool {
-	a, known := r.requests.byKey[keyOfRequest(requestID)]
-	return known && !r.stands(a)
-}
-
-func (r *Replica) stands(a answer) bool { return a.dropped || r.Log.Find(a.witness) != 0 }
-
-// answered returns the first answer to a request id, if it stands.
-func (r *Replica) answered(requestID string) (Result, bool) {
-	if requestID == "" {
-		return Result{}, false
-	}
-	key := keyOfRequest(requestID)
-	a, ok := r.requests.byKey[key]
-	if i := slices.IndexFunc(r.answers, func(a answer) bool { return a.key == key }); i >= 0 {
-		a, ok = r.answers[i], true
-	}
-	ok = ok && r.stands(a)
-	// A retry that came before its write was fetched may have run afresh, and written nothing.
-	if !ok || !a.wrote {
-		if first, found := r.answerInReceipt(requestID); found {
-			a, ok = first, true
-		}
-	}
-	if !ok {
-		return Result{}, false
-	}
-	result := a.result()
-	if a.rowsAffected&isAction != 0 {
-		result.Ops = r.opsOf(a)
-	} else {
-		result.Results = r.resultsOf(a)
-	}
-	return result, true
-}
-
-// isAction is set in the rowsAffected of an action's answer, whose other bits then count its operations.
-const isAction = 1 << 31
-
-// savedCounterBack is set in the rowsAffected of a transaction's answer if it has counterWarning. That is
-// too common to keep as other warnings are.
-const savedCounterBack = 1 << 30
-
-const counterWarning = "a counter was saved back with its row at the value that it had, which is no recount, so other devices' " +
-	"earlier additions will still be added to it; to record a count, set the counter in a statement of its own"
-
-// opCount is the number of an action's operations, and zero for any other answer.
-func (a answer) opCount() int {
-	if a.rowsAffected&isAction == 0 {
-		return 0
-	}
-	return int(a.rowsAffected &^ isAction)
-}
-
-// opsOf lists the operations of an action that has been answered.
-func (r *Replica) opsOf(a answer) []op.ID {
-	if kept := r.requests.keptOps(a); a.opCount() > 0 && len(kept) == a.opCount() {
-		return kept
-	}
-	return opsEndingIn(r.Log, r.Signer.Key(), a.witness, a.opCount())
-}
-
-// opsEndingIn lists an action's operations, given the last. They were saved in a row, but
-// for merges. It returns nil if a repair or a drop has parted them since.
-func opsEndingIn(log *oplog.Log, own op.Key, last op.ID, count int) (ids []op.ID) {
-	var timeMs int64
-	for p := log.Find(last); p > 0 && len(ids) < count; p-- {
-		o, err := log.Op(p)
-		if err != nil || o.Author != own || len(ids) > 0 && o.Time != timeMs {
-			return nil
-		}
-		if o.Body.Kind() != op.KindMerge {
-			ids, timeMs = append(ids, o.ID), o.Time
-		}
-	}
-	slices.Reverse(ids)
-	return ids
-}
-
-// resultsOf gives an answer's results. Those of a request that wrote nothing, or changed the schema, are kept
-// only in memory, and only if they are small.
-func (r *Replica) resultsOf(a answer) []sandbox.Result {
-	if !a.wrote || a.results != "" {
-		return readResults([]byte(a.results))
-	}
-	var memo []byte
-	if p := r.Log.Find(a.witness); p != 0 {
-		if record, err := r.Log.Read(p); err == nil { // The log remembers a failure.
-			memo = r.Ledger.Memo(p, record)
-		}
-	}
-	if len(memo) == 0 {
-		memo = r.requests.keptMemo(a.witness)
-	}
-	if len(memo) == 0 {
-		memo = r.requests.copies.find(a)
-	}
-	return readResults(memo[min(len(memo), memoBytes):])
-}
-
-// answer makes the result of an action that staged the operation at p, or of any
-// write that staged none if p is zero, and has Commit remember it.
-func (r *Replica) answer(requestID string, p Pos, rowsAffected int64, results []byte, warning string) Result {
-	a := answer{wrote: p != 0, rowsAffected: uint32(rowsAffected), warning: warning}
-	if len(results) <= limit.RememberedIdleBytes {
-		a.results = string(results)
-	}
-	if !a.wrote {
-		p = r.Log.Len()
-	}
-	a.witness = r.Log.ID(p)
-	if requestID != "" {
-		a.key = keyOfRequest(requestID)
-		r.answers = append(r.answers, a)
-	}
-	return a.result()
-}
-
-func (a answer) result() Result {
-	if a.rowsAffected&isAction != 0 {
-		a.rowsAffected = 0
-	}
-	if a.rowsAffected&savedCounterBack != 0 {
-		a.rowsAffected, a.warning = a.rowsAffected&^savedCounterBack, counterWarning
-	}
-	if !a.wrote {
-		return Result{RowsAffected: int64(a.rowsAffected), Warning: a.warning}
-	}
-	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected), Warning: a.warning}
 }
 
 // WithResultsFor gives a retry the results that are known without having been kept: no
@@ -251,7 +113,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		return Result{}, fmt.Errorf("%w: with a request id, a transaction may return %d MB; read the rest with a query", op.ErrTooLarge, limit.RememberedBytes>>20)
 	}
 	if len(steps) == 1 && steps[0].Schema == "" {
-		if result, err = r.stageWithMemo(now, d, steps[0], requestID, results); err == nil {
+		if result, err = r.stageSole(now, d, steps[0], requestID, results); err == nil {
 			result.Results = d.results
 		}
 		return result, err
@@ -295,14 +157,8 @@ func (d *Draft) outcome() int64 {
 	return count
 }
 
-// stageWithMemo stages edits as an operation that carries its request's answer.
-func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requestID string, results []byte) (_ Result, err error) {
-	a := answer{wrote: true, rowsAffected: uint32(d.outcome())}
-	var memo []byte
-	if requestID != "" {
-		a.key = keyOfRequest(requestID)
-		memo = append(a.memo(), results...)
-	}
+// stageSole stages the edits of a transaction that has no other step, and so may share a Commit.
+func (r *Replica) stageSole(now time.Time, d *Draft, step sandbox.Step, requestID string, results []byte) (Result, error) {
 	stamped, err := r.stamp(now, d.Position(), step)
 	if err != nil {
 		return Result{}, err
@@ -310,15 +166,11 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 	if stamped.RestsOnStaged { // This is its only step, so what is staged is another transaction's.
 		return Result{}, ErrNeedsNextGroup
 	}
-	if a.inLog, err = r.stageStamped(now, stamped, r.receiptFor(requestID, d.outcome()), memo); err != nil {
+	p, err := r.stageStamped(now, stamped, r.receiptFor(requestID, d.outcome()))
+	if err != nil {
 		return Result{}, err
 	}
-	a.witness = r.Log.ID(a.inLog)
-	if memo != nil {
-		a.stagedMemo = string(memo)
-		r.answers = append(r.answers, a)
-	}
-	return a.result(), nil
+	return r.answer(requestID, p, d.outcome(), results, ""), nil
 }
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
@@ -326,7 +178,7 @@ func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt
 	if err != nil {
 		return 0, err
 	}
-	return r.stageStamped(now, stamped, receipt, nil)
+	return r.stageStamped(now, stamped, receipt)
 }
 
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
@@ -335,8 +187,8 @@ func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Sta
 	})
 }
 
-func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, receipt op.Receipt, memo []byte) (Pos, error) {
-	p, err := r.Ledger.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt, memo)
+func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, receipt op.Receipt) (Pos, error) {
+	p, err := r.Ledger.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt, nil)
 	if err == nil {
 		stamped.Keep(r.Log.Entry(p).Depth)
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
@@ -132,9 +133,20 @@ func New(t testing.TB, ops ...op.Verified) *Replica {
 	return r
 }
 
+var logOptions = oplog.Options{Inline: true, Journal: local.Options{LapBytes: 64 << 10}}
+
+// Replace puts a log with only some operations in place of the replica's, as a drop does.
+func (r *Replica) Replace(ops ...op.Verified) {
+	r.t.Helper()
+	r.check(r.Log().Close())
+	r.check(oplog.Replace(r.FS, logOptions, func(_, _ *oplog.Log) error { return nil }))
+	r.open()
+	r.Add(ops...)
+}
+
 func (r *Replica) open() {
 	r.t.Helper()
-	log, err := oplog.Open(r.FS, oplog.Options{Inline: true})
+	log, err := oplog.Open(r.FS, logOptions)
 	r.check(err)
 	r.Ledger, err = ledger.Open(log, op.ID{})
 	r.check(err)

@@ -113,6 +113,7 @@ func (n *node) start(ops ...op.Verified) {
 	w, p := n.w, &process{open: map[engine.LinkID]*simnet.Link{}}
 	// Only the log's caches are smaller than in the product, so that many replicas fit in memory.
 	options := oplog.Options{Own: n.author.Key(), Inline: true, RecentBytes: 64 << 10, CachedEntries: 256, CheckpointOps: 2048}
+	options.Journal.LapBytes = 32 << 10
 	var err error
 	if p.log, err = oplog.Open(n.fs, options); !n.must(err) {
 		return

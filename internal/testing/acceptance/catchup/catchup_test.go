@@ -632,7 +632,7 @@ func TestAFirstJoinByFileNeedsNoPeerUntilTheKeyHasBeenUsed(t *testing.T) {
 	must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'own')`))
 	must(0, phone.Close())
 
-	for _, pattern := range []string{"ops.*", "tables.db*", "*.json"} {
+	for _, pattern := range []string{"ops.*", "journal*", "tables.db*", "*.json"} {
 		for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {
 			must(0, os.RemoveAll(path))
 		}

@@ -973,7 +973,7 @@ func TestAHubsRepairEndsThoughItCannotNameACancelledOperation(t *testing.T) {
 // loseIndex leaves a log as a crash before its first checkpoint would.
 func loseIndex(dir string) {
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "ops.*"))) {
-		if name := filepath.Base(path); name != "ops.log" && name != "ops.latest" && !strings.HasPrefix(name, "ops.times") {
+		if name := filepath.Base(path); name != "ops.log" {
 			must(0, os.Remove(path))
 		}
 	}

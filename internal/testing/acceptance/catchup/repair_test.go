@@ -333,7 +333,7 @@ func TestABadBitInTheSalvageFileLosesOnlyItsOperation(t *testing.T) {
 
 // The damage takes the time of the last honest operation, and the next time that the log has is after the theft.
 func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
-	for _, damage := range []string{"one bit", "one bit at the end", "two bits", "two bits at the end", "the kept times"} {
+	for _, damage := range []string{"one bit", "one bit at the end", "two bits", "two bits at the end", "two bits and the journal", "two bits and the journal at the end", "the kept times"} {
 		t.Run(damage, func(t *testing.T) {
 			hq, dir := foundNotes(t)
 			phone, _ := EnrolClerk(t, hq)
@@ -353,19 +353,23 @@ func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
 			if strings.HasPrefix(damage, "two bits") {
 				decay(dir, "spoilt")
 			}
-			zeroFile(dir, "ops.times")
+			zeroFile(dir, "journal.times")
+			if strings.Contains(damage, "the journal") {
+				for _, path := range must(filepath.Glob(filepath.Join(dir, "journal*"))) {
+					must(0, os.Remove(path))
+				}
+			}
 
 			hq = OpenOffline(t, dir)
 			Carry(t, phone, hq)
 			Eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
 			if damage == "the kept times" {
-				zeroFile(dir, "first-received")
-				zeroFile(dir, "first-received.copy")
+				zeroFile(dir, "journal.times.copy")
 			}
 			since := func(when time.Time) tidewatch.Effect {
 				return must(hq.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), Since: when}}))
 			}
-			effect, isKnown := since(theft), strings.HasPrefix(damage, "one bit")
+			effect, isKnown := since(theft), !strings.Contains(damage, "the journal") && damage != "the kept times"
 			if isKnown != (effect.Warning == "") || isKnown && effect.Cancelled != 1 {
 				t.Errorf("one operation came after that time, and the revocation would cancel %d, with the warning %q", effect.Cancelled, effect.Warning)
 			}
@@ -424,7 +428,7 @@ func TestARevocationByTimeKeepsAWriteWhoseFrameIsDestroyed(t *testing.T) {
 	hq = OpenOffline(t, dir)
 	Carry(t, phone, hq)
 	Eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
-	for _, damaged := range []string{"", "first-received"} {
+	for _, damaged := range []string{"", "journal.times"} {
 		if damaged != "" {
 			zeroFile(dir, damaged)
 		}

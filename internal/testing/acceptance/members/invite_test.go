@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -383,7 +384,7 @@ func TestATicketDoesNotReadmitARevokedKeyThatHasLostItsLog(t *testing.T) {
 		t.Errorf("the revoked key's join gives %v", err)
 	}
 
-	for _, lost := range must(filepath.Glob(filepath.Join(dir, "ops.*"))) {
+	for _, lost := range slices.Concat(must(filepath.Glob(filepath.Join(dir, "ops.*"))), must(filepath.Glob(filepath.Join(dir, "journal*")))) {
 		must(0, os.Remove(lost))
 	}
 	if _, err := c.Open(dir, tidewatch.Options{Offline: true}).Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
