@@ -86,7 +86,7 @@ type Rename struct {
 	Name string
 }
 
-// An Action changes who may do what, or the schema. Exactly one of its first six fields is set.
+// An Action changes who may do what, or the schema. Exactly one of its first seven fields is set.
 type Action struct {
 	Grants   []Grant
 	TopUp    *Key // a device: see [DB.TopUp]
@@ -94,6 +94,7 @@ type Action struct {
 	Revoke   *Revocation
 	Withdraw *ID    // a revocation
 	Schema   string // the whole new schema
+	Founders *Succession
 
 	// Role and Scope go with TopUp, which then renews that role alone. That is needed if the device
 	// may have been enrolled in either of two. Scope may be left out if the device has the role in only one.
@@ -112,7 +113,7 @@ func (a Action) internal() replica.Action {
 	return replica.Action{
 		Grants: mapped(a.Grants, func(g Grant) replica.Grant { return replica.Grant(g) }),
 		TopUp:  a.TopUp, Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
-		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
+		Founders: (*schema.Succession)(a.Founders), Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
 	}
 }
 
@@ -262,11 +263,10 @@ func ReadProposal(file []byte) (Proposal, error) {
 // key: no network, and no copy of the database. But only a replica can tell what a schema change,
 // or a revocation with marks or notices, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
 func Cosign(dir string, file []byte) (Proposal, error) {
-	signed, err := ForceCosign(dir, file)
-	if err == nil && signed.NeedsReview() {
+	if p, err := ReadProposal(file); err == nil && p.NeedsReview() {
 		return Proposal{}, wrap(fmt.Errorf("%w: nothing was signed, since only a replica can tell what this proposal would cancel or keep", schema.ErrConstraint))
 	}
-	return signed, err
+	return ForceCosign(dir, file)
 }
 
 // Cosign signs any proposal with the key in dir, which may be another device's folder. It
@@ -286,12 +286,13 @@ func (db *DB) Cosign(ctx context.Context, dir string, file []byte) (Proposal, er
 
 // NeedsReview reports whether what the proposal does depends on a history that its file does not show.
 func (p Proposal) NeedsReview() bool {
-	return p.Schema != "" || len(p.Marks)+len(p.Spares) > 0
+	return p.Schema != "" && !p.IsSuccession() || len(p.Marks)+len(p.Spares) > 0
 }
 
 // ForceCosign is [Cosign] without that refusal, for someone who has seen [DB.ReviewProposal] elsewhere.
+// Even so it refuses a proposal that was drafted without a [Succession] which dir has signed or held.
 func ForceCosign(dir string, file []byte) (Proposal, error) {
-	signer, err := readKey(dir)
+	folder, err := disk.Dir(dir)
 	if err != nil {
 		return Proposal{}, wrap(err)
 	}
@@ -299,7 +300,7 @@ func ForceCosign(dir string, file []byte) (Proposal, error) {
 	if err != nil {
 		return Proposal{}, wrap(err)
 	}
-	if v, err = replica.CosignProposal(signer, v); err != nil {
+	if v, err = replica.CosignProposal(folder, v); err != nil {
 		return Proposal{}, wrap(err)
 	}
 	return proposalOf(replica.DescribeProposal(v)), nil

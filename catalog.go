@@ -10,6 +10,8 @@ import (
 type Catalog struct {
 	Tables []Table `json:"tables"`
 	Roles  []Role  `json:"roles"` // the founder first, and each after those that grant it
+
+	Founders Founders `json:"founders"`
 }
 
 // A Table is a table's name and shape.
@@ -36,7 +38,8 @@ func catalogOf(c replica.Catalog) Catalog {
 	table := func(t replica.Table) Table {
 		return Table{t.Name, mapped(t.Columns, func(c replica.Column) Column { return Column(c) }), t.Key}
 	}
-	return Catalog{mapped(c.Tables, table), mapped(c.Roles, func(r replica.Role) Role { return Role(r) })}
+	founders := Founders{append([]Key{}, c.Founders.Keys...), append([]Key{}, c.Founders.Retired...), c.Founders.Threshold}
+	return Catalog{mapped(c.Tables, table), mapped(c.Roles, func(r replica.Role) Role { return Role(r) }), founders}
 }
 
 // Schema is the schema's text, as it stands.

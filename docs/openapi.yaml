@@ -246,6 +246,17 @@ paths:
         "200": {$ref: "#/components/responses/Catalog"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/founders:
+    post:
+      operationId: changeFounders
+      summary: Retire some founders, and add at least as many.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FoundersRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/proposals:
     post:
       operationId: propose
@@ -778,6 +789,16 @@ components:
         - type: object
           properties:
             based_on: {type: string, description: "The text that GET gave. The call is refused if the schema has changed since."}
+    Succession:
+      type: object
+      required: [add]
+      properties:
+        retire: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        add: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    FoundersRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Succession"}
+        - {$ref: "#/components/schemas/ActionOptions"}
     ProposeRequest:
       description: Exactly one field is given.
       type: object
@@ -786,6 +807,7 @@ components:
         revoke: {$ref: "#/components/schemas/Revocation"}
         withdraw: {$ref: "#/components/schemas/Prefix"}
         schema: {type: string}
+        founders: {$ref: "#/components/schemas/Succession"}
     SubmitRequest:
       type: object
       required: [file]
@@ -954,10 +976,17 @@ components:
         schema: {type: string}
     Catalog:
       type: object
-      required: [tables, roles]
+      required: [tables, roles, founders]
       properties:
         tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
         roles: {type: array, items: {$ref: "#/components/schemas/Role"}}
+        founders:
+          type: object
+          required: [keys, retired, threshold]
+          properties:
+            keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+            retired: {type: array, items: {$ref: "#/components/schemas/Key"}}
+            threshold: {type: integer}
     Table:
       type: object
       required: [name, columns, key]

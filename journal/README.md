@@ -14,6 +14,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [nested-forks.md](nested-forks.md): why replicas did not converge after colluders nested their forks, and why silent links delayed writes
 - [pacing-a-thief.md](pacing-a-thief.md): relaying a costly operation while it waits, and giving each sponsor a share of the time
 - [attacks-on-real-processes.md](attacks-on-real-processes.md): what valid operations cost a replica with links and a writer, and what still misses
+- [succession.md](succession.md): replacing a founder without cancelling anything
 - [two-builds.md](two-builds.md): testing a rules number that does not exist yet, and other processors
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect

@@ -308,6 +308,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).At("op")
 	}
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
+	act("POST /v1/founders", `"add": [%q]`, apitest.NewDevice(c.t).Key)
 	topUp := act("POST /v1/top-ups", `%s`, grant)
 	c.call(a, 404, "POST /v1/acceptances", `{"op": %q}`, topUp)
 	c.call(a, 200, "POST /v1/acceptances", `{"op": %q}`, c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "observer", "scope": "north"}`, a.Key).At("op"))

@@ -101,6 +101,9 @@ func (j *Judge) hear(k op.Key, credentials []op.Verified, lifted lifts) *hearing
 	})
 	if !h.access.Member {
 		h.access.Reason = j.whyUnknown(k)
+		if retired := j.roster.RetiredAt(k); retired != 0 {
+			h.access.Until, h.access.Reason = retired, j.roster.WhyNoMember(k)
+		}
 		for _, id := range j.roster.EndedGrants(k) {
 			if h.heeds(j.roster.PartitionAt(id.Pos())) {
 				h.extendUntil(j.endOf(id))

@@ -166,6 +166,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/revocations", call(retrying(s, s.revoke))},
 		{"DELETE /v1/revocations/{op}", inQuery(retrying(s, s.withdraw))},
 		{"POST /v1/schema", call(retrying(s, s.migrate))},
+		{"POST /v1/founders", call(retrying(s, s.changeFounders))},
 		{"POST /v1/proposals", call(s.propose)},
 		{"POST /v1/proposals/submit", call(s.submit)},
 

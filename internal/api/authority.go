@@ -284,10 +284,12 @@ type proposeRequest struct {
 	Revoke   *revocation `json:"revoke"`
 	Withdraw string      `json:"withdraw"`
 	Schema   string      `json:"schema"`
+
+	Founders *tidewatch.Succession `json:"founders"`
 }
 
 func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) {
-	a := tidewatch.Action{Schema: in.Schema}
+	a := tidewatch.Action{Schema: in.Schema, Founders: in.Founders}
 	if a.Grants, err = s.resolveGrants(in.Grants); err != nil {
 		return nil, err
 	}

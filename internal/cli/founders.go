@@ -1,14 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"os"
-	"path/filepath"
-	"strings"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -17,259 +11,77 @@ import (
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
 
-func proposeCommand(g *globals) *cobra.Command {
-	var file string
+func foundersCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "propose grant|revoke|unrevoke|migrate ... --out FILE",
-		Short: "Draft an action that several founders must sign",
-		Long: `Where acting as the founder takes several keys, one device drafts the action as a file,
-signed if that device is a founder. Other founders add their signatures with cosign,
-which needs only their keys. Then any member gives the file to submit.`,
-		Example: `  tidewatch propose grant KEY steward '*' --out steward.proposal
-  tidewatch cosign steward.proposal --dir second-founder
-  tidewatch submit steward.proposal`,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return usageError(cmd, errors.New("say what to propose"))
+		Use:     "founders",
+		Short:   "List or change the founders",
+		Example: "  tidewatch founders\n  tidewatch propose founders --retire OLD --add NEW --out founders.proposal",
+		Args:    takes(0, 0),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+			catalog, err := client.Get[tidewatch.Catalog](ctx, c, "/v1/catalog")
+			if err != nil {
+				return err
+			}
+			return g.show(catalog.Founders, func() { g.printFounders(catalog.Founders) })
+		}),
+	}
+	change := direct(g, successionAction)
+	change.Use = "change --retire KEY --add KEY"
+	cmd.AddCommand(change, forgetCommand(g))
+	return cmd
+}
+
+func (g *globals) printFounders(f tidewatch.Founders) {
+	t := terminal.NewTable("key", "status")
+	for _, k := range f.Keys {
+		t.Add(k.String(), "founder")
+	}
+	for _, k := range f.Retired {
+		t.Add(k.String(), "retired")
+	}
+	t.Print(g.out, "")
+	g.printf("Acting as the founders takes %s.\n", terminal.Count(f.Threshold, "signature"))
+}
+
+func successionAction() action {
+	cmd := &cobra.Command{
+		Use:   "founders --retire KEY --add KEY",
+		Short: "Retire some founders, and add at least as many",
+		Long: `Retire some founders, and add at least as many. That cancels nothing, and the threshold stays.
+Where it takes several signatures, use propose founders.`,
+		Example: "  tidewatch founders change --add $(tidewatch id --dir second-laptop)",
+		Args:    takes(0, 0),
+	}
+	retire := cmd.Flags().StringArray("retire", nil, "a founder's `key`; may be repeated")
+	add := cmd.Flags().StringArray("add", nil, "a new founder's `key`, as its id command prints it; may be repeated")
+	return action{
+		cmd: cmd,
+		request: func([]string) (request, error) {
+			body := client.Object{"retire": append([]string{}, *retire...), "add": append([]string{}, *add...)}
+			return request{http.MethodPost, "/v1/founders", body, client.Object{"founders": body}}, nil
 		},
+		caution: askOrRefuse,
+		done:    "Changed the founders, by operation %s.",
 	}
-	cmd.PersistentFlags().StringVarP(&file, "out", "o", "", "the `file` to write")
-	for _, define := range []func() action{namelessGrantAction, revokeAction, unrevokeAction, migrateAction} {
-		a := define()
-		a.cmd.Use += " --out FILE"
-		a.cmd.Long, a.cmd.Example = "", ""
-		a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {
-			if file == "" {
-				return usageError(a.cmd, errors.New("name the proposal's file with --out"))
-			}
-			r, err := g.complete(ctx, c, a, args, true)
-			if err != nil {
-				return err
-			}
-			return g.propose(ctx, c, r, file)
-		})
-		cmd.AddCommand(a.cmd)
-	}
-	return cmd
 }
 
-func (g *globals) propose(ctx context.Context, c *client.Client, r request, file string) error {
-	p, err := client.Post[tidewatch.Proposal](ctx, c, "/v1/proposals", r.proposal)
-	if err != nil {
-		return err
-	}
-	fill := func(w io.Writer) error {
-		_, err := w.Write(p.File)
-		return err
-	}
-	if err := replaceOutput(file, fill); err != nil {
-		return err
-	}
-	return g.show(p, func() {
-		printProposal(g.out, p)
-		if effect, err := reviewProposal(ctx, c, p.File); err == nil {
-			printEffect(ctx, g.out, c, effect.Effect)
-		}
-		printWarning(g.out, p.Warning)
-		g.printf("Wrote %s. It has %d of the %d signatures that it needs.\n", file, len(p.Signers), p.Need)
-	})
-}
-
-func printProposal(w io.Writer, p tidewatch.Proposal) {
-	t := terminal.NewTable()
-	t.Add("proposal", p.Op.String())
-	t.Add("database", p.DB.String())
-	t.Add("signed by", shorts(p.Signers))
-	if p.Group != "" {
-		t.Add("group", p.Group)
-	}
-	if p.Schema != "" { // The parents of any other kind do not bear on its effect.
-		t.Add("depth", terminal.Number(int(p.Depth)))
-		for _, parent := range p.Parents {
-			t.Add("follows", parent.String())
-		}
-	}
-	t.Print(w, "")
-	printContent(w, p.Content)
-}
-
-const submitPath = "/v1/proposals/submit"
-
-// reviewProposal asks a replica what a proposal would do there.
-func reviewProposal(ctx context.Context, c *client.Client, file []byte) (dryRun, error) {
-	return client.Post[dryRun](ctx, c, submitPath, client.Object{"file": file, "dry_run": true})
-}
-
-// vetProposal tries a proposal out on the replica in dir, or else on this device's, if there is
-// one. It returns an error if a person should not sign without a second thought.
-func (g *globals) vetProposal(ctx context.Context, p tidewatch.Proposal, dir string) (checked bool, _ error) {
-	if dir == "" && !holdsDatabase(g.dir) {
-		printWarning(g.notes, p.Warning)
-		if p.NeedsReview() {
-			return false, errors.New("nothing was signed; name a replica with --replica, or see submit --dry-run on a device that you trust and add --force")
-		}
-		return false, nil
-	}
-	warning, err := g.showReview(ctx, cmp.Or(dir, g.dir), p.File)
-	if err != nil {
-		printWarning(g.notes, "it could not be tried out: "+err.Error())
-	}
-	// A founder's own replica is often out of date. That must not hold up a proposal whose
-	// words say all that it does, but a thief can also hold back a parent to evade the check.
-	mustCheck := dir != "" || p.NeedsReview()
-	if warning != "" || err != nil && mustCheck {
-		return false, errors.New("nothing was signed, because of that warning; to sign all the same, add --force")
-	}
-	return err == nil, nil
-}
-
-// showReview prints what a proposal would do on the replica in dir, and returns the warning, if any.
-func (g *globals) showReview(ctx context.Context, dir string, file []byte) (warning string, err error) {
-	there := *g
-	there.dir = dir
-	c, err := there.attach(ctx)
-	if err != nil {
-		return "", err
-	}
-	effect, err := reviewProposal(ctx, c, file)
-	if err == nil {
-		printEffect(ctx, g.notes, c, effect.Effect)
-	}
-	return effect.Warning, errors.Join(err, c.Close())
-}
-
-// holdsDatabase reports whether a folder has more in it than a key.
-func holdsDatabase(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, "ops.log"))
-	return err == nil
-}
-
-func cosignCommand(g *globals) *cobra.Command {
-	var yes, force bool
-	var replica string
-	cmd := &cobra.Command{
-		Use:   "cosign FILE",
-		Short: "Add this device's signature to a proposal",
-		Long: `Show what a proposal does, ask, and add this device's signature to the file. It needs
-only the device's key: no network, and no copy of the database.
-
-What a revocation or a new policy cancels depends on what its drafter had, or pretended
-to have. So the proposal is tried out on this folder's replica, or on the one that
---replica names. With neither, a schema change, or a revocation that keeps work in
-groups, takes --force: run submit --dry-run on a device that you trust first.`,
-		Example: "  tidewatch cosign steward.proposal\n  tidewatch cosign policy.proposal --dir stick --replica hq",
+func forgetCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget OP",
+		Short: "Forget a change of founders that was signed here and never submitted",
+		Long: `A key that has co-signed a change of founders signs no proposal that was drafted without it,
+since a retired key's signature would count there. Use this only if that change will never be submitted.`,
+		Example: "  tidewatch founders forget 6f1c0b7e52a94d38c1e07b9a3d5f2c8841b6e09d7a3c5f1e2b8d4a6c0e9f7b35",
 		Args:    takes(1, 1),
-		RunE: interruptible(func(ctx context.Context, args []string) error {
-			file, err := os.ReadFile(args[0])
-			if err = errors.Join(err, g.needKey()); err != nil {
+		RunE: interruptible(func(_ context.Context, args []string) error {
+			var id tidewatch.ID
+			if err := id.UnmarshalText([]byte(args[0])); err != nil {
 				return err
 			}
-			p, err := tidewatch.ReadProposal(file)
-			if err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
-			}
-			printProposal(g.notes, p)
-			checked, err := g.vetProposal(ctx, p, replica)
-			if err != nil && !force {
+			if err := tidewatch.ForgetSuccession(g.dir, id); err != nil {
 				return err
 			}
-			if !yes && !(terminal.CanAsk() && terminal.Ask(ctx, "Sign it?")) {
-				return errors.New("nothing was signed; answer yes, or add --yes")
-			}
-			if p, err = tidewatch.ForceCosign(g.dir, file); err != nil {
-				return err
-			}
-			if checked {
-				p.Warning = ""
-			}
-			if err := writeFile(args[0], p.File); err != nil {
-				return err
-			}
-			return g.showf(p, "Signed. %s now has %s.\n", args[0], terminal.Count(len(p.Signers), "signature"))
+			return g.showf(client.Object{"forgotten": id}, "Forgot the change of founders %s.\n", id.Short())
 		}),
 	}
-	// This lets a script run unattended. It is off so that a person sees the effect first. Set it once that is known.
-	// The gain was not measured. See journal/command-line.md.
-	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
-	cmd.Flags().StringVar(&replica, "replica", "", "the `folder` of a replica to try the proposal out on")
-	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
-	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
-	cmd.Flags().BoolVar(&force, "force", false, "sign even if that replica warns of it, or there is none")
-	return cmd
-}
-
-func submitCommand(g *globals) *cobra.Command {
-	var onlyShow, force bool
-	cmd := &cobra.Command{
-		Use:   "submit FILE",
-		Short: "Carry out a proposal that enough founders have signed",
-		Long: `Carry out a proposal that enough founders have signed. It refuses a new policy that would
-cancel writes which its drafter lacked, and a proposal that marks operations which are not here.`,
-		Example: "  tidewatch submit steward.proposal\n  tidewatch submit policy.proposal --dry-run",
-		Args:    takes(1, 1),
-		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
-			file, err := os.ReadFile(args[0])
-			if err != nil {
-				return err
-			}
-			if onlyShow {
-				return g.showProposal(ctx, c, file)
-			}
-			result, err := client.Post[written](ctx, c, submitPath, client.Object{"file": file, "force": force})
-			if err != nil {
-				return err
-			}
-			return g.show(result, func() {
-				printWarning(g.out, result.Warning)
-				g.printf("Submitted, as operation %s.\n", result.Op.Short())
-			})
-		}),
-	}
-	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
-	// it to preview a change. The gain was not measured. See journal/bugs/backdated-proposal.md.
-	cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change, whoever has signed so far")
-	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
-	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
-	cmd.Flags().BoolVar(&force, "force", false, "submit it in spite of the dry run's warning")
-	return cmd
-}
-
-func (g *globals) showProposal(ctx context.Context, c *client.Client, file []byte) error {
-	p, err := tidewatch.ReadProposal(file)
-	if err != nil {
-		return err
-	}
-	effect, err := reviewProposal(ctx, c, file)
-	if err != nil {
-		return err
-	}
-	return g.show(effect, func() {
-		printProposal(g.out, p)
-		printEffect(ctx, g.out, c, effect.Effect)
-	})
-}
-
-// shorts lists keys or ids by their prefixes.
-func shorts[T interface{ Short() string }](all []T) string { return listed(all, T.Short) }
-
-// listed spells the first few items of a list, and counts the rest.
-func listed[T any](all []T, spell func(T) string) string {
-	const most = 8
-	if len(all) == 0 {
-		return "none"
-	}
-	var words []string
-	for _, one := range all[:min(len(all), most)] {
-		words = append(words, spell(one))
-	}
-	if len(all) > most {
-		words = append(words, fmt.Sprintf("and %d more", len(all)-most))
-	}
-	return strings.Join(words, " ")
-}
-
-// namelessGrantAction is grant without --name. A name takes an operation of its own, and a proposal is one operation.
-func namelessGrantAction() action {
-	a := grantAction()
-	a.cmd.ResetFlags()
-	return a
 }

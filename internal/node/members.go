@@ -112,6 +112,11 @@ func (m *members) apply(l *ledger.Ledger, keys []op.Key, changed changedKeys) {
 		nonce := l.Nonce()
 		m.nonce = nonce[:]
 	}
+	if catalog := l.Catalog(); catalog != nil {
+		for _, k := range catalog.Founders().Retired {
+			m.set(k, l.Roster().Scope(k))
+		}
+	}
 	for _, k := range founders {
 		m.set(k, schema.EveryScope)
 	}

@@ -272,6 +272,7 @@ export interface Catalog {
     key: string[];
   }[];
   roles: { name: string; granted_by: string[] }[];
+  founders: { keys: string[]; retired: string[]; threshold: number };
 }
 
 export interface Peer {

@@ -138,7 +138,7 @@ func (l *Ledger) checkAll(v op.Verified, parents []Pos, ahead []*Valid) (Valid, 
 	valid := Valid{op: v.Whole(), parents: parents, aborts: l.aborts}
 	err := l.check(&valid, ahead)
 	if err == nil {
-		err = l.checkSigners(v.Op())
+		err = valid.checkSeal()
 	}
 	switch failure := l.failure(); {
 	case failure != nil:

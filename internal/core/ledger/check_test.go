@@ -188,7 +188,7 @@ func TestFoundersTwoOfThree(t *testing.T) {
 			t.Fatal("a copy with the wrong signers has standing")
 		}
 	}
-	if have, need := r.Approvals(one.Op()); have != 1 || need != 2 {
+	if have, need := r.FoundersFor(one.Op()).Approvals(one.Op()), r.FoundersFor(one.Op()).Threshold; have != 1 || need != 2 {
 		t.Fatalf("%d of %d approvals", have, need)
 	}
 	r.Add(two)

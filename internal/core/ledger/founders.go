@@ -35,13 +35,14 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 	}
 	d.Uses = []op.GrantRef{{Op: l.DB()}}
 	heads := l.HeadsIn(schema.Root, d.Partition)
-	if room := limit.Parents - len(d.AllParents()); len(l.withKeepers(heads)) > room { // The key cannot write merges.
+	successions := l.source.schemas.successions()                                                         // A founder who has no replica looks for these among the parents.
+	if room := limit.Parents - len(d.AllParents()) - len(successions); len(l.withKeepers(heads)) > room { // The key cannot write merges.
 		if body.Kind() == op.KindSchema {
 			return op.Verified{}, fmt.Errorf("%w: %w; have any member write something, which merges them, and propose again", op.ErrTooLarge, ErrTooManyHeads)
 		}
 		heads = l.someHeads(heads, room)
 	}
-	d, parents := l.place(oneTime.Key(), d, heads)
+	d, parents := l.place(oneTime.Key(), d, append(successions, heads...))
 	signed, err := oneTime.Sign(d)
 	if err != nil {
 		return op.Verified{}, err
@@ -65,17 +66,6 @@ func (l *Ledger) someHeads(heads []Pos, room int) []Pos {
 	return heads[max(len(heads)-max(room, 0), 0):]
 }
 
-// Approvals is how many founders have signed o, and how many must.
-func (l *Ledger) Approvals(o *op.Op) (have, need int) {
-	founders, need := l.Founders()
-	for _, k := range founders {
-		if k == o.Author || slices.ContainsFunc(o.Cosigs, func(c op.Cosignature) bool { return c.Key == k }) {
-			have++
-		}
-	}
-	return have, need
-}
-
 // CheckSigners reports a copy whose co-signatures are not the ones that it needs, or a proof whose
 // evidence is by the wrong key. Both are outside the id, so another copy of the same operation may
 // be right. A copy that cannot be judged yet passes.
@@ -89,29 +79,18 @@ func (l *Ledger) CheckSigners(o *op.Op) error {
 			return fmt.Errorf("%w: the evidence is not by the key of the grant", op.ErrSignature)
 		}
 	}
-	return l.checkSigners(o)
-}
-
-// checkSigners checks that o is signed by enough founders if it uses their
-// grant, and has no co-signer that it should not have. Anyone can add or strip
-// co-signatures, so the error wraps op.ErrSignature: it condemns this copy, and not the id.
-func (l *Ledger) checkSigners(o *op.Op) error {
-	asFounder := slices.Contains(o.Uses, op.GrantRef{Op: o.DB})
-	for _, c := range o.Cosigs {
-		if !asFounder {
-			return fmt.Errorf("%w: only an operation that uses the founders' grant is co-signed", op.ErrSignature)
-		}
-		if !l.isFounder(c.Key) {
-			return fmt.Errorf("%w: co-signer %s is not a founder", op.ErrSignature, c.Key.Short())
-		}
-	}
-	if !asFounder {
+	if l.source.schemas.mayLackFounders(o) {
 		return nil
 	}
-	if have, need := l.Approvals(o); have < need {
-		return fmt.Errorf("%w: acting as founder takes %d of the founders' signatures, and this has %d", op.ErrSignature, need, have)
+	return l.source.schemas.checkSealAhead(o)
+}
+
+// checkSeal applies the rules about co-signers, by the founders of the operation's own past. The genesis has none.
+func (v *Valid) checkSeal() error {
+	if v.catalog == nil {
+		return schema.Founders{}.CheckSeal(v.Op())
 	}
-	return nil
+	return v.catalog.Founders().CheckSeal(v.Op())
 }
 
 // Submit checks and stages an operation that came from elsewhere. If the log has it already, it

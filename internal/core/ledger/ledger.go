@@ -132,10 +132,10 @@ func (l *Ledger) Generation() uint64 { return l.view.Generation }
 // View is the state as of the last Commit.
 func (l *Ledger) View() View { return l.view }
 
-// Founders is the founders' keys, and how many must sign to act as "founder".
+// Founders is the present founders' keys, and how many must sign to act as "founder".
 func (l *Ledger) Founders() (keys []op.Key, threshold int) {
-	genesis := &l.source.schemas.genesis
-	return genesis.Founders, genesis.Threshold
+	founders := l.source.schemas.founders()
+	return founders.Keys, founders.Threshold
 }
 
 // Nonce is the genesis's nonce, which only those who have read the genesis know.

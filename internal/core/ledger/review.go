@@ -41,7 +41,7 @@ func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()))
+	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()), l.source.schemas.missedSuccession(valid.past))
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 
@@ -64,7 +64,7 @@ func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning stri
 	}
 	l.settle()
 	a := l.source.act(at)
-	doubts := l.doubtsAbout(a, &before)
+	doubts := append(l.doubtsAbout(a, &before), doubtsAboutFounders(v.Op(), before.Catalog.Founders(), l.HoldsGrant)...)
 	if err := l.failure(); err != nil {
 		return 0, "", err
 	}
@@ -119,7 +119,7 @@ func (l *Ledger) unseenSpares(o *op.Op) []string {
 // survivorsOf warns of a key that still has a live grant after its revocation has been settled.
 func (l *Ledger) survivorsOf(a *act) []string {
 	for _, target := range a.Revokes {
-		for range l.authority.LiveGrants(target.Key) {
+		if l.HoldsGrant(target.Key) {
 			return []string{fmt.Sprintf("it leaves key %s a live grant", target.Key.Short())}
 		}
 	}

@@ -66,6 +66,9 @@ func (r Roster) Describe(c authority.Cause) string { return r.l.describe(c) }
 // IsFounder reports whether a key is a founder's.
 func (r Roster) IsFounder(k op.Key) bool { return r.l.isFounder(k) }
 
+// RetiredAt is the position of the first succession that retired a founder's key, or zero.
+func (r Roster) RetiredAt(k op.Key) Pos { return r.l.source.schemas.retirementOf(k) }
+
 // IsOwn reports whether a key is that of the device whose ledger this is.
 func (r Roster) IsOwn(k op.Key) bool { return r.l.follower != nil && r.l.follower.key == k }
 
@@ -105,7 +108,7 @@ func (r Roster) CheckShown(o *op.Op, uses []authority.Grant) (*authority.Act, er
 	if !isAct || o.DB != l.DB() {
 		return nil, errors.New("it makes no grants in this database")
 	}
-	if err := l.checkSigners(o); err != nil {
+	if err := l.source.schemas.founders().CheckSeal(o); err != nil {
 		return nil, err
 	}
 	a := newAct(o)
@@ -184,12 +187,15 @@ func (r Roster) lastEnd(k op.Key) (last authority.Cause) {
 
 // IsFormerMember reports whether a key is no member, and is known to have been one.
 func (r Roster) IsFormerMember(k op.Key) bool {
-	return !r.l.Membership(k).Member && r.lastEnd(k).By != 0
+	return !r.l.Membership(k).Member && (r.lastEnd(k).By != 0 || r.RetiredAt(k) != 0)
 }
 
 // WhyNoMember says in words why a key is no member.
 func (r Roster) WhyNoMember(k op.Key) string {
-	if cause := r.lastEnd(k); cause.By != 0 {
+	switch cause, retired := r.lastEnd(k), r.RetiredAt(k); {
+	case retired > cause.By:
+		return fmt.Sprintf("the founder %s was retired by operation %s", k.Short(), r.l.log.ID(retired).Short())
+	case cause.By != 0:
 		return r.Describe(cause)
 	}
 	return fmt.Sprintf("no grant to key %s is known here", k.Short())

@@ -18,6 +18,8 @@ type schemaOp struct {
 	past    versionSet           // with itself
 	marks   map[string][]op.Mark // by group
 	spares  []op.ID              // ascending
+	// catalogs has the hashes of the catalog of past, and of the latest catalog when the version arrived.
+	catalogs [2][32]byte
 }
 
 // schemas is every version of the schema in a log. A View keeps a copy of it.
@@ -53,6 +55,7 @@ func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark
 	}
 	s.all = append(slices.Clip(s.all), added)
 	s.latest = schema.Merge(versions)
+	added.catalogs = [2][32]byte{v.CatalogHash(), s.latest.Hash()}
 }
 
 // isSpared reports whether a version in a set lists the operation at p as spared.

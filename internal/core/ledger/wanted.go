@@ -20,7 +20,7 @@ func (l *Ledger) Wanted(o *op.Op) bool {
 	if _, isGenesis := o.Body.(op.Genesis); isGenesis {
 		return l.DB() == op.ID{} || l.DB() == o.ID
 	}
-	if o.DB != l.DB() || l.log.Len() == 0 || l.checkSigners(o) != nil {
+	if o.DB != l.DB() || l.log.Len() == 0 || l.source.schemas.checkSealAhead(o) != nil {
 		return false
 	}
 	if l.isMarked(o) {
@@ -88,7 +88,7 @@ func atMost[T any](n int, all iter.Seq[T]) iter.Seq[T] {
 }
 
 func (l *Ledger) isFounder(k op.Key) bool {
-	return slices.Contains(l.source.schemas.genesis.Founders, k)
+	return l.source.schemas.founders().Has(k)
 }
 
 // GrantsBy lists the saved grants that a key has made, cancelled ones included.

@@ -79,6 +79,7 @@ type Catalog struct {
 
 	partitioned bool   // some table of the genesis has PARTITION BY
 	rules       uint32 // see Rules
+	founders    Founders
 }
 
 // A Table is one table as a catalog numbers and names it.

@@ -9,8 +9,12 @@ import (
 )
 
 // Compile checks the text of a schema change against the catalog of the operation's own
-// past. With a nil past, it checks a genesis under this build's rules. Errors are *Error.
+// past. With a nil past, it checks a genesis under this build's rules. Errors are *Error,
+// but for those of a succession.
 func Compile(past *Catalog, id op.ID, depth uint32, text string) (_ *Version, err error) {
+	if s, ok := ParseSuccession(text); ok && past != nil {
+		return compileSuccession(past, id, depth, s)
+	}
 	defer catch(text, &err)
 	return compile(past, id, depth, text).version, nil
 }
@@ -26,7 +30,9 @@ func CompilePrefix(past *Catalog, id op.ID, depth uint32, text string) (_ *Versi
 // CompileGenesis checks a genesis under the rules that it states.
 func CompileGenesis(id op.ID, depth uint32, g op.Genesis) (_ *Version, err error) {
 	defer catch(g.Schema, &err)
-	return compileUnder(cmp.Or(g.Rules, limit.Rules), nil, id, depth, g.Schema).version, nil
+	c := compileUnder(cmp.Or(g.Rules, limit.Rules), nil, id, depth, g.Schema)
+	c.stateFounders(g)
+	return c.version, nil
 }
 
 // Check says whether text could found a database.

@@ -18,6 +18,8 @@ type Version struct {
 	Op    op.ID
 	Depth uint32
 	Raise uint32 // the rules number, if the version is a raise, and otherwise 0
+	// Succession is set if the version changes the founders.
+	Succession *Succession
 
 	rules      uint32 // under which it was written: those of its past, or those that a genesis states
 	past       []*Version

@@ -23,7 +23,7 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call its holder
 }
 
-// An Action is a write that is not to rows. Exactly one of its first six fields is set.
+// An Action is a write that is not to rows. Exactly one of its first seven fields is set.
 type Action struct {
 	Grants   []Grant
 	TopUp    *op.Key
@@ -31,6 +31,7 @@ type Action struct {
 	Revoke   *Revocation
 	Withdraw *op.ID // a revocation
 	Schema   string // the whole new schema
+	Founders *schema.Succession
 
 	// BasedOn, if not empty, is the text of the schema that Schema was edited from.
 	BasedOn string
@@ -79,8 +80,8 @@ const (
 
 func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	switch {
-	case count(len(a.Grants) > 0, a.TopUp != nil, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
-		return plan{}, fmt.Errorf("%w: give exactly one of grants, a top-up, a name, a revocation, a withdrawal and a schema", ErrBadRequest)
+	case count(len(a.Grants) > 0, a.TopUp != nil, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "", a.Founders != nil) != 1:
+		return plan{}, fmt.Errorf("%w: give exactly one of grants, a top-up, a name, a revocation, a withdrawal, a schema and a change of founders", ErrBadRequest)
 	case len(a.Grants) > limit.Grants:
 		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
@@ -91,6 +92,8 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 		return r.planRename(*a.Rename)
 	case a.Revoke != nil:
 		return r.planRevocation(now, *a.Revoke, by)
+	case a.Founders != nil:
+		return r.planSuccession(*a.Founders, by)
 	case a.Withdraw != nil:
 		if p := r.Log.Find(*a.Withdraw); p == 0 || r.Log.Entry(p).Kind != op.KindRevocation {
 			return plan{}, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)

@@ -9,6 +9,8 @@ import (
 type Catalog struct {
 	Tables []Table `json:"tables"`
 	Roles  []Role  `json:"roles"` // the founder first, and each after those that grant it
+
+	Founders schema.Founders `json:"founders"`
 }
 
 // A Table is a table's name and shape.
@@ -35,7 +37,7 @@ type Role struct {
 func (s *Snapshot) Catalog() Catalog {
 	c := s.view.Catalog
 	role := func(r *schema.Role) Role { return Role{r.Name, mapped(r.GrantedBy, c.RoleName)} }
-	return Catalog{mapped(c.Tables, outlineTable), mapped(c.Roles, role)}
+	return Catalog{mapped(c.Tables, outlineTable), mapped(c.Roles, role), c.Founders()}
 }
 
 func outlineTable(t *schema.Table) Table {

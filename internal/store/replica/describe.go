@@ -130,6 +130,8 @@ func (c Content) summary(grant Grant) string {
 		return "withdraw revocation " + c.Withdraws.Short()
 	case len(c.Founders) > 0:
 		return "found the database"
+	case strings.HasPrefix(c.Schema, "FOUNDERS\n"):
+		return "change the founders"
 	case c.Schema != "":
 		return "change the schema"
 	}

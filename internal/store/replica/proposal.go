@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // A Proposal is an operation that is gathering the founders' signatures.
@@ -48,7 +49,7 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
 	founders, need := r.Ledger.Founders()
 	if err == nil && slices.Contains(founders, r.Signer.Key()) {
-		v, err = r.Signer.Cosign(v)
+		v, err = cosign(r.folder, r.Signer, v)
 	}
 	if err != nil {
 		return Proposal{}, err
@@ -75,8 +76,24 @@ func OpenProposal(file []byte) (op.Verified, error) {
 	return op.Verify(o)
 }
 
-// CosignProposal adds a signature to a proposal.
-func CosignProposal(signer *op.Signer, v op.Verified) (op.Verified, error) {
+// CosignProposal adds the signature of a folder's key to a proposal. If the proposal is a
+// succession, the folder first records that.
+func CosignProposal(folder disk.FS, v op.Verified) (op.Verified, error) {
+	signer, err := ReadKey(folder)
+	if err != nil {
+		return op.Verified{}, err
+	}
+	signed, err := cosign(folder, signer, v)
+	if o := v.Op(); err == nil && IsSuccession(o) {
+		err = recordSuccessions(folder, o.DB, o.ID)
+	}
+	return signed, err
+}
+
+func cosign(folder disk.FS, signer *op.Signer, v op.Verified) (op.Verified, error) {
+	if err := checkKnownSuccessions(folder, v.Op()); err != nil {
+		return op.Verified{}, err
+	}
 	change, _ := v.Op().Body.(op.Schema)
 	if rules, raises := schema.ParseRaise(change.Text); raises && rules > limit.Rules {
 		return op.Verified{}, fmt.Errorf("%w: this build has rules %d, so it cannot sign a raise to %d; use a newer one", ErrBadRequest, limit.Rules, rules)
@@ -91,7 +108,7 @@ func CosignProposal(signer *op.Signer, v op.Verified) (op.Verified, error) {
 // DescribeProposal says what a proposal does and who has signed it, as far as its file tells.
 func DescribeProposal(v op.Verified) Proposal {
 	p := describeProposal(v)
-	if kind := v.Op().Body.Kind(); kind == op.KindSchema || kind == op.KindRevocation {
+	if kind := v.Op().Body.Kind(); kind == op.KindSchema && !IsSuccession(v.Op()) || kind == op.KindRevocation {
 		p.Warning = "what this cancels depends on its parents, cut and marks, which have not been checked against a replica; " +
 			"before you sign, see its dry run on one that you trust"
 	}
@@ -120,12 +137,12 @@ func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
 // StageProposal stages a proposal that enough founders have signed. Unless force is set, it
 // refuses one whose parents or marks would have it do here what its words do not say.
 func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
-	founders, _ := r.Ledger.Founders()
-	v, err := v.WithCosigners(founders) // Anyone can add a signature, and this copy would be invalid with it.
+	founders := r.Ledger.FoundersFor(v.Op())
+	v, err := v.WithCosigners(founders.Keys) // Anyone can add a signature, and this copy would be invalid with it.
 	if err != nil {
 		return Result{}, err
 	}
-	if have, need := r.Ledger.Approvals(v.Op()); have < need && v.Op().DB == r.Ledger.DB() {
+	if have, need := founders.Approvals(v.Op()), founders.Threshold; have < need && v.Op().DB == r.Ledger.DB() {
 		return Result{}, fmt.Errorf("%w: %d of the founders have signed, and it takes %d", schema.ErrForbidden, have, need)
 	}
 	if err := r.postponeCostly(v.Op().Body); err != nil {

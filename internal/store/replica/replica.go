@@ -211,7 +211,7 @@ type Saved struct {
 }
 
 func (r *Replica) saved(b ledger.Batch) Saved {
-	if r.box != nil && !r.box.knowsFounders {
+	if r.box != nil && r.box.noted != r.Ledger.Catalog() {
 		r.noteFounders()
 	}
 	if r.headsAt != r.Log.Len() {

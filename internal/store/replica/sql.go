@@ -21,17 +21,10 @@ var errNotSoleFounder = fmt.Errorf("%w: only a sole founder can change the schem
 // A sqlRunner is the sandbox, and what it may ask about this device.
 type sqlRunner struct {
 	*sandbox.Box
-	key           op.Key
-	soleFounder   atomic.Bool
-	lacksGroup    atomic.Bool // see Replica.SetUnfetched
-	knowsFounders bool        // the genesis is here; only the Replica uses this
-}
-
-// noteFounders tells the runner whether this device can sign as the founders by itself.
-func (r *Replica) noteFounders() {
-	founders, threshold := r.Ledger.Founders()
-	r.box.knowsFounders = len(founders) > 0
-	r.box.soleFounder.Store(threshold == 1 && slices.Contains(founders, r.box.key))
+	key         op.Key
+	soleFounder atomic.Bool
+	lacksGroup  atomic.Bool     // see Replica.SetUnfetched
+	noted       *schema.Catalog // the last that noteFounders has taken in; only the Replica uses this
 }
 
 // A sqlDevice answers for one query or one draft.

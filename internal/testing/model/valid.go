@@ -94,13 +94,14 @@ func (h *History) validSigners(n *node) error {
 		return nil
 	}
 	genesis := h.nodes[0].Body.(op.Genesis)
+	founders, _ := h.foundersOf(n)
 	for _, c := range n.Cosigs {
-		if !slices.Contains(genesis.Founders, c.Key) {
+		if !founders[c.Key] {
 			return errors.New("a co-signer is no founder")
 		}
 	}
 	signers := len(n.Cosigs)
-	if slices.Contains(genesis.Founders, n.Author) {
+	if founders[n.Author] {
 		signers++
 	}
 	if signers < genesis.Threshold {
@@ -133,6 +134,9 @@ func (h *History) validBody(n *node) (err error) {
 		}
 		if n.Partition != schema.Root {
 			return errors.New("a schema change is in a group")
+		}
+		if err := h.validSuccession(n); err != nil {
+			return err
 		}
 		n.version, err = schema.Compile(n.catalog, n.ID, n.depth, body.Text)
 	}

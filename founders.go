@@ -1,0 +1,38 @@
+package tidewatch
+
+import (
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// Founders says who may sign as the founders.
+type Founders struct {
+	Keys      []Key `json:"keys"`
+	Retired   []Key `json:"retired"`   // none can be a founder again
+	Threshold int   `json:"threshold"` // how many of Keys must sign
+}
+
+// A Succession retires some founders, and adds at least as many. It needs rules 2, and cancels nothing.
+// A retired key reads nothing more from a replica that has heard, once its own grants are revoked.
+// A whole threshold of any earlier set of founders can still act.
+type Succession struct {
+	Retire []Key `json:"retire"`
+	Add    []Key `json:"add"`
+}
+
+// IsSuccession reports whether the proposal changes the founders. Its Schema then lists the keys.
+func (p Proposal) IsSuccession() bool {
+	_, ok := schema.ParseSuccession(p.Schema)
+	return ok
+}
+
+// ForgetSuccession has the folder dir forget a succession that its key has co-signed. Until then, the
+// key signs no proposal that was drafted without it. Call this only if it will never be submitted.
+func ForgetSuccession(dir string, succession ID) error {
+	folder, err := disk.Dir(dir)
+	if err == nil {
+		err = replica.ForgetSuccession(folder, succession)
+	}
+	return wrap(err)
+}

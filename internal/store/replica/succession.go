@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+// A retired key's signature counts on any operation whose past lacks the succession that retired
+// it. So an honest proposal names every succession as a parent, and an honest founder signs none
+// that leaves out a succession of which it knows. That takes no replica: only this file.
+const successionsFile = "successions.json"
+
+func (r *Replica) planSuccession(s schema.Succession, by actor) (plan, error) {
+	catalog := r.Ledger.Catalog()
+	if err := catalog.CheckSuccession(s); err != nil {
+		return plan{}, err
+	}
+	var steps, warnings []string
+	for _, k := range s.Retire {
+		steps = append(steps, fmt.Sprintf("retire the founder %s", k))
+		switch {
+		case !r.Ledger.HoldsGrant(k):
+		case by == byThisDevice:
+			return plan{}, fmt.Errorf("%w: key %s also holds a role; revoke it first", schema.ErrConstraint, k.Short())
+		default:
+			warnings = append(warnings, fmt.Sprintf("key %s also holds a role, so propose its revocation too, and sign and submit the two together", k.Short()))
+		}
+	}
+	for _, k := range s.Add {
+		steps = append(steps, fmt.Sprintf("make %s a founder", k))
+	}
+	if len(s.Retire) > 0 && catalog.Founders().Threshold == 1 {
+		warnings = append(warnings, "one signature suffices here, so whoever has a retired key can still act as the founders, by pretending not to have heard of this")
+	}
+	return plan{bodies: []op.Body{op.Schema{Text: s.Text()}}, steps: steps, warning: strings.Join(warnings, "; ")}, nil
+}
+
+// IsSuccession reports whether an operation changes the founders.
+func IsSuccession(o *op.Op) bool {
+	change, _ := o.Body.(op.Schema)
+	_, ok := schema.ParseSuccession(change.Text)
+	return ok
+}
+
+// A knownSuccession is one that a folder's key has co-signed, or that its log has held.
+type knownSuccession struct {
+	DB op.ID `json:"db"` // one key may be a founder of several databases
+	Op op.ID `json:"op"`
+}
+
+func readSuccessions(folder disk.FS) (known []knownSuccession, _ error) {
+	data, err := disk.ReadFile(folder, successionsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &known)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", successionsFile, err)
+	}
+	return known, nil
+}
+
+func writeSuccessions(folder disk.FS, known []knownSuccession) error {
+	data, err := json.Marshal(known)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(folder, successionsFile, data)
+}
+
+// recordSuccessions durably adds to the successions that a folder knows of.
+func recordSuccessions(folder disk.FS, db op.ID, ids ...op.ID) error {
+	known, err := readSuccessions(folder)
+	before := len(known)
+	for _, id := range ids {
+		if s := (knownSuccession{db, id}); !slices.Contains(known, s) {
+			known = append(known, s)
+		}
+	}
+	if err != nil || len(known) == before {
+		return err
+	}
+	return writeSuccessions(folder, known)
+}
+
+// ForgetSuccession has a folder forget a succession that it co-signed, and that was never submitted.
+func ForgetSuccession(folder disk.FS, id op.ID) error {
+	known, err := readSuccessions(folder)
+	if err != nil {
+		return err
+	}
+	at := slices.IndexFunc(known, func(s knownSuccession) bool { return s.Op == id })
+	if at < 0 {
+		return fmt.Errorf("%w: this folder knows of no change of founders %s", ErrNotFound, id.Short())
+	}
+	return writeSuccessions(folder, slices.Delete(known, at, at+1))
+}
+
+// checkKnownSuccessions refuses a proposal that leaves out a succession of which a folder knows.
+func checkKnownSuccessions(folder disk.FS, o *op.Op) error {
+	known, err := readSuccessions(folder)
+	for _, s := range known {
+		if s.DB == o.DB && s.Op != o.ID && !slices.Contains(o.Parents, s.Op) {
+			return fmt.Errorf("%w: nothing was signed, since the proposal was drafted without the change of founders %s, and a retired key's signature would count on it; "+
+				"draft it again on a replica that has that change. If the change will never be submitted, run: tidewatch founders forget %s",
+				schema.ErrConstraint, s.Op.Short(), s.Op)
+		}
+	}
+	return err
+}
+
+// noteFounders takes in a catalog whose founders may have changed. If the record of successions
+// cannot be written, the next save tries again.
+func (r *Replica) noteFounders() {
+	catalog := r.Ledger.Catalog()
+	if catalog == nil {
+		return
+	}
+	founders := catalog.Founders()
+	isFounder := founders.Has(r.box.key)
+	r.box.soleFounder.Store(isFounder && founders.Threshold == 1)
+	var successions []op.ID
+	for _, v := range catalog.Versions() {
+		if v.Succession != nil {
+			successions = append(successions, v.Op)
+		}
+	}
+	if !isFounder || len(successions) == 0 || recordSuccessions(r.folder, r.Ledger.DB(), successions...) == nil {
+		r.box.noted = catalog
+	}
+}
