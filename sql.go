@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/watch"
 )
 
 // A Value is one SQL value. The zero Value is NULL, and == compares two. Read one with
@@ -67,7 +68,7 @@ type Change struct {
 // A Bookmark is a position together with a digest of the log up to there. It can be kept as text. A position
 // alone names other operations once a group has been dropped, the log has been cut, or the folder has been restored.
 // The zero Bookmark is the start of any log.
-type Bookmark = node.Bookmark
+type Bookmark = watch.Bookmark
 
 // A Result is what a write did.
 type Result struct {
@@ -236,7 +237,7 @@ func (db *DB) Changes(ctx context.Context, after int64) iter.Seq2[[]Change, erro
 
 // Bookmark marks a position of the present log, or [Now].
 func (db *DB) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
-	bookmark, err := db.node.Load().Bookmark(ctx, position)
+	bookmark, err := watch.Mark(ctx, db.node.Load().Watched(), position)
 	return bookmark, db.wrap(err)
 }
 
@@ -245,7 +246,7 @@ func (db *DB) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
 func (db *DB) ChangesFrom(ctx context.Context, after Bookmark) iter.Seq2[[]Change, error] {
 	return func(yield func([]Change, error) bool) {
 		var batch []Change
-		follow(ctx, db, db.node.Load().Changes(after).Next, func(found []node.Change, err error) bool {
+		follow(ctx, db, watch.NewCursor(db.node.Load().Watched(), after).Next, func(found []watch.Change, err error) bool {
 			batch = batch[:0]
 			for _, c := range found {
 				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By, c.Resume})

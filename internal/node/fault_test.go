@@ -19,6 +19,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ports"
+	"tidewatch.example/tidewatch/internal/watch"
 )
 
 const testSchema = `
@@ -320,7 +321,7 @@ func TestDifference(t *testing.T) {
 		{"", "11", "[[1] [1]] []"},
 		{"12245", "32226", "[[3] [2] [6]] [[1] [4] [5]]"},
 	} {
-		if d := difference(rows(test[0]), rows(test[1])); fmt.Sprint(d.Added, d.Removed) != test[2] {
+		if d := watch.Diff(rows(test[0]), rows(test[1])); fmt.Sprint(d.Added, d.Removed) != test[2] {
 			t.Errorf("%q: %v %v", test, d.Added, d.Removed)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/watch"
 )
 
 // A Query is a SELECT, and the version to run it on.
@@ -168,7 +169,7 @@ type Update struct {
 	// Reset marks the first answer, and one whose columns have changed.
 	Reset bool
 	// Difference leads from the last answer to this one, unless Reset.
-	Difference
+	watch.Difference
 }
 
 // A Subscription is a live query. Between calls it holds only its last answer.
@@ -239,7 +240,7 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 				return Update{Answer: s.last, Reset: true}, nil
 			}
 			if !slices.EqualFunc(last.Rows, s.last.Rows, slices.Equal) {
-				return Update{Answer: s.last, Difference: difference(last.Rows, s.last.Rows)}, nil
+				return Update{Answer: s.last, Difference: watch.Diff(last.Rows, s.last.Rows)}, nil
 			}
 		}
 	})

@@ -1,4 +1,4 @@
-package node
+package watch
 
 import (
 	"math/rand/v2"
@@ -18,7 +18,7 @@ func TestDifferenceRebuildsTheAnswerInOrder(t *testing.T) {
 	}
 	for range 20_000 {
 		before, after := answer(), answer()
-		d := difference(before, after)
+		d := Diff(before, after)
 		all := slices.Concat(before, d.Added)
 		var rebuilt [][]op.Value
 		for _, run := range d.Order {

@@ -1,4 +1,4 @@
-package node
+package watch
 
 import (
 	"slices"
@@ -27,7 +27,8 @@ func (d *Difference) take(start, length int) {
 	d.Order = append(d.Order, [2]int{start, length})
 }
 
-func difference(before, after [][]op.Value) Difference {
+// Diff compares two answers of a live query.
+func Diff(before, after [][]op.Value) Difference {
 	// Most changes leave both ends as they were.
 	shorter := min(len(before), len(after))
 	head, tail := 0, 0

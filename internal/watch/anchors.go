@@ -1,4 +1,4 @@
-package node
+package watch
 
 import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -6,6 +6,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // An anchorFinder works out from the log alone whether an anchor holds.
@@ -24,10 +25,10 @@ type signedWrite struct {
 	timeMs int64
 }
 
-// positionOf is the position of an operation, or 0.
-func (n *Node) positionOf(id op.ID) oplog.Pos {
-	p, _ := locked(n, func() (oplog.Pos, error) { return n.replica.Log.Find(id), nil })
-	return p
+func newAnchorFinder(s Source) *anchorFinder {
+	return &anchorFinder{find: func(id op.ID) oplog.Pos {
+		return inspect(s, func(r *replica.Replica) oplog.Pos { return r.Log.Find(id) })
+	}}
 }
 
 // holds reports whether an anchor of a change to a row names a live write.

@@ -1,4 +1,4 @@
-package node
+package watch
 
 import (
 	"cmp"
@@ -31,8 +31,8 @@ type Change struct {
 // A Cursor follows the changes. It remembers only what its reader has been told,
 // and compares that with a snapshot, so a slow reader needs no queue.
 type Cursor struct {
-	node  *Node
-	after Bookmark
+	source Source
+	after  Bookmark
 
 	to   *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
 	told replica.Pos
@@ -56,21 +56,21 @@ type revival struct {
 	ops []replica.Pos
 }
 
-// Changes makes a cursor that starts after a bookmark.
-func (n *Node) Changes(after Bookmark) *Cursor {
-	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key, &anchorFinder{find: n.positionOf}, n.insertsOf)}
+// NewCursor makes a cursor that starts after a bookmark.
+func NewCursor(s Source, after Bookmark) *Cursor {
+	return &Cursor{source: s, after: after, watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertsIn(s))}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid
 // until the next call.
 func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
-	return call(ctx, c.node, func(ctx context.Context) ([]Change, error) {
+	return call(ctx, c.source, func(ctx context.Context) ([]Change, error) {
 		if c.to == nil {
 			if err := c.begin(ctx); err != nil {
 				return nil, err
 			}
 		} else if c.told >= c.to.Position() && len(c.rejudged)+len(c.news) == 0 {
-			if err := c.node.follow(ctx, func(s *replica.Snapshot) bool { return s.Position() > c.told }); err != nil {
+			if err := c.source.Follow(ctx, func(s *replica.Snapshot) bool { return s.Position() > c.told }); err != nil {
 				return nil, err
 			}
 			if err := c.aim(ctx); err != nil {
@@ -87,14 +87,14 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 }
 
 func (c *Cursor) begin(ctx context.Context) error {
-	present, err := c.node.bookmark(ctx, c.after.Position)
+	present, err := bookmarkAt(ctx, c.source, c.after.Position)
 	if err != nil {
 		return err
 	}
 	if present != c.after {
 		return errOtherLog(c.after.Position)
 	}
-	c.to = c.node.shown.current()
+	c.to = c.source.Latest()
 	c.to.Release()
 	c.told, c.cancelled = replica.Pos(c.after.Position), c.to.View().Cancelled
 	var rejudged []replica.Pos
@@ -113,8 +113,8 @@ func (c *Cursor) begin(ctx context.Context) error {
 // revivalsUpTo returns a function that gives the revivals which a replay from the start would meet up to a position.
 func (c *Cursor) revivalsUpTo(last replica.Pos) func() ([]revival, error) {
 	return func() (revivals []revival, err error) {
-		replay := Cursor{node: c.node, to: c.to}
-		_, revivals, err = replay.rejudgedSince(c.node.life)
+		replay := Cursor{source: c.source, to: c.to}
+		_, revivals, err = replay.rejudgedSince(c.source.Life())
 		return slices.DeleteFunc(revivals, func(r revival) bool { return r.at > last }), err
 	}
 }
@@ -123,12 +123,12 @@ func (c *Cursor) revivalsUpTo(last replica.Pos) func() ([]revival, error) {
 func (c *Cursor) ownTips() []replica.Pos {
 	var chains []oplog.Author
 	for log, chain := c.to.Log(), oplog.Author(0); int(chain) < log.Authors(); chain++ {
-		if log.KeyOf(chain) == c.node.key {
+		if log.KeyOf(chain) == c.source.Key() {
 			chains = append(chains, chain)
 		}
 	}
-	tips, _ := locked(c.node, func() (tips []replica.Pos, _ error) {
-		log := c.node.replica.Log
+	return inspect(c.source, func(r *replica.Replica) (tips []replica.Pos) {
+		log := r.Log
 		for _, chain := range chains {
 			for _, p := range log.Tips(chain) {
 				for p > c.to.Position() {
@@ -137,9 +137,8 @@ func (c *Cursor) ownTips() []replica.Pos {
 				tips = append(tips, p)
 			}
 		}
-		return tips, nil
+		return tips
 	})
-	return tips
 }
 
 // noteRejudged makes the news of some operations, up to told, that have another status in the goal.
@@ -150,7 +149,7 @@ func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 	if len(rejudged) == 0 {
 		return nil
 	}
-	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
+	points := turningPointsAfter(c.source, c.told)
 	c.newsAt = slices.Min(append(points, c.to.Position()))
 	c.rejudged = rejudged
 
@@ -164,7 +163,7 @@ func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 
 func (c *Cursor) lineOf(o overwrite, at replica.Pos) Change {
 	log := c.to.Log()
-	return Change{Position: int64(at), Op: log.ID(o.own), Author: c.node.key, Status: c.to.Status(o.own), Overwritten: true, By: log.ID(o.by)}
+	return Change{Position: int64(at), Op: log.ID(o.own), Author: c.source.Key(), Status: c.to.Status(o.own), Overwritten: true, By: log.ID(o.by)}
 }
 
 // addOverwrites puts a line for each overwritten write after that of the operation
@@ -203,7 +202,7 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 
 // aim moves the goal to the latest snapshot.
 func (c *Cursor) aim(ctx context.Context) (err error) {
-	c.to = c.node.shown.current()
+	c.to = c.source.Latest()
 	c.to.Release()
 	before := c.cancelled
 	c.cancelled = c.to.View().Cancelled
@@ -234,7 +233,7 @@ func (c *Cursor) wroteBeforeTurningPoint() bool {
 
 // turningPoints lists those that lie between told and the goal.
 func (c *Cursor) turningPoints() []replica.Pos {
-	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
+	points := turningPointsAfter(c.source, c.told)
 	return slices.DeleteFunc(points, func(p replica.Pos) bool { return p > c.to.Position() })
 }
 
@@ -245,7 +244,7 @@ func (c *Cursor) noteFetched() {
 	byPartition := map[string]*revival{}
 	var last replica.Pos
 	for p, e := range log.Entries(c.told+1, c.to.Position()) {
-		isFetched := !ledger.IsWrittenHere(e.Mark) && log.KeyOf(e.Author) == c.node.key
+		isFetched := !ledger.IsWrittenHere(e.Mark) && log.KeyOf(e.Author) == c.source.Key()
 		if isFetched && e.Kind == op.KindRows && !c.cancelled.Has(p) {
 			byPartition[log.PartitionOf(e.Author)], last = &revival{at: p}, p
 		}
@@ -318,7 +317,7 @@ func (c *Cursor) rejudgedSince(ctx context.Context) (rejudged []replica.Pos, rev
 		if c.told == 0 && !followsOwnWrite[point] && len(dormant) == 0 {
 			continue
 		}
-		before, err := c.node.cancelledAt(ctx, point-1)
+		before, err := cancelledAt(ctx, c.source, point-1)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -357,8 +356,10 @@ func (c *Cursor) pointsAfterOwnWrites(points []replica.Pos) map[replica.Pos]bool
 }
 
 // cancelledAt is what was cancelled, of the operations that it then had, when the log had a length.
-func (n *Node) cancelledAt(ctx context.Context, length replica.Pos) (bitmap.Set, error) {
-	past, err := locked(n, func() (*ledger.Past, error) { return n.replica.Ledger.PrefixView(length) })
+func cancelledAt(ctx context.Context, s Source, length replica.Pos) (bitmap.Set, error) {
+	var past *ledger.Past
+	var err error
+	s.Inspect(func(r *replica.Replica) { past, err = r.Ledger.PrefixView(length) })
 	if err != nil {
 		return bitmap.Set{}, err
 	}

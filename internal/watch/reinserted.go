@@ -1,4 +1,4 @@
-package node
+package watch
 
 import (
 	"cmp"
@@ -17,14 +17,16 @@ import (
 // An insertFinder lists the operations that insert a row, live or not. It fails with tables.ErrNoTable after a drop.
 type insertFinder func(table schema.TableID, key string) ([]oplog.Pos, error)
 
-// insertsOf is the node's insertFinder. It takes a flush.
-func (n *Node) insertsOf(table schema.TableID, key string) ([]oplog.Pos, error) {
-	latest, err := locked(n, n.projector.flushed)
-	if err != nil {
-		return nil, err
+// insertsIn is a source's insertFinder. Each call takes a flush.
+func insertsIn(s Source) insertFinder {
+	return func(table schema.TableID, key string) ([]oplog.Pos, error) {
+		latest, err := s.Flushed()
+		if err != nil {
+			return nil, err
+		}
+		defer latest.Release()
+		return latest.Inserts(s.Life(), table, []byte(key))
 	}
-	defer latest.Release()
-	return latest.Inserts(n.life, table, []byte(key))
 }
 
 // isInsertedAfter reports whether a live insert of own's row, among the operations that

@@ -1,4 +1,4 @@
-package node
+package watch
 
 import (
 	"context"
@@ -48,27 +48,29 @@ func errOtherLog(position int64) error {
 		"follow the changes again from 0", replica.ErrNotFound, position)
 }
 
-// Bookmark marks a position of the present log, or the latest that is visible if that is negative.
-func (n *Node) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
-	return call(ctx, n, func(ctx context.Context) (Bookmark, error) { return n.bookmark(ctx, position) })
+// Mark marks a position of the present log, or the latest that is visible if that is negative.
+func Mark(ctx context.Context, s Source, position int64) (Bookmark, error) {
+	return call(ctx, s, func(ctx context.Context) (Bookmark, error) { return bookmarkAt(ctx, s, position) })
 }
 
-func (n *Node) bookmark(ctx context.Context, position int64) (Bookmark, error) {
+func bookmarkAt(ctx context.Context, s Source, position int64) (Bookmark, error) {
 	p := replica.Pos(position)
-	switch visible := n.shown.position(); {
+	shown := s.Latest()
+	shown.Release()
+	switch visible := shown.Position(); {
 	case position < 0:
 		p = visible
 	case p > visible:
 		// The tables may be behind the log.
-		saved, _ := locked(n, func() (replica.Pos, error) { return n.replica.Log.Len(), nil })
+		saved := inspect(s, func(r *replica.Replica) replica.Pos { return r.Log.Len() })
 		if p > saved {
 			return Bookmark{}, errOtherLog(position)
 		}
-		if err := n.shown.reach(ctx, p); err != nil {
+		if err := s.Reach(ctx, p); err != nil {
 			return Bookmark{}, err
 		}
 	}
-	latest := n.shown.current()
+	latest := s.Latest()
 	defer latest.Release()
 	return bookmarkOf(p, latest.Log().Digest(p)), latest.Log().Err()
 }

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/watch"
+)
+
+// Watched is the node as a change stream reads it.
+func (n *Node) Watched() watch.Source { return watched{n} }
+
+type watched struct{ node *Node }
+
+func (w watched) Key() op.Key               { return w.node.key }
+func (w watched) Life() context.Context     { return w.node.life }
+func (w watched) Latest() *replica.Snapshot { return w.node.shown.current() }
+
+func (w watched) Call(ctx context.Context, f func(context.Context) error) error {
+	_, err := call(ctx, w.node, func(ctx context.Context) (struct{}, error) { return struct{}{}, f(ctx) })
+	return err
+}
+
+func (w watched) Inspect(f func(*replica.Replica)) {
+	locked(w.node, func() (struct{}, error) {
+		f(w.node.replica)
+		return struct{}{}, nil
+	})
+}
+
+func (w watched) Flushed() (*replica.Snapshot, error) {
+	return locked(w.node, w.node.projector.flushed)
+}
+
+func (w watched) Reach(ctx context.Context, p replica.Pos) error { return w.node.shown.reach(ctx, p) }
+
+func (w watched) Follow(ctx context.Context, wants func(*replica.Snapshot) bool) error {
+	return w.node.follow(ctx, wants)
+}
