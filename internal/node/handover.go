@@ -178,6 +178,8 @@ func (h *handover) update(c keyColumn, row []op.Value, fellows []keyColumn) sand
 	s := sandbox.Statement{
 		SQL:    fmt.Sprintf("UPDATE %s SET %s WHERE %s = ?2", sandbox.Quote(c.table.Name), assignments, c.quoted()),
 		Params: []op.Value{h.to, h.from},
+
+		MovesCounts: true,
 	}
 	for place, value := range row {
 		moved := value

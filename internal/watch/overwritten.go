@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // An overwriteWatch finds out when a concurrent write beats one of this device's.
@@ -67,7 +68,8 @@ type rowChange struct {
 	// opening is the change's own operation if it is an insert. For one of this device's updates it is
 	// the last insert of the row that is known to precede it, or zero.
 	opening oplog.Pos
-	source  uint64 // see op.Change
+	lives   op.Lives // that it begins or names
+	source  uint64   // see op.Change
 }
 
 type columnWrite struct {
@@ -413,13 +415,21 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 	if len(owns) == 0 {
 		return beaten
 	}
-	change := decodeChange(table, raw, stamp)
+	change := w.decodeChange(table, raw, stamp)
+	var facts *tables.KeyInserts
 	cascade := w.cascadeBefore(raw.Cause, stamp.Pos)
 	for _, watched := range owns {
 		own := watched
 		if w.isTentative(stamp, watched) {
 			own = new(*watched)
 			own.columns = slices.Clone(watched.columns)
+		}
+		switch w.meet(&change, table, own, &facts) {
+		case onlyOwnShows:
+			continue
+		case ownIsHidden:
+			beaten, own.done = append(beaten, own.stamp.Pos), true
+			continue
 		}
 		recounts := raw.Verb == op.Insert && w.startsAfresh(&change, table, raw.Ends, cascade, own)
 		if recounts && w.mentionsNews(raw.Cause) {
@@ -515,8 +525,8 @@ func (w *overwriteWatch) partitionAt(p oplog.Pos) string {
 	return w.log.PartitionOf(w.log.Entry(p).Author)
 }
 
-func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
-	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb, source: raw.Source}
+func (w *overwriteWatch) decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
+	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb, lives: w.livesOf(table, raw, stamp), source: raw.Source}
 	if raw.Verb == op.Insert {
 		change.opening = stamp.Pos
 	}
@@ -612,7 +622,7 @@ func (l idsOf) ID(p oplog.Pos) op.ID { return l.log.ID(p) }
 
 // remember starts watching one of this device's changes.
 func (w *overwriteWatch) remember(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) {
-	own := &ownChange{rowChange: decodeChange(table, raw, stamp), key: string(raw.Key)}
+	own := &ownChange{rowChange: w.decodeChange(table, raw, stamp), key: string(raw.Key)}
 	for u, claim := range merge.Claims(table, raw) {
 		claimed := ownClaim{change: own, stamp: stamp}
 		for _, column := range u.Columns {

@@ -14,15 +14,15 @@ import (
 // A delete that precedes one of this device's updates still ends its row, unless the row has been
 // inserted again since. That insert may be anywhere in the log, so an overwriteWatch asks the row's history.
 
-// An insertFinder lists the operations that insert a row, live or not. It fails with tables.ErrNoTable after a drop.
-type insertFinder func(table schema.TableID, key string) ([]oplog.Pos, error)
+// An insertFinder describes the inserts of a row. It fails with tables.ErrNoTable after a drop.
+type insertFinder func(table schema.TableID, key string) (tables.KeyInserts, error)
 
 // insertsIn is a source's insertFinder. Each call takes a flush.
 func insertsIn(s Source) insertFinder {
-	return func(table schema.TableID, key string) ([]oplog.Pos, error) {
+	return func(table schema.TableID, key string) (tables.KeyInserts, error) {
 		latest, err := s.Flushed()
 		if err != nil {
-			return nil, err
+			return tables.KeyInserts{}, err
 		}
 		defer latest.Release()
 		return latest.Inserts(s.Life(), table, []byte(key))
@@ -42,11 +42,11 @@ func (w *overwriteWatch) isInsertedAfter(deleted merge.Stamp, own *ownChange) bo
 
 // findInserts brings own.inserted up to date.
 func (w *overwriteWatch) findInserts(own *ownChange) error {
-	ops, err := w.inserts(own.table, own.key)
+	found, err := w.inserts(own.table, own.key)
 	if errors.Is(err, tables.ErrNoTable) {
 		return w.searchForInserts(own)
 	}
-	for _, p := range ops {
+	for _, p := range found.Ops {
 		if err == nil && p <= w.taken && p != own.inserted.Pos {
 			err = w.noteInserts(p, own)
 		}
@@ -89,4 +89,41 @@ func (w *overwriteWatch) noteInserts(p oplog.Pos, own *ownChange) error {
 			note(watched)
 		}
 	})
+}
+
+// A meeting says what becomes of two writes to one key.
+type meeting uint8
+
+const (
+	inOneRow     meeting = iota // The later write wins, as far as the lives are concerned.
+	onlyOwnShows                // The other write is in a hidden life.
+	ownIsHidden                 // This device's write is in a hidden life, and the other in one that shows.
+)
+
+// meet finds out from the tables whether another device's change and one of this device's are in one row.
+// Facts keeps the answer for the next call about the same change.
+func (w *overwriteWatch) meet(c *rowChange, table *schema.Table, own *ownChange, facts **tables.KeyInserts) meeting {
+	mayBeApart := c.table == own.table && c.lives != "" && own.lives != "" && !c.lives.Meets(own.lives)
+	if !mayBeApart || !table.MayHideRows() || w.isOwn(c.stamp.Pos) {
+		return inOneRow
+	}
+	if *facts == nil {
+		found, err := w.inserts(own.table, own.key)
+		if *facts = &found; !errors.Is(err, tables.ErrNoTable) {
+			w.err = cmp.Or(w.err, err)
+		}
+	}
+	shows, isHidden := (*facts).Shown.Meets, (*facts).Hidden.Meets
+	switch {
+	case shows(own.lives) && !shows(c.lives) && isHidden(c.lives):
+		return onlyOwnShows
+	case shows(c.lives) && !shows(own.lives) && isHidden(own.lives):
+		return ownIsHidden
+	}
+	return inOneRow
+}
+
+// livesOf is the lives that a change begins or names.
+func (w *overwriteWatch) livesOf(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) op.Lives {
+	return merge.LivesOf(raw, stamp.Place, table.HasLives(), func() op.ID { return w.log.ID(stamp.Pos) })
 }

@@ -118,7 +118,7 @@ func TestARaiseReachesMoreGrantsThanItCanList(t *testing.T) {
 
 // A term takes a byte in an operation, and an id in every replica's tables.
 func TestAnAllowancePaysForEachTermAndEachDotThatEnds(t *testing.T) {
-	g, scope := newGroupIn(schema.Root)
+	g, scope := newGroupUnder(1), "a"
 	r := g.replica(t)
 	spentOn := func(name string, ends op.Seen, cause op.Cause) uint64 {
 		volunteer, made := g.lead.Enrol(signer(name), "volunteer", scope)

@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -27,8 +28,10 @@ type group struct {
 	founder, lead, coordinator, volunteer *ledgertest.Author
 }
 
-func newGroup() *group {
-	genesis := ledgertest.Genesis(examples.Flood, 1, signer("founder"))
+func newGroup() *group { return newGroupUnder(limit.Rules) }
+
+func newGroupUnder(rules uint32) *group {
+	genesis := ledgertest.GenesisUnder(rules, examples.Flood, 1, signer("founder"))
 	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
 	g.lead = g.enrol(g.founder, "lead", "lead", "a")
 	g.coordinator = g.enrol(g.lead, "coordinator", "coordinator", "a")

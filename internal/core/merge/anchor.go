@@ -41,7 +41,7 @@ func (r *Row) reorder() {
 	for i := range r.slots {
 		r.slots[i].lost, r.slots[i].moved = true, true
 	}
-	if r.reused || r.replaced {
+	if r.reused || r.replaced || r.divided {
 		r.Reconsider()
 	}
 }

@@ -14,6 +14,9 @@ import (
 // live write, in the order of ClaimStamp.
 type Claim [sha256.Size]byte
 
+// OwnerSlot is the one slot of a claim's merge state, which has the key of the row that the value belongs to.
+const OwnerSlot = 0
+
 // ClaimOf returns the claim to a row's value, if the row has one. Values is by column.
 func ClaimOf(u *schema.Unique, values []op.Value) (_ Claim, has bool) {
 	value, has := u.Value(slices.Clone(u.ID[:]), values)

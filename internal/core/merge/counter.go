@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -82,17 +81,25 @@ func (r *Row) resolveCounters(a Archive, log Log) (err error) {
 		r.birth, err = r.findBirth(ended, a, log)
 	}
 	var repeats map[Stamp]bool
+	counts := func(write Stamp, it Item) bool {
+		return !Covers(ended, write, log) && (it.Effect == Recount || !repeats[write])
+	}
 	for _, i := range counters {
 		s := &r.slots[i]
 		if err == nil && (s.lost || endsDiffer) {
-			err = r.electRecount(i, ended, a, log)
+			err = r.electRecount(i, counts, a, log)
 		}
 		needsTotal := s.moved || endsDiffer || r.birth != former
 		if err == nil && needsTotal && repeats == nil {
-			repeats, err = r.Repeats(ended, a, log)
+			repeats, err = r.repeats(r.birth, ended, a, log)
 		}
-		if err == nil && needsTotal {
-			err = r.total(i, ended, repeats, a, log)
+		takesAll := s.winner.Pos == 0 && r.birth.Pos == 0 && ended == "" && len(repeats) == 0
+		switch {
+		case err != nil || !needsTotal:
+		case takesAll:
+			s.fresh, s.after = false, s.sum
+		default:
+			err = r.total(i, counts, a, log)
 		}
 	}
 	return err
@@ -148,31 +155,27 @@ func (r *Row) birthAfter(from Stamp, ended op.Seen, a Archive, log Log) (birth S
 	return birth, isReused, err
 }
 
-func (r *Row) electRecount(slot int, ended op.Seen, a Archive, log Log) error {
+func (r *Row) electRecount(slot int, counts func(Stamp, Item) bool, a Archive, log Log) error {
 	s := &r.slots[slot]
 	s.winner, s.value = Stamp{}, op.Value{}
 	return r.walk(a, log, laneOf(slot, Recount), &s.winner, func(write Stamp, it Item) {
-		if log.Live(write.Pos) && write.After(s.winner, log) && !Covers(ended, write, log) {
+		if log.Live(write.Pos) && write.After(s.winner, log) && counts(write, it) {
 			s.winner, s.value = write, it.Value
 		}
 	})
 }
 
 // total works out what a counter has gained since its last recount or the row's birth.
-func (r *Row) total(slot int, ended op.Seen, repeats map[Stamp]bool, a Archive, log Log) error {
+func (r *Row) total(slot int, counts func(Stamp, Item) bool, a Archive, log Log) error {
 	s := &r.slots[slot]
 	s.fresh = r.birth.After(s.winner, log)
 	from := s.winner
 	if s.fresh {
 		from = r.birth
 	}
-	if from.Pos == 0 && ended == "" && len(repeats) == 0 {
-		s.after = s.sum
-		return nil
-	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if r.Counts(slot, write, log) && log.Live(write.Pos) && !Covers(ended, write, log) && !repeats[write] {
+		if r.Counts(slot, write, log) && log.Live(write.Pos) && counts(write, it) {
 			s.after += it.Value.Int()
 		}
 	})
@@ -185,8 +188,8 @@ func (r *Row) noteSource() {
 	}
 }
 
-// Repeats has the inserts that add nothing, since another device had already made the same change of key.
-func (r *Row) Repeats(ended op.Seen, a Archive, log Log) (repeats map[Stamp]bool, err error) {
+// repeats has the inserts from a birth on that add nothing, since another device had already made the same change of key.
+func (r *Row) repeats(birth Stamp, ended op.Seen, a Archive, log Log) (repeats map[Stamp]bool, err error) {
 	if !r.movedIn {
 		return nil, nil
 	}
@@ -202,43 +205,11 @@ func (r *Row) Repeats(ended op.Seen, a Archive, log Log) (repeats map[Stamp]bool
 		}
 	}
 	byLineage, byDeparture := map[uint64]Stamp{}, map[uint64]Stamp{}
-	err = r.walk(a, log, laneOf(sources, Note), &r.birth, func(write Stamp, it Item) {
-		if log.Live(write.Pos) && !r.birth.After(write, log) && !Covers(ended, write, log) {
-			compete(byLineage, Lineage(it.source()), write)
+	err = r.walk(a, log, laneOf(sources, Note), &birth, func(write Stamp, it Item) {
+		if log.Live(write.Pos) && !birth.After(write, log) && !Covers(ended, write, log) {
+			compete(byLineage, lineage(it.source()), write)
 			compete(byDeparture, departure(it.source()), write)
 		}
 	})
 	return repeats, err
-}
-
-// Lineage names the row that now has this key, for a change of that key. A row that has moved before has that of its
-// source. Any other is named by the insert that began it. Devices agree if they hold the same live inserts and deletes.
-func (r *Row) Lineage(a Archive, log Log) (lineage uint64, err error) {
-	ended, err := r.Ended(a, log)
-	if err != nil {
-		return 0, err
-	}
-	deleted := r.Winner(deletes)
-	isPresent := func(write Stamp) bool {
-		return log.Live(write.Pos) && write.After(deleted, log) && !Covers(ended, write, log)
-	}
-	var lastMove, first Stamp
-	err = r.walk(a, log, laneOf(sources, Note), &deleted, func(write Stamp, it Item) {
-		if isPresent(write) && write.After(lastMove, log) {
-			lastMove, lineage = write, Lineage(it.source())
-		}
-	})
-	if err != nil || lineage != 0 {
-		return lineage, err
-	}
-	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
-		if isPresent(insert.Stamp) && (first.Pos == 0 || first.After(insert.Stamp, log)) {
-			first = insert.Stamp
-		}
-	})
-	if err != nil || first.Pos == 0 {
-		return 0, err
-	}
-	id := log.ID(first.Pos)
-	return uint64(binary.BigEndian.Uint32(id[:])+uint32(first.Place)) << originShift, nil
 }

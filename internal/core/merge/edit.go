@@ -5,6 +5,7 @@ import "tidewatch.example/tidewatch/internal/core/op"
 // An Edit is a local transaction's change to one row, before it has been given a time, an entry
 // and references. A cascade and ON DELETE SET NULL make no Edit: the fold does those by itself.
 // A row has several only where one would merge differently with a concurrent write.
+// An Edit that already names lives keeps those.
 type Edit struct {
 	op.Change
 	// Prior says, for an insert, what became of the row that had its key.
@@ -17,8 +18,6 @@ type Edit struct {
 	// MadeAt is the moment of the transaction at which the change was begun. FirstRemovedAt is the one
 	// at which a row with its key was first removed, or 0.
 	MadeAt, FirstRemovedAt int64
-	// From is, for an insert, the key that the row had when the transaction began, if its counts have moved here since.
-	From []op.Value
 	// BeforeParents lists, by number, the foreign keys that were set before the transaction's last insert
 	// of their parents, and so must not name that.
 	BeforeParents []int

@@ -12,7 +12,8 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored]  chunk  count  {slot}  tail
+//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored]  [first life]  [lives]  chunk  count  {slot}  tail
+//	lives = entered  count  {name  birth}
 //	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [trail] [trail]
 
 // A row's flags.
@@ -23,6 +24,9 @@ const (
 	hasEndings
 	hasAnchors
 	isMovedIn
+	hasNewLife
+	isDivided
+	isUnjoined
 )
 
 // A slot's flags. The usual ones come first, and fit one byte.
@@ -46,9 +50,9 @@ func flag(set bool, bit uint64) uint64 {
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
-	flags |= flag(r.movedIn, isMovedIn)
+	flags |= flag(r.movedIn, isMovedIn) | flag(r.first != op.OldLife, hasNewLife) | flag(r.divided, isDivided) | flag(r.unjoined, isUnjoined)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
-	b = append(b, byte(flags))
+	b = binary.AppendUvarint(b, flags)
 	if flags&hasEndings != 0 {
 		b = appendStamp(codec.AppendInt(b, r.endedReach), r.birth, Stamp{})
 		b = codec.AppendInt(b, len(r.arrived))
@@ -60,6 +64,15 @@ func (r *Row) Append(b []byte) []byte {
 	b = binary.AppendVarint(b, r.ceiling-r.last.Time)
 	if flags&hasAnchors != 0 {
 		b = codec.AppendInt(b, r.anchored)
+	}
+	if flags&hasNewLife != 0 {
+		b = binary.LittleEndian.AppendUint64(b, uint64(r.first))
+	}
+	if r.divided {
+		b = codec.AppendInt(appendStamp(b, r.entered, r.last), len(r.members))
+		for _, m := range r.members {
+			b = appendStamp(binary.LittleEndian.AppendUint64(b, uint64(m.name)), m.birth, r.birth)
+		}
 	}
 	b = codec.AppendInt(codec.AppendInt(b, r.chunk), len(r.slots))
 	base := r.last
@@ -96,12 +109,12 @@ func (s *slot) append(b []byte, base *Stamp) []byte {
 // Decode replaces r, reusing its memory. Empty input gives the zero Row. It does
 // not keep encoded.
 func (r *Row) Decode(encoded []byte) error {
-	*r = Row{slots: r.slots[:0], tail: r.tail[:0]}
+	*r = Row{slots: r.slots[:0], tail: r.tail[:0], members: r.members[:0]}
 	if len(encoded) == 0 {
 		return nil
 	}
 	in := codec.NewReader(encoded)
-	flags := in.Byte()
+	flags := in.Uvarint()
 	r.Shown = flags&isShown != 0
 	r.reused, r.replaced, r.movedIn = flags&isReused != 0, flags&isReplaced != 0, flags&isMovedIn != 0
 	if flags&hasEndings != 0 {
@@ -115,6 +128,16 @@ func (r *Row) Decode(encoded []byte) error {
 	r.ceiling = r.last.Time + in.Varint()
 	if flags&hasAnchors != 0 {
 		r.anchored = int64(in.AtMost(limit.Time, "time"))
+	}
+	if flags&hasNewLife != 0 {
+		r.first = op.Life(in.Uint64())
+	}
+	r.divided, r.unjoined = flags&isDivided != 0, flags&isUnjoined != 0
+	if r.divided {
+		r.entered = readStamp(&in, r.last)
+		for range in.Count(in.Len(), 8, "the number of lives") {
+			r.members = append(r.members, member{op.Life(in.Uint64()), readStamp(&in, r.birth)})
+		}
 	}
 	r.chunk = Chunk(in.Uvarint())
 	base := r.last

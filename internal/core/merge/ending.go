@@ -8,8 +8,8 @@ import (
 )
 
 // This file has the rules by which one row with a key ends and another begins, which
-// docs/protocol.md specifies. A delete ends the inserts that precede it. A cascade is
-// recorded nowhere, so the insert that follows one ends the writes that it has seen, while
+// docs/protocol.md specifies. A delete ends the inserts that precede it. A cascade is recorded
+// nowhere, so under rules 1 the insert that follows one ends the writes that it has seen, while
 // its cause holds. It cannot end an insert that it has not seen, as in an observed-remove set.
 
 // An Insert is what a row's history has of one.
@@ -18,7 +18,13 @@ type Insert struct {
 	Entry op.Entry
 	Ends  op.Seen
 	Cause Cause
+	// Lives has the life that it begins or, if Keeps is set, those that it names as a REPLACE.
+	Lives op.Lives
+	Keeps bool
 }
+
+// flagKeeps is added to the entry in the note of a REPLACE that names its lives.
+const flagKeeps = 4
 
 // AppendExistence appends what an insert or a delete does to the slots that every row has.
 func AppendExistence(items []Item, c *op.RawChange, cause Cause) []Item {
@@ -26,6 +32,9 @@ func AppendExistence(items []Item, c *op.RawChange, cause Cause) []Item {
 		return append(items, Item{Slot: Existence, Value: Deleted}, Item{Slot: deletes})
 	}
 	note := string(rune(c.Entry))
+	if c.Lives != "" || c.OwnLife != 0 {
+		note = string(rune(c.Entry | flagKeeps))
+	}
 	if c.Ends != "" {
 		note = string(append(codec.AppendBytes([]byte(note), c.Ends), cause...))
 	}
@@ -44,8 +53,10 @@ func (it Item) entry() op.Entry {
 	if it.Note == "" {
 		return op.First
 	}
-	return op.Entry(it.Note[0])
+	return op.Entry(it.Note[0] &^ flagKeeps)
 }
+
+func (it Item) keeps() bool { return it.Note != "" && it.Note[0]&flagKeeps != 0 }
 
 func (it Item) isInsert() bool {
 	return it.Effect == Note && (it.Slot == inserts || it.Slot == retypings)
@@ -66,8 +77,8 @@ func (it Item) IsCountOrInsert() bool {
 	return it.Effect == Add || it.Effect == Recount || it.isInsert()
 }
 
-func insertOf(write Stamp, it Item) Insert {
-	insert := Insert{Stamp: write, Entry: it.entry()}
+func (r *Row) insertOf(write Stamp, it Item) Insert {
+	insert := Insert{Stamp: write, Entry: it.entry(), Lives: r.livesOf(it), Keeps: it.keeps()}
 	if len(it.Note) > 1 {
 		in := codec.NewReader([]byte(it.Note[1:]))
 		insert.Ends = op.Seen(in.Bytes(in.Len(), "the length of a list of dots"))
@@ -79,7 +90,7 @@ func insertOf(write Stamp, it Item) Insert {
 // walkInserts is walk for the inserts, live or not.
 func (r *Row) walkInserts(a Archive, log Log, floor *Stamp, visit func(Insert)) error {
 	for _, slot := range []int{inserts, retypings} {
-		err := r.walk(a, log, laneOf(slot, Note), floor, func(write Stamp, it Item) { visit(insertOf(write, it)) })
+		err := r.walk(a, log, laneOf(slot, Note), floor, func(write Stamp, it Item) { visit(r.insertOf(write, it)) })
 		if err != nil {
 			return err
 		}
@@ -103,7 +114,7 @@ func (r *Row) Ended(a Archive, log Log) (op.Seen, error) {
 	}
 	var dots []op.Dot
 	err := r.walk(a, log, laneOf(retypings, Note), &Stamp{}, func(write Stamp, it Item) {
-		if insert := insertOf(write, it); log.Live(write.Pos) && r.holds(insert.Cause, log) {
+		if insert := r.insertOf(write, it); log.Live(write.Pos) && r.holds(insert.Cause, log) {
 			dots = insert.Ends.AppendDots(dots)
 		}
 	})
@@ -116,9 +127,17 @@ func Covers(seen op.Seen, write Stamp, log Log) bool {
 }
 
 // noteExistence is told of each item of an insert or a delete that is applied or cancelled.
-func (r *Row) noteExistence(write Stamp, it Item, isCancelled bool, log Log) {
-	r.shift.Gained = true
+func (r *Row) noteExistence(write Stamp, lives op.Lives, it Item, isCancelled bool, log Log) {
+	r.shift.Gained, r.unjoined = true, r.divided
+	beginsOldLife := !it.keeps() && lives == oldLife
 	switch {
+	case r.divided && (isCancelled || it.isDelete() || beginsOldLife || r.endedReach != 0):
+		r.Reconsider()
+	case r.divided:
+		r.shift.Lost.Cascading = r.shift.Lost.Cascading || it.entry() == op.Replace
+		// A life that only a REPLACE had kept may now turn out to be of a key that had been used.
+		r.shift.Lost.Plain = r.shift.Lost.Plain || r.replaced && it.entry() == op.Again
+		r.shift.Lost.Cascading = r.shift.Lost.Cascading || r.shift.Lost.Plain
 	case !r.reused:
 		r.shift.Lost.Cascading = r.shift.Lost.Cascading || r.replaced
 	case isCancelled || it.isDelete() || it.Slot == retypings:
@@ -136,5 +155,5 @@ func (r *Row) noteExistence(write Stamp, it Item, isCancelled bool, log Log) {
 // row's writes. Call Resolve before reading or encoding the row.
 func (r *Row) Reconsider() {
 	r.shift = Shift{Gained: true, Lost: Kinds{Cascading: true, Plain: true}}
-	r.endedMoved, r.birthMoved = true, true
+	r.endedMoved, r.birthMoved, r.unjoined = true, true, r.divided
 }

@@ -61,9 +61,9 @@ func TestAnHonestWriteFollowsAllThatItHasSeenUnderAnyVerdicts(t *testing.T) {
 			w.authors[pos], w.cancelled[pos] = author, isCut[author]
 			stamp, items := Stamp{Time: timing.Time, Depth: uint32(pos), Pos: pos}, []Item{{Value: op.Int(int64(pos))}}
 			w.writes = append(w.writes, write{stamp, items})
-			r.Record(stamp, timing.Anchors, items)
+			r.Record(stamp, timing.Anchors, oldLife, items)
 			if w.Live(pos) {
-				r.Apply(stamp, items, w)
+				r.Apply(stamp, oldLife, items, w)
 			}
 			must(t, r.Resolve(w, w))
 			if r.Tail() > 300 {

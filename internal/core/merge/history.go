@@ -12,11 +12,12 @@ import (
 
 // A row's history is a list of entries, one a write, in the order of recording:
 //
-//	entry = stamp (relative to the entry before)  2 * count + anchored  [anchors]  {lane [amount] [note]}
+//	entry = stamp (relative to the entry before)  4 * count + 2 * named + anchored  [anchors]  [lives]  {lane [amount] [note]}
 //	chunk = the row's previous chunk  ceiling  count  {lane trail}  {entry}
 //
 // A lane is the items of one slot that have one effect. Sets do not carry their
-// value, since a winner's can be read from the log.
+// value, since a winner's can be read from the log. An entry spells its lives only
+// if they are not just the key's first.
 //
 // Each lane has a trail through the chunks that hold its entries. So a walk for
 // a column that is seldom written skips the million updates of its neighbour.
@@ -44,6 +45,12 @@ func (r *Row) trail(l lane) *trail { return &r.slot(l.slot()).trails[trailOf[l.e
 
 func (e Effect) hasAmount() bool { return e == Add || e == Recount }
 
+// recordedLives is the lives of an entry. Unless they are spelt, they are just the key's first.
+type recordedLives struct {
+	spelt    op.Lives
+	areSpelt bool
+}
+
 // A trail leads to the newest chunk with entries of a lane.
 type trail struct {
 	chunk Chunk
@@ -64,18 +71,29 @@ type Archive interface {
 }
 
 // Record adds a write to the history, whether or not it is live. Its stamp has its signed time.
-func (r *Row) Record(write Stamp, anchors []op.Anchor, items []Item) {
+func (r *Row) Record(write Stamp, anchors []op.Anchor, lives op.Lives, items []Item) {
+	if !r.WasWritten() && lives != "" {
+		r.first, r.firstAsSet = lives.At(0), ""
+	}
+	isDelete := len(items) > 0 && items[len(items)-1].isDelete()
+	spellsLives := !r.isFirstLife(lives) && !isDelete
 	base := r.last
 	if len(r.tail) == 0 {
 		base = Stamp{}
 	}
 	ceiling := (&entry{write, anchors}).ceiling()
 	r.ceiling, r.index = max(r.ceiling, ceiling), nil
-	b := codec.AppendInt(appendStamp(r.tail, write, base), uint64(len(items))<<1|flag(len(anchors) > 0, 1))
+	b := codec.AppendInt(appendStamp(r.tail, write, base), uint64(len(items))<<2|flag(spellsLives, 2)|flag(len(anchors) > 0, 1))
 	if len(anchors) > 0 {
 		b, r.anchored = op.AppendAnchors(b, anchors), max(r.anchored, ceiling)
 	}
+	if spellsLives {
+		b = codec.AppendBytes(b, lives)
+	}
 	for _, it := range items {
+		if spellsLives && it.isInsert() && !r.divided {
+			r.divide()
+		}
 		b = codec.AppendInt(b, laneOf(it.Slot, it.Effect))
 		if it.Effect.hasAmount() {
 			b = binary.AppendVarint(b, it.Value.Int())
@@ -179,10 +197,10 @@ func (r *Row) walk(a Archive, log Log, want lane, floor *Stamp, visit func(Stamp
 	}
 }
 
-// readLastingChunk is readChunk for a caller that places the entries, which reads other chunks.
+// readLastingChunk is readChunk for a caller that places or sifts the entries, which reads other chunks.
 func (r *Row) readLastingChunk(a Archive, name Chunk, want lane) (decodedChunk, error) {
 	c, err := readChunk(a, name, want)
-	if r.anchored != 0 {
+	if r.anchored != 0 || r.divided {
 		c.entries = slices.Clone(c.entries)
 	}
 	return c, err
@@ -195,14 +213,18 @@ func scanEntries(entries []byte, visit func(*entry), visitItem func(Item)) error
 	r := codec.NewReader(entries)
 	for r.Len() > 0 {
 		e.Stamp, e.anchors = readStamp(&r, e.Stamp), e.anchors[:0]
-		head := r.AtMost(2*maxLane+1, "the number of items")
+		head := r.AtMost(4*maxLane+3, "the number of items")
 		if head&1 != 0 {
 			e.anchors = op.ReadAnchors(&r, e.anchors)
 		}
+		lives := recordedLives{areSpelt: head&2 != 0}
+		if lives.areSpelt {
+			lives.spelt = op.Lives(r.Bytes(r.Len(), "the length of a list of lives"))
+		}
 		visit(&e)
-		for range min(int(head>>1), r.Len()+1) {
+		for range min(int(head>>2), r.Len()+1) {
 			l := readLane(&r)
-			it := Item{Slot: l.slot(), Effect: l.effect()}
+			it := Item{Slot: l.slot(), Effect: l.effect(), lives: lives}
 			if it.Effect.hasAmount() {
 				it.Value = op.Int(r.Varint())
 			}
@@ -217,6 +239,16 @@ func scanEntries(entries []byte, visit func(*entry), visitItem func(Item)) error
 	return r.Err()
 }
 
+// scanAll is scanEntries for the whole history, the newest chunk first.
+func (r *Row) scanAll(a Archive, visit func(*entry), visitItem func(Item)) (err error) {
+	for c := (decodedChunk{entries: r.tail, previous: r.chunk}); err == nil; c, err = readChunk(a, c.previous, 0) {
+		if err = scanEntries(c.entries, visit, visitItem); err != nil || c.previous == 0 {
+			break
+		}
+	}
+	return err
+}
+
 // An Entry is what one recorded write did to one slot. A Set has no Value.
 type Entry struct {
 	Stamp
@@ -229,22 +261,25 @@ func (r *Row) Entries(a Archive, log Log, slot int, e Effect) (entries []Entry, 
 	return entries, err
 }
 
-// LastLive is the greatest live write, or zero.
+// LastLive is the greatest live write that the row takes, or zero.
 func (r *Row) LastLive(a Archive, log Log) (last Stamp, err error) {
-	consider := func(write Stamp, _ Item) {
-		if write.After(last, log) && log.Live(write.Pos) {
-			last = write
+	last, sieve := r.lastInsert(), sieve{row: r, archive: a, log: log}
+	for i := FirstSlot; i < len(r.slots); i++ {
+		if winner := r.slots[i].winner; winner.After(last, log) && log.Live(winner.Pos) {
+			last = winner
 		}
 	}
-	for i := range r.slots {
-		consider(r.slots[i].winner, Item{})
-	}
-	for i := 0; i < len(r.slots) && err == nil; i++ {
-		if r.slots[i].counted {
-			err = r.walk(a, log, laneOf(i, Add), &last, consider)
+	for i := FirstSlot; i < len(r.slots) && err == nil; i++ {
+		if !r.slots[i].counted {
+			continue
 		}
+		err = r.walk(a, log, laneOf(i, Add), &last, func(write Stamp, it Item) {
+			if write.After(last, log) && log.Live(write.Pos) && sieve.takes(write, it) {
+				last = write
+			}
+		})
 	}
-	return last, err
+	return last, cmp.Or(err, sieve.err)
 }
 
 // History returns the last most writes that were recorded, newest first.

@@ -35,75 +35,116 @@ type Shift struct {
 // Shift covers all that has been done to a resolved row since it was decoded.
 func (r *Row) Shift() Shift { return r.shift }
 
-// A Life says which references of one kind a row admits. The zero Life admits none.
-type Life struct {
-	isFirst bool // nothing has ended the row, so it admits all
-	// These have dots for each insert that stands: under its author and under anyone, and under its id.
-	byAuthor, byID op.Seen
+// A Standing says which references of one kind a row admits. The zero Standing admits none.
+type Standing struct {
+	admitsAll bool      // the key has had one life, and nothing has ended that
+	standing  insertSet // the inserts that stand, in the lives that were asked about
+	hasFirst  bool      // nothing has ended one of those lives
+	live      insertSet // all the key's live inserts, if hasFirst is set
 }
 
-// Admits reports whether a reference that names those inserts holds, if the row shows.
-func (l Life) Admits(named op.Seen) bool {
+// An insertSet has dots for some inserts: under the author of each and under anyone, and under its id.
+type insertSet struct{ byAuthor, byID op.Seen }
+
+func makeInsertSet(inserts []*Insert, log Log) insertSet {
+	var byAuthor, byID []op.Dot
+	for _, insert := range inserts {
+		o := log.Origin(insert.Pos)
+		byAuthor = append(byAuthor, op.Dot{Tag: o.Author, Depth: o.Depth}, op.Dot{Tag: op.Anyone, Depth: o.Depth})
+		byID = append(byID, op.Dot{Tag: o.Op})
+	}
+	return insertSet{op.MakeSeen(byAuthor...), op.MakeSeen(byID...)}
+}
+
+func (s insertSet) hasAnyOf(named op.Seen) bool {
 	for i := range named.Len() {
-		dot, standing := named.At(i), l.byAuthor
+		dot, dots := named.At(i), s.byAuthor
 		if dot.Depth == 0 {
-			standing = l.byID
+			dots = s.byID
 		}
-		if first, found := standing.Seek(dot.Tag, 0); found && first.Depth <= dot.Depth {
+		if first, found := dots.Seek(dot.Tag, 0); found && first.Depth <= dot.Depth {
 			return true
 		}
 	}
-	return l.isFirst
+	return false
 }
 
-// Floor is the least Reach of a reference that the life admits.
-func (l Life) Floor() uint32 {
-	first, _ := l.byAuthor.Seek(op.Anyone, 0)
+// Admits reports whether a reference holds that names those inserts among others, if the row shows.
+func (s Standing) Admits(named op.Seen) bool { return s.admitsAll || s.standing.hasAnyOf(named) }
+
+// AdmitsStrays reports whether a reference holds that names no live insert at all, if the row shows.
+func (s Standing) AdmitsStrays() bool { return s.admitsAll || s.hasFirst }
+
+// NamesLive reports whether a reference that names those inserts is no stray. It is only for a Standing that AdmitsStrays.
+func (s Standing) NamesLive(named op.Seen) bool { return s.live.hasAnyOf(named) }
+
+// Floor is the least Reach of a reference that is admitted.
+func (s Standing) Floor() uint32 {
+	if s.hasFirst {
+		return 0
+	}
+	first, _ := s.standing.byAuthor.Seek(op.Anyone, 0)
 	return first.Depth
 }
 
-// SurelyAdmits is a quick test, which reads no history, of what the row's Life admits.
+// SurelyAdmits is a quick test, which reads no history, of what the row's Standing admits.
 func (r *Row) SurelyAdmits(named op.Seen, plain bool, log Log) bool {
-	return r.Exists() && (r.isSurelyFirst(plain) || Covers(named, r.Winner(Existence), log))
+	return r.Exists() && !r.unjoined && (r.isSurelyFirst(plain) || Covers(named, r.lastInsert(), log))
 }
 
-func (r *Row) isSurelyFirst(plain bool) bool { return !r.reused && (plain || !r.replaced) }
+func (r *Row) isSurelyFirst(plain bool) bool {
+	return !r.divided && !r.reused && (plain || !r.replaced)
+}
 
-// Life finds the inserts that stand: the last one, and each other that follows the last delete and is not ended.
-func (r *Row) Life(plain bool, a Archive, log Log) (Life, error) {
+// Standing finds the inserts that stand in the row's members or, with ofAllLives, in all its present lives.
+func (r *Row) Standing(plain, ofAllLives bool, a Archive, log Log) (Standing, error) {
 	if !r.Exists() || r.isSurelyFirst(plain) {
-		return Life{isFirst: r.Exists()}, nil
+		return Standing{admitsAll: r.Exists()}, nil
 	}
-	ended, err := r.Ended(a, log)
+	c, err := r.Census(a, log)
 	if err != nil {
-		return Life{}, err
+		return Standing{}, err
 	}
-	deleted, ends := r.Winner(deletes), ended.AppendDots(nil)
-	isFirst := deleted.Pos == 0
-	var since []Stamp
-	err = r.walkInserts(a, log, &deleted, func(insert Insert) {
-		if !log.Live(insert.Pos) || !insert.After(deleted, log) {
-			return
-		}
-		since = append(since, insert.Stamp)
-		replaces := insert.Entry == op.Replace && !plain
-		if replaces {
-			ends = insert.Ends.AppendDots(ends)
-		}
-		isFirst = isFirst && !replaces && insert.Entry != op.Again
-	})
-	if isFirst {
-		return Life{isFirst: true}, err
-	}
-	ended = op.MakeSeen(ends...)
-	var byAuthor, byID []op.Dot
-	for _, write := range since {
-		if o := log.Origin(write.Pos); write.isSame(r.Winner(Existence)) || !ended.Covers(o) {
-			byAuthor = append(byAuthor, op.Dot{Tag: o.Author, Depth: o.Depth}, op.Dot{Tag: op.Anyone, Depth: o.Depth})
-			byID = append(byID, op.Dot{Tag: o.Op})
+	var s Standing
+	var standing []*Insert
+	for _, life := range c.Present {
+		if ofAllLives || r.IsMember(life.Name) {
+			var isFirst bool
+			standing, isFirst = c.appendStanding(standing, life, plain)
+			s.hasFirst = s.hasFirst || isFirst
 		}
 	}
-	return Life{byAuthor: op.MakeSeen(byAuthor...), byID: op.MakeSeen(byID...)}, err
+	switch {
+	case s.hasFirst && !r.divided:
+		return Standing{admitsAll: true}, nil
+	case s.hasFirst:
+		s.live = makeInsertSet(c.inserts, log)
+	}
+	s.standing = makeInsertSet(standing, log)
+	return s, nil
+}
+
+// appendStanding appends the present inserts of a life that stand: the last, and each other that is not ended.
+// It reports whether nothing has ended the life for references of that kind.
+func (c *Census) appendStanding(standing []*Insert, life *Life, plain bool) (_ []*Insert, isFirst bool) {
+	isFirst = !life.reused
+	var ends []op.Dot
+	for _, insert := range life.present {
+		if insert.Entry == op.Replace && !plain {
+			isFirst = false
+			if len(life.present) > 1 {
+				ends = insert.Ends.AppendDots(ends)
+			}
+		}
+	}
+	replaced := op.MakeSeen(ends...)
+	for i, insert := range life.present {
+		isLast := i == len(life.present)-1
+		if isLast || !c.isEnded(life, insert.Stamp) && !Covers(replaced, insert.Stamp, c.log) {
+			standing = append(standing, insert)
+		}
+	}
+	return standing, isFirst
 }
 
 // NamesAny reports whether admits is true of something that the row names for the foreign key in a
@@ -138,8 +179,13 @@ func (r *Row) SetNulled(slot int, nulled bool) {
 	}
 }
 
-// A Conflict is a row that exists, and does not show as it was written.
+// A Conflict is a row that exists, and does not show as it was written, or a hidden life of a key that has had several.
 type Conflict struct {
+	// Life has the name of the hidden life, and is empty if the conflict is the whole row's.
+	Life op.Lives
+	// Shown is, for a hidden life, the values that the other lives of its key show, or nil if none shows.
+	Shown []op.Value
+
 	Key    []op.Value
 	Values []op.Value // by column, as they were written
 	// Hidden says that the row does not show at all. Otherwise a foreign key reads NULL.

@@ -8,9 +8,9 @@
 // takes recounts and additions. The inserts, and the foreign keys inside the primary key,
 // are sets, which only the history holds.
 //
-// ending.go has the rules by which a row ends, reference.go those by which foreign keys hide
-// rows, counter.go those by which a counter starts afresh, and anchor.go those by which
-// verdicts move a write in the order.
+// lives.go has the rules by which a key that is used again keeps its rows apart, ending.go those by
+// which a row ends, reference.go those by which foreign keys hide rows, counter.go those by which a
+// counter starts afresh, and anchor.go those by which verdicts move a write in the order.
 //
 // A Row remembers every write, live or not, in about ten bytes: the newest in
 // the Row itself and the rest in immutable chunks (see history.go). Nothing here
@@ -92,6 +92,8 @@ type Item struct {
 	Effect Effect
 	Value  op.Value
 	Note   string // if the effect is Note
+
+	lives recordedLives // of its write, if the item comes from the history
 }
 
 // An Effect says how an Item's value combines with those of other writes.
@@ -117,6 +119,8 @@ type Log interface {
 	Origin(bitmap.Pos) op.Origin
 	// Value is what a write set a slot to.
 	Value(write Stamp, slot int) (op.Value, error)
+	// Constrains reports whether a slot is one by which a row can be hidden, in a write's own catalog.
+	Constrains(write Stamp, slot int) bool
 }
 
 // A Row is the merge state of one row. The zero Row has had no writes.
@@ -135,6 +139,14 @@ type Row struct {
 	reused   bool // a delete, or an insert of a key that had been used
 	replaced bool // a REPLACE
 	movedIn  bool // an insert that has a source
+
+	// These are explained in lives.go.
+	first      op.Life  // the life of the first write that was recorded
+	firstAsSet op.Lives // empty until it is needed
+	divided    bool     // an insert of another life has been recorded
+	unjoined   bool     // the members and the slots of columns are out of date
+	members    []member // of a divided row, in ascending order of their names
+	entered    Stamp    // the last of their inserts
 
 	birth      Stamp  // see counter.go; it is kept only while the row has a counter
 	endedReach uint32 // no write that is deeper is ended by an insert
@@ -213,68 +225,74 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 
 // Apply gives effect to a recorded write, new or revived, which has its signed time. Call Resolve before
 // reading or encoding the row.
-func (r *Row) Apply(write Stamp, items []Item, log Log) {
-	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
-	for _, it := range items {
-		if it.isInsert() || it.isDelete() {
-			r.noteExistence(write, it, false, log)
-		} else if it.Slot == sources {
-			r.noteSource()
-		}
-		switch s := r.slot(it.Slot); {
-		case it.Effect == Add || it.Effect == Recount:
-			r.count(write, it, false, log)
-		case it.Effect == Set && write.After(s.winner, log):
-			s.winner, s.value = write, it.Value
-		}
-	}
+func (r *Row) Apply(write Stamp, lives op.Lives, items []Item, log Log) {
+	r.change(write, lives, items, false, log)
 }
 
 // Cancel undoes Apply. Call Resolve before reading or encoding the row.
-func (r *Row) Cancel(write Stamp, items []Item, log Log) {
+func (r *Row) Cancel(write Stamp, lives op.Lives, items []Item, log Log) {
+	r.change(write, lives, items, true, log)
+}
+
+func (r *Row) change(write Stamp, lives op.Lives, items []Item, isCancelled bool, log Log) {
 	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
+	isTaken := r.surelyTakes(write, lives, log)
 	for _, it := range items {
 		if it.isInsert() || it.isDelete() {
-			r.noteExistence(write, it, true, log)
+			r.noteExistence(write, lives, it, isCancelled, log)
 		} else if it.Slot == sources {
 			r.noteSource()
 		}
 		switch s := r.slot(it.Slot); {
-		case it.Effect == Add || it.Effect == Recount:
-			r.count(write, it, true, log)
-		case it.Effect == Set && write == s.winner:
-			s.lost = true
+		case !isTaken && it.Slot >= FirstSlot: // Only the history says whether the row takes it.
+			s.lost, s.moved, s.counted = true, true, s.counted || it.Effect.hasAmount()
+		case it.Effect.hasAmount():
+			r.count(write, it, isCancelled, log)
+		case it.Effect != Set:
+		case isCancelled:
+			s.lost = s.lost || write == s.winner
+		case write.After(s.winner, log):
+			s.winner, s.value = write, it.Value
 		}
 	}
 }
 
 // Resolve finds new winners for the slots that lost theirs, and totals the
 // counters whose recount changed. It reads only the history of those slots, and
-// only back to their winners.
+// only back to their winners. Of a row that NeedsJoin, it finds only whether that exists.
 func (r *Row) Resolve(a Archive, log Log) error {
 	if r.reordered {
 		r.reorder()
 	}
-	for i := range r.slots {
-		if s := &r.slots[i]; s.lost && !s.counted {
-			if err := r.elect(i, a, log); err != nil {
-				return err
-			}
+	return r.resolve(&sieve{row: r, archive: a, log: log})
+}
+
+func (r *Row) resolve(sieve *sieve) (err error) {
+	hasNoValues := r.divided && (r.unjoined || len(r.members) == 0)
+	for i := 0; i < len(r.slots) && err == nil; i++ {
+		if s := &r.slots[i]; s.lost && !s.counted && (i < FirstSlot || !hasNoValues) {
+			err = r.elect(i, sieve)
 		}
 	}
-	r.resetUnknownColumns(log)
-	err := r.resolveCounters(a, log)
+	r.resetUnknownColumns(sieve.log)
+	switch {
+	case err != nil || hasNoValues:
+	case r.divided:
+		err = r.resolveMembersCounters(sieve)
+	default:
+		err = r.resolveCounters(sieve.archive, sieve.log)
+	}
 	for i := range r.slots {
 		r.slots[i].lost, r.slots[i].moved = false, false
 	}
 	r.endedMoved, r.birthMoved = false, false
-	return err
+	return cmp.Or(err, sieve.err)
 }
 
 // resetUnknownColumns voids the values that the row's last insert follows. An insert sets every
 // column that its writer has heard of, so these are in columns that were added concurrently.
 func (r *Row) resetUnknownColumns(log Log) {
-	exists, inserted := r.Exists(), r.Winner(Existence)
+	exists, inserted := r.Exists(), r.lastInsert()
 	for i := FirstSlot; i < len(r.slots); i++ {
 		if s := &r.slots[i]; !s.counted {
 			s.fresh = exists && s.winner.Pos != 0 && inserted.After(s.winner, log)
@@ -282,12 +300,12 @@ func (r *Row) resetUnknownColumns(log Log) {
 	}
 }
 
-func (r *Row) elect(slot int, a Archive, log Log) error {
-	s := &r.slots[slot]
+func (r *Row) elect(slot int, sieve *sieve) error {
+	s, a, log := &r.slots[slot], sieve.archive, sieve.log
 	former, formerValue := s.winner, s.value
 	s.winner, s.value = Stamp{}, op.Value{}
-	err := r.walk(a, log, laneOf(slot, Set), &s.winner, func(write Stamp, _ Item) {
-		if log.Live(write.Pos) && write.After(s.winner, log) {
+	err := r.walk(a, log, laneOf(slot, Set), &s.winner, func(write Stamp, it Item) {
+		if log.Live(write.Pos) && write.After(s.winner, log) && (slot < FirstSlot || sieve.takes(write, it)) {
 			s.winner = write
 		}
 	})

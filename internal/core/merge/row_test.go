@@ -35,6 +35,8 @@ func (w *world) Origin(p bitmap.Pos) op.Origin { return op.OriginOf(op.Key{}, w.
 
 func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
+func (w *world) Constrains(Stamp, int) bool { return false }
+
 // item sets a slot, or adds to it. The tests' slots from firstCounter on are counters.
 func item(slot int, add bool, v op.Value) Item {
 	switch {
@@ -74,9 +76,9 @@ func (w *world) Get(c Chunk) ([]byte, error) {
 
 func (w *world) write(r *Row, s Stamp, items ...Item) {
 	w.writes = append(w.writes, write{s, items})
-	r.Record(s, nil, items)
+	r.Record(s, nil, oldLife, items)
 	if w.Live(s.Pos) {
-		r.Apply(s, items, w)
+		r.Apply(s, oldLife, items, w)
 	}
 }
 
@@ -84,9 +86,9 @@ func (w *world) toggle(r *Row, p bitmap.Pos) {
 	w.cancelled[p] = !w.cancelled[p]
 	for _, wr := range w.writes {
 		if wr.Pos == p && w.Live(p) {
-			r.Apply(wr.Stamp, wr.items, w)
+			r.Apply(wr.Stamp, oldLife, wr.items, w)
 		} else if wr.Pos == p {
-			r.Cancel(wr.Stamp, wr.items, w)
+			r.Cancel(wr.Stamp, oldLife, wr.items, w)
 		}
 	}
 }
@@ -201,7 +203,7 @@ func FuzzDecode(f *testing.F) {
 		if r.Decode(row) != nil {
 			return
 		}
-		r.Cancel(r.Winner(firstCounter), []Item{item(firstCounter, false, op.Int(9))}, w)
+		r.Cancel(r.Winner(firstCounter), oldLife, []Item{item(firstCounter, false, op.Int(9))}, w)
 		_ = r.Resolve(w, w)
 		_, _ = r.History(w, w, 100)
 		_ = r.Spill(w)

@@ -63,6 +63,16 @@ func (l Lives) Has(name Life) bool {
 	return i < l.Len() && l.At(i) == name
 }
 
+// Meets reports whether two sets have a life in common.
+func (l Lives) Meets(other Lives) bool {
+	for name := range l.All() {
+		if other.Has(name) {
+			return true
+		}
+	}
+	return false
+}
+
 // NamesLives reports whether the change names any life, by its name or by its place.
 func (c *Change) NamesLives() bool { return c.Lives != "" || c.OwnLife != 0 }
 

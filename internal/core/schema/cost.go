@@ -13,11 +13,11 @@ func (c *Catalog) CanHideRows(ch *op.Change) bool {
 	if !t.referenced {
 		return false
 	}
-	return ch.Verb != op.Update || slices.ContainsFunc(ch.Sets, func(s op.Set) bool { return t.canHideItself(s.Column) })
+	return ch.Verb != op.Update || slices.ContainsFunc(ch.Sets, func(s op.Set) bool { return t.CanHideItself(s.Column) })
 }
 
-// canHideItself reports whether a column's value can hide its own row.
-func (t *Table) canHideItself(column int) bool {
+// CanHideItself reports whether a column's value can hide its own row.
+func (t *Table) CanHideItself(column int) bool {
 	return slices.ContainsFunc(t.ForeignKeys, func(fk ForeignKey) bool { return slices.Contains(fk.Columns, column) }) ||
 		slices.ContainsFunc(t.Uniques, func(u Unique) bool { return slices.Contains(u.Columns, column) }) ||
 		t.IsFiltered(column)

@@ -1,15 +1,31 @@
 package schema
 
-import "tidewatch.example/tidewatch/internal/core/op"
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
 
 // HasLives reports whether the changes that are written under the catalog say which lives of their keys they write.
 func (c *Catalog) HasLives() bool { return c.rules >= 2 }
 
+// HasLives is that of the table's catalog.
+func (t *Table) HasLives() bool { return t.catalog.HasLives() }
+
+// IsConstrained reports whether a column outside the key is in a cell that a foreign key, a UNIQUE constraint or a filter reads.
+func (t *Table) IsConstrained(column int) bool {
+	return slices.ContainsFunc(t.Cells[t.Columns[column].Cell].Columns, t.CanHideItself)
+}
+
 // misfitRules says which field of a change the catalog's rules do not have, or is empty.
 func (c *Catalog) misfitRules(ch *op.Change) string {
 	needsRules2 := ch.NamesLives() || len(ch.Saved) > 0 || ch.Settles != 0
-	if needsRules2 && !c.HasLives() {
+	needsRules1 := ch.Source != 0 || ch.Entry == op.Again && ch.Ends != ""
+	switch {
+	case needsRules2 && !c.HasLives():
 		return "lives, saved counters and settlements need rules 2"
+	case needsRules1 && c.HasLives():
+		return "only rules 1 have causes and sources"
 	}
 	return ""
 }

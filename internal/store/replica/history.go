@@ -148,8 +148,8 @@ type RowSet struct {
 	Won bool `json:"won"`
 }
 
-// Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must come from Flush.
-func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) ([]Pos, error) {
+// Inserts describes the inserts of a row, given its encoded primary key. S must come from Flush.
+func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) (tables.KeyInserts, error) {
 	return tables.Inserts(ctx, s.state, s.log, table, key)
 }
 

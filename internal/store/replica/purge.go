@@ -13,45 +13,41 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// purgedRows is how many edits share an operation. Even with the longest keys they fit.
-const purgedRows = limit.OpBytes / (8 * limit.KeyBytes)
+// These bound the edits that share an operation. Even with the longest keys they fit.
+const (
+	purgedBytes    = limit.OpBytes
+	purgedRowBytes = 8 * limit.KeyBytes // is allowed for each, besides its values
+)
 
 // stagePurge prepares for a schema change that drops foreign keys or UNIQUE constraints.
 // It deletes the rows that those hide, and writes the NULLs that they show. Otherwise every
 // child that a cascade has ever removed would return. The tables must show the whole log.
 func (r *Replica) stagePurge(now time.Time, next *schema.Catalog) error {
-	current := r.Ledger.Catalog()
-	for _, t := range current.Tables {
-		dropped := t.DroppedConstraints(next)
-		if len(dropped) == 0 {
-			continue
+	p := purge{current: r.Ledger.Catalog(), next: next, rejoined: map[rowAt]bool{}, edits: map[purged]merge.Edit{}}
+	for _, t := range p.current.Tables {
+		if len(t.DroppedConstraints(next)) > 0 {
+			p.due = append(p.due, t)
 		}
-		byPartition, err := r.purgeEdits(t, dropped)
+	}
+	for len(p.due) > 0 {
+		t := p.due[0]
+		p.due = p.due[1:]
+		dropped := t.DroppedConstraints(next)
+		err := r.visitConflicts(t.ID, func(c merge.Conflict) bool {
+			p.visit(t, dropped, c)
+			return true
+		})
 		if err != nil {
 			return err
 		}
-		for _, edits := range byPartition {
-			for chunk := range slices.Chunk(edits, purgedRows) {
-				if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: chunk, Catalog: current}, op.Receipt{}); err != nil {
-					r.Ledger.Abort()
-					return err
-				}
-			}
+	}
+	for _, edits := range p.operations() {
+		if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: edits, Catalog: p.current}, op.Receipt{}); err != nil {
+			r.Ledger.Abort()
+			return err
 		}
 	}
 	return nil
-}
-
-func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition map[string][]merge.Edit, err error) {
-	byPartition = map[string][]merge.Edit{}
-	err = r.visitConflicts(t.ID, func(c merge.Conflict) bool {
-		if change, needed := (conflict{c, t, dropped}).purge(); needed {
-			partition, _ := t.PartitionOf(c.Key)
-			byPartition[partition] = append(byPartition[partition], merge.Edit{Change: change})
-		}
-		return true
-	})
-	return byPartition, err
 }
 
 // returnCheck is for a change of the present schema. The tables must show the whole log.
@@ -59,13 +55,22 @@ func (r *Replica) returnCheck() sandbox.ReturnCheck {
 	return sandbox.ReturnCheck{Base: r.Ledger.Catalog(), Conflicts: r.visitConflicts}
 }
 
+// visitConflicts visits the conflicts of a table's rows, and then those of its hidden lives.
 func (r *Replica) visitConflicts(table schema.TableID, visit func(merge.Conflict) bool) error {
 	state, err := r.tables.Flush()
 	if err != nil {
 		return err
 	}
 	defer state.Release()
-	return tables.Conflicts(context.Background(), state, r.Log.Snapshot(), table, visit)
+	more := true
+	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), table, func(c merge.Conflict) bool {
+		more = visit(c)
+		return more
+	})
+	if err != nil || !more {
+		return err
+	}
+	return tables.HiddenLives(context.Background(), state, r.Log.Snapshot(), table, visit)
 }
 
 // A conflict is a row that some constraints hide or clear, in a table that is about to lose some.

@@ -34,6 +34,9 @@ type Statement struct {
 	Params []op.Value          // in order, for the parameters that Named does not give
 	Named  map[string]op.Value // for :name, @name and $name, with or without the sign
 	Tally  Tally               // from the client's previous statement, if it had one
+	// MovesCounts lets the statement change the key of a row that has a counter, which is then recounted under the new key.
+	// Only the replacement of a lost device sets it, and no client can.
+	MovesCounts bool
 }
 
 // A Result is what one statement returned and did.

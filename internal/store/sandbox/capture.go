@@ -71,7 +71,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		if direct && !s.running.inserts && !t.GeneratesKey {
 			s.moved[idOf(t, values, t.Key)] = true
 		}
-		return s.changes.move(t, old, values, s.frames.top().began)
+		return s.changes.move(t, old, values, s.frames.top().began, s.movesCounts)
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)

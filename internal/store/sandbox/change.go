@@ -13,13 +13,13 @@ import (
 type change struct {
 	verb    op.Verb
 	origin  origin  // of an insert
-	source  rowID   // of an insert: the row whose counts a change of key has brought, if any
 	earlier *change // the one to save before it, or nil
 
 	// Values has, by column, what was written. Where kinds has added or carried, the value
 	// is the sum of the additions. Both are nil in a delete.
 	values     []op.Value
 	kinds      []setKind
+	saved      []op.Set    // the counters that were saved back unchanged, with their values before the change
 	references []reference // the row's, as of writtenAt
 	madeAt     moment
 	writtenAt  moment // the last time that a statement added to it
@@ -55,14 +55,18 @@ func (r *row) open() *change {
 	return r.last
 }
 
-// enter inserts a row where none shows. Its columns and counters start afresh, so earlier changes are void.
-func (r *row) enter(values []op.Value) {
+// enter inserts a row where none shows. Its columns and counters start afresh, so earlier changes are void,
+// unless they decide whether a cascade hides the life that the key had.
+func (r *row) enter(values []op.Value, hasLives bool) {
 	c := r.newChange(op.Insert, nil)
 	switch {
 	case r.vacated:
 		c.origin = afterDelete
 	case r.isCascaded():
 		c.origin = afterCascade
+		if r.existed && hasLives {
+			c.earlier = r.last
+		}
 	}
 	for n, column := range r.table.Columns {
 		c.values[n], c.kinds[n] = values[n], assigned
@@ -110,9 +114,19 @@ func (c *change) set(n int, kind setKind, old, value op.Value) {
 	case kind == restated && value == old:
 		// Saving a whole row must not erase what other devices have added.
 		c.kinds[n] = cmp.Or(c.kinds[n], carried)
+		if place, found := c.findSaved(n); !found && c.kinds[n] != assigned {
+			c.saved = slices.Insert(slices.Clone(c.saved), place, op.Set{Column: n, Value: op.Int(old.Int() - c.values[n].Int())})
+		}
 	default:
+		if place, found := c.findSaved(n); found {
+			c.saved = slices.Delete(slices.Clone(c.saved), place, place+1)
+		}
 		c.kinds[n], c.values[n] = assigned, value
 	}
+}
+
+func (c *change) findSaved(column int) (place int, found bool) {
+	return slices.BinarySearchFunc(c.saved, column, func(s op.Set, column int) int { return s.Column - column })
 }
 
 // writes reports whether a change saves a column that is outside the key.
@@ -185,7 +199,8 @@ func (c *change) fillsVacancy() bool { return c.origin == afterDelete || c.origi
 
 // appendEdits spells a change out. HasStayed says, if it fills a vacancy, that a child has stayed behind.
 // A child can do so under a key that is checked only later, and SQLite then gives it to the new row.
-func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool) []merge.Edit {
+// SparesDeletes has a row that nothing can point at replaced, and not deleted and inserted.
+func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed, sparesDeletes bool) []merge.Edit {
 	r := c.row
 	edit := merge.Edit{Change: op.Change{Table: r.table.Number, Verb: c.verb, Key: r.id.key()}}
 	edit.MadeAt, edit.FirstRemovedAt = int64(c.madeAt), int64(r.firstRemovedAt)
@@ -196,12 +211,12 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool
 		edit.Prior = merge.Replaced
 	case c.origin == afterCascade && !hasStayed:
 		edit.Prior, edit.EndsReferences = merge.Replaced, true
-	case !hasStayed && cs.isPointedAt(r.table, anyKey):
+	case !hasStayed && (!sparesDeletes || cs.isPointedAt(r.table, anyKey)):
 		deletion := edit
 		deletion.Verb = op.Delete
 		edits = append(edits, deletion)
 	default:
-		// There is no reference to end, so a recount does all that the delete would.
+		// There is no reference to end, so a recount does what the delete would, but for leaving out later updates of the old life.
 		edit.Prior, recounts = r.prior(), true
 	}
 	for n, column := range r.table.Columns {
@@ -214,11 +229,11 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed bool
 		}
 		edit.Sets = append(edit.Sets, set)
 	}
-	if c.source != "" {
-		edit.From = c.source.key()
-	}
 	if c.verb == op.Update {
 		edit.Unchanged = c.unchanged()
+	}
+	if cs.catalog.HasLives() && (c.verb == op.Update || c.origin == afterReplace) {
+		edit.Saved = c.saved
 	}
 	for i := range c.references {
 		if cs.precedesParent(c, i) {

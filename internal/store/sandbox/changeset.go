@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
@@ -71,7 +72,7 @@ type row struct {
 
 	existed    bool // a row showed when the transaction began
 	shows      bool
-	firstKey   rowID       // where the row that shows was when the transaction began, or nothing if it is new
+	isNew      bool        // the transaction has made the row that shows, so no other device can have counted in it
 	references []reference // by foreign key, while the row shows
 
 	last   *change // the latest of the changes to save, or nil
@@ -132,7 +133,7 @@ func (cs *changeSet) next(t *schema.Table, values []op.Value, shows bool) *row {
 	id := idOf(t, values, t.Key)
 	last := cs.latest[id]
 	if last == nil {
-		last = &row{id: id, table: t, existed: shows, shows: shows, firstKey: id}
+		last = &row{id: id, table: t, existed: shows, shows: shows}
 		for i := range t.ForeignKeys {
 			last.references = append(last.references, reference{parent: cs.parentOf(&t.ForeignKeys[i], values)})
 		}
@@ -178,8 +179,16 @@ func (cs *changeSet) add(r *row) error {
 var errTooManyChanges = fmt.Errorf("%w: a transaction may write %d rows and %d MB, and a row that it both inserts and deletes may count twice; split it",
 	op.ErrTooLarge, limit.Changes, limit.OpBytes>>20)
 
-// move records a change of key. Began is as for insert.
-func (cs *changeSet) move(t *schema.Table, old, values []op.Value, began moment) error {
+// move records a change of key. Began is as for insert. The new key would get neither the additions that other
+// devices are making, nor the revocation of earlier ones. So a row that has a counter may move only if isRecount is set.
+func (cs *changeSet) move(t *schema.Table, old, values []op.Value, began moment, isRecount bool) error {
+	last := cs.latest[idOf(t, old, t.Key)]
+	counter := slices.IndexFunc(t.Columns, func(c *schema.Column) bool { return c.Counter })
+	if counter >= 0 && !isRecount && (last == nil || !last.isNew) {
+		return fmt.Errorf("%w: the primary key of %s %.100v cannot change, directly or by ON UPDATE CASCADE, since %s is a COUNTER "+
+			"that other devices may be adding to; delete the row, insert it under the new key with 0, and then set %[4]s to the count",
+			schema.ErrConstraint, t.Name, idOf(t, old, t.Key).key(), t.Columns[counter].Name)
+	}
 	if err := cs.remove(t, old, byNewKey, began); err != nil {
 		return err
 	}
@@ -199,14 +208,16 @@ func (cs *changeSet) insert(t *schema.Table, values []op.Value, from *row, began
 	case !hasMoved && cs.isSavedWithParent(gone, values):
 		r.replace(gone.counters, values, false, false)
 	default:
-		r.enter(values)
-		r.firstKey = ""
+		r.enter(values, cs.catalog.HasLives())
+		r.isNew = true
 	}
-	if hasMoved {
-		r.firstKey = from.previous.firstKey
-	}
-	if hasMoved && from.counters != nil {
-		r.last.source = r.firstKey
+	if hasMoved && !from.previous.isNew {
+		r.isNew = false
+		for n, column := range t.Columns {
+			if column.Counter {
+				r.last.kinds[n] = assigned // Two devices that make the same move then get one count.
+			}
+		}
 	}
 	r.shows = true
 	r.firstInsertedAt = cmp.Or(r.firstInsertedAt, r.at)
@@ -260,9 +271,6 @@ func (cs *changeSet) point(r *row, values []op.Value, isSet func(*schema.Foreign
 // update records a change that keeps the row's key. Sets says which columns count as written.
 func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setKind) error {
 	r := cs.next(t, old, true)
-	if r.isOpen && r.last.source != "" && slices.Contains(sets, added) {
-		r.isOpen = false // An addition must count even if another device has made the same move.
-	}
 	c := r.open()
 	isNamed := func(n int) bool { return sets[n] != untouched }
 	isWritten := func(n int) bool {
@@ -346,6 +354,20 @@ func (cs *changeSet) cascadedState(r *row, why removal, began moment) *row {
 		}
 	}
 	return nil
+}
+
+// Removed yields the keys of the rows that showed when a step began, and that it has deleted, replaced, moved or removed by a cascade.
+func (s Step) Removed() iter.Seq2[*schema.Table, []op.Value] {
+	return func(yield func(*schema.Table, []op.Value) bool) {
+		if s.changes == nil {
+			return
+		}
+		for _, r := range s.changes.latest {
+			if r.existed && (r.deletedAt != 0 || r.moved) && !yield(r.table, r.id.key()) {
+				return
+			}
+		}
+	}
 }
 
 // isCascaded reports whether the row is gone only by the fold's cascade.

@@ -44,11 +44,12 @@ type Scratch struct {
 	defersKeys bool                       // PRAGMA defer_foreign_keys is on
 	savepoints []savepoint                // those that are open, outermost first
 
-	running *plan              // the client's statement, while it runs
-	frames  callStack          // it, and the statements of its triggers that are running
-	moved   map[rowID]bool     // the keys to which it has moved rows
-	deleted map[string][]int64 // the rows that it has deleted, by each full-text index that may still have them
-	spoiled bool               // it has made a change that could not be captured
+	running     *plan              // the client's statement, while it runs
+	movesCounts bool               // its MovesCounts
+	frames      callStack          // it, and the statements of its triggers that are running
+	moved       map[rowID]bool     // the keys to which it has moved rows
+	deleted     map[string][]int64 // the rows that it has deleted, by each full-text index that may still have them
+	spoiled     bool               // it has made a change that could not be captured
 }
 
 // A User is whom a scratch is for. Each kind has places of its own, so that no number of
@@ -204,7 +205,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 		}
 	}
 	before := s.changes.mark()
-	s.changes.began = s.changes.now
+	s.changes.began, s.movesCounts = s.changes.now, st.MovesCounts
 	err = s.conn.guarded(ctx, func() (err error) {
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
@@ -368,7 +369,10 @@ func (s *Scratch) Steps() ([]Step, error) {
 	}
 	var edits []merge.Edit
 	err := s.own(context.Background(), func() (err error) {
-		edits, err = s.edits()
+		// A transaction that reloads a table may write as many rows as any other.
+		if edits, err = s.edits(!s.catalog.HasLives()); errors.Is(err, errTooManyChanges) && s.catalog.HasLives() {
+			edits, err = s.edits(true)
+		}
 		return err
 	})
 	switch {
@@ -381,7 +385,7 @@ func (s *Scratch) Steps() ([]Step, error) {
 }
 
 // edits spells out and checks what has changed since the last schema change.
-func (s *Scratch) edits() (edits []merge.Edit, err error) {
+func (s *Scratch) edits(sparesDeletes bool) (edits []merge.Edit, err error) {
 	for _, c := range s.changes.changes() {
 		if err := s.checkParents(c); err != nil {
 			return nil, err
@@ -390,7 +394,7 @@ func (s *Scratch) edits() (edits []merge.Edit, err error) {
 		if err != nil {
 			return nil, err
 		}
-		edits = s.changes.appendEdits(edits, c, hasStayed)
+		edits = s.changes.appendEdits(edits, c, hasStayed, sparesDeletes)
 		if len(edits) > limit.Changes {
 			return nil, errTooManyChanges
 		}

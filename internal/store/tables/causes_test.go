@@ -17,7 +17,7 @@ import (
 
 // forged is a replica with a genesis, and a founder who signs whatever it likes.
 func forged(t *testing.T, text string) (*replica, *ledgertest.Author) {
-	r, g := newReplica(t, Options{}), genesis(text)
+	r, g := newReplica(t, Options{}), genesisUnder(1, text)
 	r.admit(g)
 	return r, ledgertest.Founder(founder, g)
 }
@@ -245,7 +245,7 @@ func TestReplacingARowUnderAReusedParentReadsNoHistory(t *testing.T) {
 
 // Another key has loaded the tree each time. The work of entering its last row again is measured in allocations.
 func TestWorkingOutACauseStaysCheapAsATreeIsReloaded(t *testing.T) {
-	r := founded(t, `CREATE TABLE a (id INTEGER PRIMARY KEY);
+	r := foundedUnder(t, 1, `CREATE TABLE a (id INTEGER PRIMARY KEY);
 		CREATE TABLE b (id INTEGER PRIMARY KEY, a INTEGER REFERENCES a ON DELETE CASCADE);
 		CREATE TABLE c (id INTEGER PRIMARY KEY, b INTEGER REFERENCES b ON DELETE CASCADE)`)
 	key, up := []op.Value{op.Int(1)}, []op.Set{{Column: 1, Value: op.Int(1)}}

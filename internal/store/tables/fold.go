@@ -61,6 +61,7 @@ type fold struct {
 	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
 
 	provisional *provisionalOp // or nil
+	hasResting  bool           // _tw_resting may have entries
 	awaits      bool           // _tw_awaited is not empty
 	lastCause   Pos            // the greatest in _tw_causes that is not provisional
 
@@ -73,7 +74,7 @@ type fold struct {
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
 	parent    merge.Row
-	lives     map[lifeKey]merge.Life // see lifeOf
+	standings map[standingKey]merge.Standing // see standingOf
 	args      []op.Value
 	buf       []byte
 	workers   workerPool

@@ -36,9 +36,9 @@ func groupsHistory(rng *rand.Rand, size int) history {
 		keys = append(keys, signers[i].Key())
 	}
 	slices.SortFunc(keys, func(a, b op.Key) int { return slices.Compare(a[:], b[:]) })
-	g := must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Founders: keys, Threshold: 1, Schema: groupsSchema}}))
+	g := must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Rules: 1, Founders: keys, Threshold: 1, Schema: groupsSchema}}))
 	db := g.Op().ID
-	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.Compile(nil, db, 1, groupsSchema))}}
+	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.CompileGenesis(db, 1, g.Op().Body.(op.Genesis)))}}
 	for len(h) < size {
 		n := node{depth: 2, past: map[int]bool{0: true, len(h): true}}
 		d := op.Draft{DB: db, Seq: 1, Parents: []op.ID{db}, Uses: []op.GrantRef{{Op: db}}, Time: int64(len(h)/10 + rng.IntN(5))}
@@ -52,7 +52,7 @@ func groupsHistory(rng *rand.Rand, size int) history {
 		}
 		n.catalog = h.catalog(n.past)
 		rows := rowsIn(rng, d.Partition, n.catalog, d.Time)
-		h.addSeen(rng, rows, n.depth)
+		h.addSeen(rng, n.catalog, rows, n.depth)
 		h.lowerReferences(rows, n.past)
 		h.addAnchors(rows)
 		h.addStrayNames(rng, rows)

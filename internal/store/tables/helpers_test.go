@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -35,8 +36,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func genesis(text string) op.Verified {
-	return must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: text}}))
+func genesis(text string) op.Verified { return genesisUnder(limit.Rules, text) }
+
+func genesisUnder(rules uint32, text string) op.Verified {
+	return must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Rules: rules, Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: text}}))
 }
 
 // A replica is a ledger and its tables. The tables have a folder of their own,
@@ -66,9 +69,11 @@ func newReplicaOn(t testing.TB, logFS, fs disk.FS, o Options) *replica {
 }
 
 // founded is a replica that holds a genesis.
-func founded(t testing.TB, text string) *replica {
+func founded(t testing.TB, text string) *replica { return foundedUnder(t, limit.Rules, text) }
+
+func foundedUnder(t testing.TB, rules uint32, text string) *replica {
 	r := newReplica(t, Options{})
-	r.admit(genesis(text))
+	r.admit(genesisUnder(rules, text))
 	r.commit()
 	return r
 }
@@ -126,7 +131,7 @@ func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func())
 	}
 	s, err := r.tables.Stamp(tx)
 	check(r.t, err)
-	return s.Rows, func() { s.Keep(r.log().Entry(r.log().Len()).Depth + 1) }
+	return s.Rows, func() { s.Keep(op.ID{}, r.log().Entry(r.log().Len()).Depth+1) }
 }
 
 func (r *replica) flushed() *State {

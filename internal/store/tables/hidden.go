@@ -15,15 +15,58 @@ import (
 // Conflicts visits each row of a table that exists, and breaks a foreign key, fails a filter or has lost
 // a UNIQUE value, until visit returns false. It reads the merge state of every row. S must
 // come from Flush. It is safe on any goroutine.
-func Conflicts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, visit func(merge.Conflict) bool) error {
-	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
-		return fmt.Errorf("there is no table with id %v", table)
+func Conflicts(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(merge.Conflict) bool) error {
+	isConflicting := func(t *table, row *merge.Row) bool {
+		return !row.Shown || slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
+	}
+	return visitRows(ctx, s, log, id, isConflicting, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
+		return visit(f.conflictOf(t, key, row))
+	})
+}
+
+// HiddenLives is Conflicts for the hidden lives of the keys that have had several.
+func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(merge.Conflict) bool) error {
+	isDivided := func(_ *table, row *merge.Row) bool { return row.IsDivided() }
+	return visitRows(ctx, s, log, id, isDivided, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
+		var shown []op.Value
+		if row.Shown {
+			shown = t.values(nil, key, row)
+			t.null(shown, row)
+		}
+		family := f.fetchedFamilyOf(t, key, row)
+		for _, life := range family.lives {
+			if row.Shown && row.IsMember(life.Name) {
+				continue
+			}
+			c := f.conflictOfLife(t, key, row, family, life)
+			c.Life, c.Shown, c.Hidden = op.MakeLives(life.Name), shown, true
+			if !visit(c) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// visitRows visits the wanted ones among a table's rows that exist, in an order that is the same on every replica.
+func visitRows(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID,
+	isWanted func(*table, *merge.Row) bool, visit func(*fold, *table, []op.Value, *merge.Row) bool,
+) error {
+	if s.Catalog == nil || s.Catalog.TableByID(id) == nil {
+		return fmt.Errorf("there is no table with id %v", id)
 	}
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		t := f.tableOf(s.Catalog.TableByID(table))
-		for _, key := range f.conflictingKeys(t) {
+		t := f.tableOf(s.Catalog.TableByID(id))
+		var keys []string
+		f.scanRows(t, func(key []op.Value, row *merge.Row) {
+			if row.Exists() && isWanted(t, row) && !f.hides(t, key) {
+				keys = append(keys, string(t.layout.appendKey(nil, key)))
+			}
+		})
+		slices.Sort(keys)
+		for _, key := range keys {
 			row := f.own.decode(f.rows.peek(key))
-			if f.db.err != nil || !visit(f.conflictOf(t, decodeKey(nil, []byte(key)), row)) {
+			if f.db.err != nil || !visit(f, t, decodeKey(nil, []byte(key)), row) {
 				return
 			}
 			f.rows.trim(f.options.CacheBytes)
@@ -35,31 +78,61 @@ func Conflicts(ctx context.Context, s *State, log *oplog.Reader, table schema.Ta
 	return nil
 }
 
-// conflictingKeys lists the rows that Conflicts visits, in an order that is the same on every replica.
-func (f *fold) conflictingKeys(t *table) (keys []string) {
-	f.scanRows(t, func(key []op.Value, row *merge.Row) {
-		nulled := slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
-		if row.Exists() && (!row.Shown || nulled) && !f.hides(t, key) {
-			keys = append(keys, string(t.layout.appendKey(nil, key)))
+// conflictOf describes a row that exists. Of a divided row, it gives the constraints that its members break.
+func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Conflict {
+	encoded, values := string(t.layout.appendKey(nil, key)), t.values(nil, key, row)
+	if !row.IsDivided() {
+		c := f.breaches(t, subject{encoded, row, row, values}, func(u unique) bool {
+			lost, _ := f.lost(u, encoded, values)
+			return lost
+		})
+		c.Key, c.Hidden = slices.Clone(key), !row.Shown
+		return c
+	}
+	c := merge.Conflict{Key: slices.Clone(key), Values: values, Hidden: !row.Shown}
+	readsNull := func(fk *foreignKey) bool { return fk != nil && row.Nulled(fk.slot) }
+	family := f.fetchedFamilyOf(t, key, row)
+	for _, life := range family.lives {
+		if !row.IsMember(life.Name) {
+			continue
 		}
-	})
-	slices.Sort(keys)
-	return keys
+		own := f.conflictOfLife(t, key, row, family, life)
+		for _, fk := range t.parents {
+			if slices.Contains(own.Broken, fk.ID) && !slices.Contains(c.Broken, fk.ID) && (!row.Shown || readsNull(fk)) {
+				c.Broken = append(c.Broken, fk.ID)
+			}
+		}
+		for _, u := range t.uniques {
+			if slices.Contains(own.Lost, u.ID) && !slices.Contains(c.Lost, u.ID) && (!row.Shown || readsNull(u.nulls)) {
+				c.Lost = append(c.Lost, u.ID)
+			}
+		}
+	}
+	return c
 }
 
-func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Conflict {
-	c := merge.Conflict{Key: slices.Clone(key), Values: t.values(nil, key, row), Hidden: !row.Shown}
+// conflictOfLife has only the values that constraints read.
+func (f *fold) conflictOfLife(t *table, key []op.Value, row *merge.Row, family *family, life judgedLife) merge.Conflict {
+	encoded := string(t.layout.appendKey(nil, key))
+	c := f.breaches(t, subject{encoded, row, life, life.values}, func(u unique) bool { return f.lifeHasLost(t, u, encoded, family, life) })
+	c.Key = slices.Clone(key)
+	return c
+}
+
+// breaches gives a subject's values, and the constraints that it breaks.
+func (f *fold) breaches(t *table, s subject, isLost func(unique) bool) merge.Conflict {
+	c := merge.Conflict{Values: s.values}
 	for _, fk := range t.parents {
-		parent, points := fk.parentKey(nil, c.Values)
+		parent, points := fk.parentKey(nil, s.values)
 		if !points {
 			continue
 		}
-		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, string(parent), fk, row) {
+		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, standingKey{row: string(parent), plain: fk.Plain()}, fk, s.child) {
 			c.Broken = append(c.Broken, fk.ID)
 		}
 	}
 	for _, u := range t.uniques {
-		if lost, _ := f.lost(u, string(t.layout.appendKey(nil, key)), c.Values); lost {
+		if isLost(u) {
 			c.Lost = append(c.Lost, u.ID)
 		}
 	}

@@ -60,10 +60,17 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 // ErrNoTable says that a table has been dropped, and the histories of its rows with it.
 var ErrNoTable = errors.New("the table has been dropped")
 
-// Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must be flushed.
-func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (ops []oplog.Pos, err error) {
+// KeyInserts is what the inserts of a key have made of it.
+type KeyInserts struct {
+	Ops []Pos // those that insert it, live or not
+	// Shown and Hidden have its present lives, if it has had several and some of them show.
+	Shown, Hidden op.Lives
+}
+
+// Inserts describes the inserts of a row, given its encoded primary key. S must be flushed.
+func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (found KeyInserts, err error) {
 	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
-		return nil, ErrNoTable
+		return found, ErrNoTable
 	}
 	err = onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		prefix := f.tableOf(s.Catalog.TableByID(table)).layout.appendKey(nil, nil)
@@ -71,13 +78,33 @@ func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 		inserts, err := row.Inserts(&f.own.archive, f.own)
 		f.db.ok(asDamage(err))
 		for _, insert := range inserts {
-			ops = append(ops, insert.Pos)
+			found.Ops = append(found.Ops, insert.Pos)
+		}
+		if row.IsDivided() && row.Shown {
+			found.Shown, found.Hidden = f.livesOf(row)
 		}
 	})
 	if err != nil {
-		return nil, fmt.Errorf("read a row's inserts: %w", err)
+		return found, fmt.Errorf("read a row's inserts: %w", err)
 	}
-	return ops, nil
+	return found, nil
+}
+
+// livesOf divides the present lives of a row that shows.
+func (f *fold) livesOf(row *merge.Row) (shown, hidden op.Lives) {
+	census, err := row.Census(&f.own.archive, f.own)
+	if !f.db.ok(asDamage(err)) {
+		return "", ""
+	}
+	var members, others []op.Life
+	for _, life := range census.Present {
+		if row.IsMember(life.Name) {
+			members = append(members, life.Name)
+		} else {
+			others = append(others, life.Name)
+		}
+	}
+	return op.MakeLives(members...), op.MakeLives(others...)
 }
 
 func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
@@ -89,13 +116,11 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	f.fetched = map[merge.Stamp][]merge.Item{}
 	f.fetch(slices.Clone(stamps), math.MaxInt)
 	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })
-	ended, err := row.Ended(&f.own.archive, f.own)
-	f.db.ok(asDamage(err))
-	repeats, err := row.Repeats(ended, &f.own.archive, f.own)
+	f.own.layout = t.layout
+	void, err := row.VoidAdditions(&f.own.archive, f.own)
 	f.db.ok(asDamage(err))
 	for _, stamp := range stamps {
-		addsNothing := repeats[stamp] || merge.Covers(ended, stamp, f.own)
-		h.Writes = append(h.Writes, f.explain(t, row, stamp, addsNothing))
+		h.Writes = append(h.Writes, f.explain(t, row, stamp, void[stamp]))
 	}
 	return h
 }

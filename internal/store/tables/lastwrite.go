@@ -49,6 +49,7 @@ func (w *WriteFinder) Last(table schema.TableID, key []op.Value) (last merge.Sta
 		if !row.Shown || f.hides(f.tableOf(f.catalog.TableByID(table)), key) {
 			return
 		}
+		f.own.layout = f.layoutOf(table)
 		last, err = row.LastLive(&f.own.archive, f.own)
 	})
 	if err = cmp.Or(asDamage(err), w.conn.Cause(f.db.err)); err != nil {

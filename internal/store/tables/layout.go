@@ -45,6 +45,7 @@ func (f *fold) describe(c *schema.Catalog) {
 		for _, filter := range t.Filters {
 			t.noteHiding(filter.Columns)
 		}
+		t.constrained = slices.DeleteFunc(slices.Clone(t.hashOrder), func(c int) bool { return !t.CanHideItself(c) })
 	}
 	f.strata, f.dropped = nil, map[schema.TableID]*table{}
 	for _, found := range merge.Strata(c) {

@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/lsm"
 )
 
@@ -20,10 +21,12 @@ type outcome struct {
 	hash    lsm.Hash      // of the key, if it was loaded
 	spare   []byte        // for that
 	wanted  []merge.Stamp // if any, the rest is void: fetch these and try again
+	needed  []merge.Stamp // the fetched writes that it has used
 	samples []Pos         // see Reread
 
-	showed bool
-	shift  merge.Shift
+	showed  bool
+	shift   merge.Shift
+	members int // how many lives the row consisted of, if it is divided
 	// links says that whether the row shows, or its children do, may have changed.
 	// Then changed and is have yet to be worked out, and no value is nulled.
 	links bool
@@ -98,7 +101,8 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	m.db.ok(asDamage(row.Resolve(&m.archive, m)))
 	o.samples = m.sampler.stop()
 	o.shift = row.Shift()
-	o.links = o.links || o.shift != merge.Shift{}
+	o.links = o.links || o.shift != merge.Shift{} || row.NeedsJoin()
+	o.needed, o.members = m.wanted, row.MemberCount()
 	if m.lacks {
 		o.wanted = m.wanted
 	} else {
@@ -142,13 +146,16 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 
 func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.ends, Source: e.source, References: e.references}
+	if e.namesLives {
+		change.Lives = e.lives
+	}
 	var links bool
 	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
 	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
 	o.links = o.links || links
-	e.action.do(row, e.write, e.anchors, m.items, m)
+	e.action.do(row, e.write, e.anchors, e.lives, m.items, m)
 }
 
 func (m *merger) ID(p Pos) op.ID {
@@ -198,6 +205,19 @@ func (m *merger) isLive(p Pos) bool {
 		return !m.fold.next.Has(p)
 	}
 	return !m.fold.cancelled.Has(p)
+}
+
+func (m *merger) Constrains(write merge.Stamp, slot int) bool {
+	var catalog *schema.Catalog
+	var err error
+	if s := m.fold.provisional; s != nil && s.pos == write.Pos {
+		catalog = s.catalog
+	} else if catalog, err = m.fold.view.CatalogOf(m.fold.log, write.Pos); !m.db.ok(err) {
+		return false
+	}
+	own := catalog.TableByID(m.layout.ID)
+	column := own.ColumnByID(m.layout.Slots[slot-merge.FirstSlot])
+	return column < 0 || own.IsConstrained(column) // A slot that is no column's is a foreign key's.
 }
 
 // directPlaces is how many of an operation's changes are each read on the spot.

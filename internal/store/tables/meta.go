@@ -17,7 +17,7 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 14
+const Format = 15
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
@@ -28,7 +28,7 @@ const createInternals = `
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
 	) WITHOUT ROWID;
-	CREATE TABLE _tw_moves (lineage INTEGER, position INTEGER, key BLOB, PRIMARY KEY (lineage, position, key)) WITHOUT ROWID;
+	CREATE TABLE _tw_resting (support BLOB, child BLOB, PRIMARY KEY (support, child)) WITHOUT ROWID;
 	CREATE TABLE _tw_retyped (number INTEGER PRIMARY KEY, key BLOB UNIQUE, partition TEXT);
 	CREATE TABLE _tw_causes (cause INTEGER, number INTEGER, PRIMARY KEY (cause, number)) WITHOUT ROWID;
 	CREATE TABLE _tw_awaited (id BLOB, number INTEGER, PRIMARY KEY (id, number)) WITHOUT ROWID;`
@@ -158,6 +158,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	f.position, f.rows.salt, f.layouts = h.Position, h.Salt, h.Layouts
 	f.referenced.salt, f.following = h.Salt, h.Following
 	f.referenced.decode(meta("referenced"))
+	f.hasResting = exists(f.db, anyResting)
 	f.loadAwaits()
 	f.loadLastCause()
 	return f.loadSums()

@@ -76,9 +76,9 @@ func (h history) catalog(within map[int]bool) *schema.Catalog {
 
 // randomHistory has one author, who forks at every operation.
 func randomHistory(rng *rand.Rand, size int, text string, migrations []string) history {
-	g := genesis(text)
+	g := genesisUnder(1, text)
 	db := g.Op().ID
-	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.Compile(nil, db, 1, text))}}
+	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.CompileGenesis(db, 1, g.Op().Body.(op.Genesis)))}}
 	for len(h) < size {
 		n := node{depth: 2, past: map[int]bool{0: true, len(h): true}}
 		d := op.Draft{DB: db, Seq: 2, Prev: db, Uses: []op.GrantRef{{Op: db}}, Time: int64(len(h)/10 + rng.IntN(5))}
@@ -89,7 +89,7 @@ func randomHistory(rng *rand.Rand, size int, text string, migrations []string) h
 		}
 		n.catalog = h.catalog(n.past)
 		rows := randomRows(rng, n.catalog, d.Time)
-		h.addSeen(rng, rows, n.depth)
+		h.addSeen(rng, n.catalog, rows, n.depth)
 		h.addAnchors(rows)
 		d.Body = rows
 		if rng.IntN(15) == 0 {
@@ -151,7 +151,7 @@ func (h history) addAnchors(rows op.Rows) {
 }
 
 // addSeen has changes name recent operations, whether or not those are in their past, so that references come and go.
-func (h history) addSeen(rng *rand.Rand, rows op.Rows, depth uint32) {
+func (h history) addSeen(rng *rand.Rand, catalog *schema.Catalog, rows op.Rows, depth uint32) {
 	recent := func() node { return h[max(0, len(h)-1-rng.IntN(40))] }
 	seen := func() op.Seen {
 		return ledgertest.RandomSeen(rng, depth-1, func() op.Origin { return recent().origin() })
@@ -159,10 +159,28 @@ func (h history) addSeen(rng *rand.Rand, rows op.Rows, depth uint32) {
 	for i := range rows {
 		c := &rows[i]
 		ledgertest.ForgeEntry(rng, c, seen, func() op.ID { return recent().Op().ID })
+		ledgertest.FitRules(catalog, c)
+		if catalog.HasLives() && (c.Verb == op.Update || c.Entry == op.Replace) {
+			c.Lives = h.someLives(rng, c)
+		}
 		for range rng.IntN(5) {
 			c.References = append(c.References, pick(rng, seen(), op.MakeSeen(op.Dot{Depth: depth})))
 		}
 	}
+}
+
+// someLives names some of the inserts of a change's key.
+func (h history) someLives(rng *rand.Rand, c *op.Change) op.Lives {
+	var names []op.Life
+	for _, n := range h {
+		others, _ := n.Op().Body.(op.Rows)
+		for place, other := range others {
+			if other.Verb == op.Insert && slices.Equal(other.Key, c.Key) && rng.IntN(2) == 0 {
+				names = append(names, op.LifeOf(n.Op().ID, place))
+			}
+		}
+	}
+	return op.MakeLives(names[:min(len(names), 16)]...)
 }
 
 func (n node) origin() op.Origin { return op.OriginOf(n.Op().Author, n.Op().ID, n.depth) }

@@ -67,79 +67,110 @@ func (f *fold) drain(s *stratum) {
 	}
 }
 
+// A subject is what constraints judge: a row, or one life of a divided row.
+type subject struct {
+	key   string
+	row   *merge.Row
+	child child
+	// values has nothing nulled.
+	values []op.Value
+}
+
+// A child is the references of a subject.
+type child interface {
+	NamesAny(slot int, admits func(op.Seen) bool, a merge.Archive, log merge.Log) (bool, error)
+	SetNulled(slot int, nulled bool)
+}
+
 // relink decides whether a row shows and which of its references read NULL, and
 // changes the row to say so. Its values are in o.values, with nothing nulled.
 func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
-	if !row.Exists() || !t.Admits(o.values) {
-		row.Shown = false
+	if row.IsDivided() {
+		f.relinkLives(t, o, row)
 		return
 	}
+	row.Shown = row.Exists() && f.judgeRow(t, subject{o.key, row, row, o.values}, func(u unique) bool {
+		lost, _ := f.lost(u, o.key, o.values)
+		return lost
+	})
+}
+
+// judgeRow reports whether a subject shows, and sets which of its references read NULL.
+func (f *fold) judgeRow(t *table, s subject, isLost func(unique) bool) bool {
+	if !t.Admits(s.values) {
+		return false
+	}
 	for _, fk := range t.parents {
-		switch holds := f.follow(fk, o, row); {
+		switch holds := f.follow(fk, s); {
 		case fk.Nulls():
-			row.SetNulled(fk.slot, !holds)
+			s.child.SetNulled(fk.slot, !holds)
 		case !holds:
-			row.Shown = false
-			return
+			return false
 		}
 	}
 	for _, u := range t.uniques {
-		switch lost, _ := f.lost(u, o.key, o.values); {
+		switch lost := isLost(u); {
 		case lost && u.nulls != nil:
-			row.SetNulled(u.nulls.slot, true)
+			s.child.SetNulled(u.nulls.slot, true)
 		case lost:
-			row.Shown = false
-			return
+			return false
 		}
 	}
-	row.Shown = true
+	return true
 }
 
-// follow reports whether one of a row's foreign keys holds or points at nothing. If
+// follow reports whether one of a subject's foreign keys holds or points at nothing. If
 // not, it leaves the row waiting for its parent.
-func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) bool {
-	key, points := fk.parentKey(f.buf[:0], o.values)
+//
+// Rows in a cycle hold each other up, so none would ever be the first to show. The fold therefore
+// first shows every row whose references are admitted, and then takes away those whose parents do not show.
+func (f *fold) follow(fk *foreignKey, s subject) bool {
+	key, points := fk.parentKey(f.buf[:0], s.values)
 	f.buf = key
 	if !points {
 		return true
 	}
 	f.referenced.add(key)
-	parent := row
-	if string(key) != o.key {
+	parent := s.row
+	if string(key) != s.key {
 		parent = f.parentRow(string(key))
 	}
-	t := fk.child
-	mayPresume := t.stratum.presuming && fk.parent.stratum == t.stratum && !fk.Nulls()
-	admitted := (parent.Shown || mayPresume) && f.admits(parent, string(key), fk, row)
-	switch {
-	case admitted && parent.Shown:
-		return true
-	case admitted:
-		t.presumed = append(t.presumed, touch{key: o.key, recheck: true})
+	t, asked := fk.child, standingKey{row: string(key), plain: fk.Plain()}
+	if parent.Shown && f.admits(parent, asked, fk, s.child) {
 		return true
 	}
-	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, row))), blobOf(o.key))
+	mayPresume := t.stratum.presuming && fk.parent.stratum == t.stratum && !fk.Nulls()
+	if asked.ofAllLives = true; mayPresume && f.admits(parent, asked, fk, s.child) {
+		t.presumed = append(t.presumed, touch{key: s.key, recheck: true})
+		return true
+	}
+	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, s.child))), blobOf(s.key))
 	return false
 }
 
-// admits reports whether a child's reference holds if its parent shows.
-//
-// Rows in a cycle hold each other up, so none would ever be the first to show. The fold therefore
-// first shows every row whose references are admitted, and then takes away those whose parents do not show.
-func (f *fold) admits(parent *merge.Row, key string, fk *foreignKey, child *merge.Row) bool {
-	admitted, err := child.NamesAny(fk.slot, func(named op.Seen) bool {
-		if parent.SurelyAdmits(named, fk.Plain(), f.own) {
-			return true
-		}
-		return parent.Exists() && f.lifeOf(parent, key, fk.Plain()).Admits(named)
-	}, &f.own.archive, f.own)
-	f.db.ok(asDamage(err))
-	return admitted
+// admits reports whether a child's reference holds if the lives of its parent show that are asked about.
+func (f *fold) admits(parent *merge.Row, asked standingKey, fk *foreignKey, c child) bool {
+	if !parent.Exists() {
+		return false
+	}
+	namesAny := func(test func(op.Seen) bool) bool {
+		found, err := c.NamesAny(fk.slot, test, &f.own.archive, f.own)
+		f.db.ok(asDamage(err))
+		return found
+	}
+	if namesAny(func(named op.Seen) bool {
+		// A reference inside the primary key is first asked about with nothing named, which needs no history.
+		return parent.SurelyAdmits(named, asked.plain, f.own) || named != "" && f.standingOf(parent, asked).Admits(named)
+	}) {
+		return true
+	}
+	standing := f.standingOf(parent, asked)
+	return standing.AdmitsStrays() && !namesAny(standing.NamesLive)
 }
 
 // reach is the greatest depth of an insert that a child names.
-func (f *fold) reach(fk *foreignKey, child *merge.Row) (reach uint32) {
-	_, err := child.NamesAny(fk.slot, func(named op.Seen) bool {
+func (f *fold) reach(fk *foreignKey, c child) (reach uint32) {
+	_, err := c.NamesAny(fk.slot, func(named op.Seen) bool {
 		reach = max(reach, named.Reach())
 		return false
 	}, &f.own.archive, f.own)
@@ -147,30 +178,32 @@ func (f *fold) reach(fk *foreignKey, child *merge.Row) (reach uint32) {
 	return reach
 }
 
-type lifeKey struct {
-	row   string
-	plain bool
+// A standingKey is a row and the arguments of its Standing.
+type standingKey struct {
+	row               string
+	plain, ofAllLives bool
 }
 
-// lifeOf is a row's Life. It is kept until the row changes or the step ends, since many children may ask.
-func (f *fold) lifeOf(row *merge.Row, key string, plain bool) merge.Life {
-	const mostLives = 1024
-	life, found := f.lives[lifeKey{key, plain}]
+// standingOf is a row's Standing. It is kept until the row changes or the step ends, since many children may ask.
+func (f *fold) standingOf(row *merge.Row, asked standingKey) merge.Standing {
+	const mostKept = 1024
+	standing, found := f.standings[asked]
 	if found {
-		return life
+		return standing
 	}
-	life, err := row.Life(plain, &f.own.archive, f.own)
+	standing, err := row.Standing(asked.plain, asked.ofAllLives, &f.own.archive, f.own)
 	f.db.ok(asDamage(err))
-	if f.lives == nil || len(f.lives) == mostLives {
-		f.lives = map[lifeKey]merge.Life{}
+	if f.standings == nil || len(f.standings) == mostKept {
+		f.standings = map[standingKey]merge.Standing{}
 	}
-	f.lives[lifeKey{key, plain}] = life
-	return life
+	f.standings[asked] = standing
+	return standing
 }
 
-func (f *fold) forgetLives(key string) {
-	delete(f.lives, lifeKey{key, false})
-	delete(f.lives, lifeKey{key, true})
+func (f *fold) forgetStanding(key string) {
+	for kinds := 0; kinds < 4 && len(f.standings) > 0; kinds++ {
+		delete(f.standings, standingKey{key, kinds&1 != 0, kinds&2 != 0})
+	}
 }
 
 // parentKey appends the key of the row that a child with these values points at, if any.
@@ -200,12 +233,15 @@ func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
 			f.recheckChildren(fk, o.primary)
 		}
 	}
+	if len(t.children) > 0 && o.showed && (!row.Shown || o.shift.Lost != merge.Kinds{}) {
+		f.recheckResting(o.key)
+	}
 	if !row.Shown || o.showed && !o.shift.Gained {
 		return
 	}
 	for _, plain := range []bool{false, true} {
 		if slices.ContainsFunc(t.children, func(fk *foreignKey) bool { return fk.Plain() == plain }) {
-			f.wake(o.key, plain, f.lifeOf(row, o.key, plain).Floor())
+			f.wake(o.key, plain, f.standingOf(row, standingKey{row: o.key, plain: plain}).Floor())
 		}
 	}
 }

@@ -24,15 +24,15 @@ const (
 	cancel
 )
 
-func (a action) do(row *merge.Row, write merge.Stamp, anchors []op.Anchor, items []merge.Item, log merge.Log) {
+func (a action) do(row *merge.Row, write merge.Stamp, anchors []op.Anchor, lives op.Lives, items []merge.Item, log merge.Log) {
 	if a&record != 0 {
-		row.Record(write, anchors, items)
+		row.Record(write, anchors, lives, items)
 	}
 	if a&apply != 0 {
-		row.Apply(write, items, log)
+		row.Apply(write, lives, items, log)
 	}
 	if a&cancel != 0 {
-		row.Cancel(write, items, log)
+		row.Cancel(write, lives, items, log)
 	}
 }
 
@@ -49,6 +49,8 @@ type edit struct {
 	source     uint64
 	references []op.Seen
 	anchors    []op.Anchor
+	lives      op.Lives // that it begins or names
+	namesLives bool
 
 	action action
 	next   int32 // the row's next edit
@@ -68,8 +70,12 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	if f.db.err != nil {
 		return
 	}
+	id := func() op.ID { return f.own.ID(o.pos) }
 	for place := range o.rows {
 		c := &o.rows[place]
+		if c.Settles != 0 {
+			continue // The marker of a settlement is no write.
+		}
 		own := o.catalog.TableByNumber(c.Table)
 		b := f.binding(own)
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
@@ -82,12 +88,10 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 			cause = f.watchCause(o, c.Cause, f.buf)
 			f.stepBytes += len(cause) // The history spells an id in each term, and the operation only in the first.
 		}
-		if c.Source != 0 && a&record != 0 {
-			f.noteMove(c.Source, o.pos, f.buf)
-		}
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
 			entry: c.Entry, ends: c.Ends, cause: cause, source: c.Source, references: c.References, anchors: c.Anchors, action: a,
+			lives: merge.LivesOf(c, place, o.catalog.HasLives(), id), namesLives: c.Lives != "" || c.OwnLife != 0,
 		})
 		n := int32(len(f.edits))
 		if len(own.Uniques) > 0 {
@@ -133,7 +137,7 @@ func (f *fold) settleTouched() {
 		f.sets = nil
 	}
 	f.unsaved += f.stepBytes / bytesPerVisit
-	f.edits, f.stepBytes, f.fetched, f.lives = recycle(f.edits), 0, nil, nil
+	f.edits, f.stepBytes, f.fetched, f.standings = recycle(f.edits), 0, nil, nil
 	f.rows.trim(f.options.CacheBytes / 2)
 	f.rows.writeAhead(f.options.CacheBytes / 2)
 }
@@ -159,9 +163,10 @@ func (f *fold) settleTable(t *table) {
 		f.fetched = map[merge.Stamp][]merge.Item{}
 		f.fetch(wanted[0], math.MaxInt) // so that every round settles a row
 		f.fetch(slices.Concat(wanted[1:]...), f.options.StepBytes)
-		before := len(rows)
+		before, fetched := len(rows), len(wanted[0])
 		rows, wanted = f.visit(t, rows)
-		if len(rows) == before {
+		// A divided row learns only from some writes which others it needs.
+		if len(rows) == before && len(wanted[0]) <= fetched {
 			f.db.ok(fmt.Errorf("%w: a row of %s has a write that the log lacks", ErrDamaged, t.Name))
 		}
 	}
@@ -200,12 +205,14 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 		if o.loaded {
 			o.cached = f.rows.young.add(o.key, o.hash, o.stored)
 		}
+		if len(o.wanted) == 0 {
+			f.commit(t, o)
+		}
 		if len(o.wanted) > 0 {
 			again, wanted = append(again, o.touch), append(wanted, o.wanted)
 			return
 		}
 		f.noteReread(o)
-		f.commit(t, o)
 	}
 	for len(rows) > 0 && f.db.err == nil {
 		n := f.workers.merge(f, t, rows, finish)
@@ -222,15 +229,17 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 	return again, wanted
 }
 
-// commit stores an outcome, and brings the app's table and the hash into line.
+// commit stores an outcome, and brings the app's table and the hash into line. It does neither if it sets o.wanted.
 func (f *fold) commit(t *table, o *outcome) {
 	shows := o.showed
 	if o.links || o.tail > f.options.TailBytes {
 		row := f.own.decode(o.state)
 		if o.links {
-			f.forgetLives(o.key)
+			f.forgetStanding(o.key)
 			delete(f.seen, o.key)
-			f.relink(t, o, row)
+			if f.relink(t, o, row); len(o.wanted) > 0 {
+				return
+			}
 			f.own.compare(t, o, row)
 			defer f.notify(t, o, row) // last, as the row may be its own child
 			shows = row.Shown

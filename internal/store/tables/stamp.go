@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -20,6 +21,10 @@ type Transaction struct {
 	Author  op.Key
 	Catalog *schema.Catalog
 	Edits   []merge.Edit
+	// Removed, which may be nil, yields the keys of the rows that it has removed, by cascades too.
+	Removed iter.Seq2[*schema.Table, []op.Value]
+	// Permits reports whether its author may make a further change. See ties.go.
+	Permits func(*op.Change) bool
 	// Basis is the position of the state that it ran on. Whatever was shown since is
 	// in the operation's past, but the operation has the effect of a concurrent write.
 	Basis  Pos
@@ -33,8 +38,8 @@ type Stamped struct {
 	// may bear on why it was absent. Its cause takes those for granted, so it is right only if no verdict can
 	// cancel them without it.
 	RestsOnStaged bool
-	// Keep has later calls of Stamp see these changes, whose operation has that depth.
-	Keep func(depth uint32)
+	// Keep has later calls of Stamp see these changes, whose operation has that id and depth.
+	Keep func(id op.ID, depth uint32)
 }
 
 type stampKey struct {
@@ -67,9 +72,12 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)
 	}
-	keep := func(depth uint32) {
+	keep := func(id op.ID, depth uint32) {
 		for k, row := range s.stamped {
 			row.depth, row.insertDepth = min(row.depth, depth), min(row.insertDepth, depth)
+			if row.ownLife != 0 {
+				row.lives, row.ownLife = op.MakeLives(op.LifeOf(id, row.ownLife-1)), 0
+			}
 			t.stamped[k] = row
 		}
 	}
@@ -91,9 +99,11 @@ type stagedRow struct {
 	// cascade holds while the references to it are ended by those that entered it again after their own cascades.
 	cascade condition
 
-	// isNew says that one of them has put another row under the key. Source is then that row's.
-	isNew  bool
-	source uint64
+	// These name the life that one of them has begun, if any has. ownLife is for one of the operation that is being stamped.
+	lives   op.Lives
+	ownLife int
+	// updated has the constrained columns that they have updated. See ties.go.
+	updated []schema.ColumnID
 
 	// These are the depths of the last of them, and of the last insert, or 0 if there is none.
 	depth, insertDepth uint32
@@ -156,6 +166,7 @@ func (s *stamper) noteReliance(k stampKey) {
 }
 
 func (s *stamper) stampAll() op.Rows {
+	s.tx.Edits = append(s.ties(), s.tx.Edits...)
 	rows := make(op.Rows, len(s.tx.Edits))
 	for i, e := range s.tx.Edits {
 		rows[i] = s.stamp(i, e)
@@ -244,6 +255,8 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	known := s.known(k)
 	var cause condition
 	switch {
+	case s.tx.Catalog.HasLives():
+		s.placeInLives(place, &e, k, &known)
 	case e.Verb != op.Insert:
 	case e.Prior == merge.Absent:
 		e.Entry, cause = s.entryOfAbsent(k, known, &e)
@@ -258,9 +271,6 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	if len(cause) > 0 {
 		e.Ends, s.causes[place] = s.withOwn(s.tables.fold.writesSeen(s.stored(k)), known.depth), cause
 	}
-	if e.From != nil {
-		e.Source = s.sourceOf(stampKeyOf(table.ID, e.From))
-	}
 	known.timing = s.timing(k, known)
 	e.Lift, e.Anchors = known.timing.Time-s.tx.TimeMs, known.timing.Anchors
 
@@ -268,13 +278,66 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	if e.Verb == op.Insert {
 		known.insertDepth = ownDepth
 	}
-	if e.Verb == op.Insert && (e.Entry != op.Replace || e.Source != 0) {
-		known.isNew, known.source = true, e.Source
-	}
 	known.ended.Plain = known.ended.Plain || known.deleted || cause.isCertain()
 	known.ended.Cascading = known.ended.Cascading || known.ended.Plain || e.Entry == op.Replace
 	s.stamped[k] = known
 	return e.Change
+}
+
+// placeInLives gives a change its entry, and the lives that it writes.
+func (s *stamper) placeInLives(place int, e *merge.Edit, k stampKey, known *stagedRow) {
+	table, spares := s.tx.Catalog.TableByNumber(e.Table), merge.AllSpares
+	switch {
+	case e.Verb == op.Delete:
+		return
+	case e.Verb == op.Insert && !e.NamesLives() && (e.Prior == merge.Absent || e.EndsReferences):
+		if e.EndsReferences || s.isUsedKey(k, *known, e) {
+			e.Entry = op.Again
+		}
+		known.lives, known.ownLife = "", place+1
+		return
+	case e.Verb == op.Insert:
+		e.Entry, spares = op.Replace, merge.NoSpares
+		if e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, table) {
+			e.Ends = s.withOwn(s.insertsSeen(k), known.insertDepth)
+		}
+	default:
+		for _, set := range e.Sets {
+			if !table.IsConstrained(set.Column) {
+				continue
+			}
+			spares = merge.CautiousSpares
+			if id := table.Columns[set.Column].ID; !slices.Contains(known.updated, id) {
+				known.updated = append(slices.Clip(known.updated), id)
+			}
+		}
+	}
+	switch f := s.tables.fold; {
+	case e.NamesLives():
+	case known.lives != "" || known.ownLife != 0:
+		e.Lives, e.OwnLife = known.lives, known.ownLife
+	default:
+		lives, err := s.stored(k).LivesToName(spares, &f.own.archive, f.own)
+		f.db.ok(asDamage(err))
+		e.Lives = lives
+	}
+}
+
+// isUsedKey reports whether an insert of a row that did not show follows anything that a new row must not inherit.
+func (s *stamper) isUsedKey(k stampKey, known stagedRow, e *merge.Edit) bool {
+	f := s.tables.fold
+	if known.depth != 0 {
+		return true
+	}
+	if f.catalog == nil || f.catalog.TableByID(k.table) == nil {
+		return false // the table is new
+	}
+	row, t := s.stored(k), f.tableOf(f.catalog.TableByID(k.table))
+	hasComeMeanwhile := row.Shown && s.tx.Basis < s.tables.Position() && !e.RemovedEarlier
+	if row.WasWritten() {
+		return !hasComeMeanwhile
+	}
+	return f.hasWaiting(t, string(t.layout.appendKey(nil, nil))+k.key) // a liar has pointed at it
 }
 
 // insertsSeen covers the inserts that the tables have of a row. Many children may ask for one parent's.

@@ -23,6 +23,7 @@ type table struct {
 	children    []*foreignKey // those that point at it
 	uniques     []unique
 	hidingSlots []int // of their columns, and of those that its filters read
+	constrained []int // the columns outside the key that its foreign keys, UNIQUE constraints and filters read
 	stratum     *stratum
 	dropped     bool // see fold.droppedTable
 

@@ -130,7 +130,7 @@ func TestACutIsStoredOnceAndShownWithEachGrant(t *testing.T) {
 }
 
 func TestStamp(t *testing.T) {
-	r := founded(t, stockSchema)
+	r := foundedUnder(t, 1, stockSchema)
 	stamp := func(time int64, item string, lift int64, endsOldRow bool) func() {
 		t.Helper()
 		rows, keep := r.stamp(stock(op.Insert, item, add(1), note("")), time)
@@ -333,7 +333,7 @@ func TestGoesOnWithAFullDisk(t *testing.T) {
 	}
 	r.reopen(fs)
 	r.commit()
-	r.expect(`SELECT count(*), sum(n) FROM stock`, `1000 1000`)
+	r.expect(`SELECT count(*), sum(n) FROM stock`, `1000 3000`)
 	fs.SetLimit(1 << 30)
 	check(t, r.tables.Checkpoint()())
 	if r.tables.Dirty() != 0 {

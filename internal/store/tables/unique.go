@@ -17,16 +17,16 @@ import (
 // slot: the key of its owner. A step settles the claims first, and then looks again at
 // the rows that have gained or lost one.
 
-const (
-	// claimsNumber stands where a row's key has its table's number.
-	claimsNumber = 0xffff
-	ownerSlot    = 0
-)
+// claimsNumber stands where a row's key has its table's number.
+const claimsNumber = 0xffff
 
 // claimKey is where a claim's state is among the rows'.
 func claimKey(claim merge.Claim) string {
 	return string(append([]byte{claimsNumber >> 8, claimsNumber & 0xff}, claim[:]...))
 }
+
+// claimLives stands for the lives of the writes to a claim, which has only one.
+var claimLives = op.MakeLives(op.OldLife)
 
 // A claimEdit is one write of a value, waiting for its claim's turn.
 type claimEdit struct {
@@ -76,7 +76,7 @@ func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
 	claim := f.own.decode(state)
 	before := ownerOf(claim)
 	for _, e := range edits {
-		e.action.do(claim, e.write, nil, []merge.Item{{Slot: ownerSlot, Value: blobOf(e.row)}}, log)
+		e.action.do(claim, e.write, nil, claimLives, []merge.Item{{Slot: merge.OwnerSlot, Value: blobOf(e.row)}}, log)
 	}
 	wanted := len(log.wanted)
 	f.db.ok(asDamage(claim.Resolve(&f.own.archive, log)))
@@ -87,8 +87,12 @@ func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
 		f.db.ok(claim.Spill(&f.own.archive))
 	}
 	f.rows.put(cached, claim.Append(nil))
-	if after := ownerOf(claim); after != before {
+	after := ownerOf(claim)
+	if after != before {
 		f.evict(before, edits[0].key)
+	}
+	// Even a claim that wins nothing may come between those of two lives of the owner.
+	if after != before || slices.ContainsFunc(edits, func(e claimEdit) bool { return e.row != after }) {
 		for _, row := range []string{before, after} {
 			if row != "" {
 				f.revisit(touch{key: row, recheck: true})
@@ -160,7 +164,7 @@ func (f *fold) loosen() {
 	f.createDerived()
 }
 
-func ownerOf(claim *merge.Row) string { return claim.Value(ownerSlot, op.Value{}).Text() }
+func ownerOf(claim *merge.Row) string { return claim.Value(merge.OwnerSlot, op.Value{}).Text() }
 
 // A claimLog is the merge.Log of claims, whose values are the keys of the rows that were written.
 type claimLog struct {
@@ -230,5 +234,5 @@ func (f *fold) lost(u unique, key string, values []op.Value) (lost bool, takenBy
 	}
 	_, state := f.rows.get(claimKey(claim))
 	f.db.ok(asDamage(f.parent.Decode(state)))
-	return ownerOf(&f.parent) != key, f.parent.Winner(ownerSlot).Pos
+	return ownerOf(&f.parent) != key, f.parent.Winner(merge.OwnerSlot).Pos
 }

@@ -273,7 +273,7 @@ func (g wild) history(size int) history {
 				d.Seq, d.Prev = 1, op.ID{}
 			}
 			rows := g.rows(n.catalog, d.Partition)
-			h.addSeen(g.Rand, rows, n.depth-1)
+			h.addSeen(g.Rand, n.catalog, rows, n.depth-1)
 			d.Body = rows
 		}
 		var err error

@@ -38,10 +38,17 @@ func WantCode(t *testing.T, want tidewatch.Code, err error) {
 // These tests pin down cases in which one device must behave as SQLite does. The
 // differential fuzzer looks for more.
 
+// IsUnderRulesOne reports whether a test is a part of TestUnderRulesOne, whose databases are founded under rules 1.
+func IsUnderRulesOne(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestUnderRulesOne/") }
+
 func Found(t *testing.T, schema string) *tidewatch.DB {
 	t.Helper()
 	dir := t.TempDir()
-	must(tidewatch.Init(dir, schema))
+	if IsUnderRulesOne(t) {
+		InitUnderRules(dir, schema, 1)
+	} else {
+		must(tidewatch.Init(dir, schema))
+	}
 	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
 	t.Cleanup(func() { db.Close() })
 	return db

@@ -26,6 +26,8 @@ type netter struct {
 	// isAlone says that nothing is concurrent. Only then can UNIQUE values be compared, since
 	// a clash goes to the deeper operation, and several transactions are deeper than one.
 	isAlone bool
+	// isUncounted says that n is no counter. Only then may a row change its key.
+	isUncounted bool
 
 	focus                string // the table whose first row gets half of the writes
 	replacedA, replacedB bool   // the transaction may have replaced a row of that table
@@ -42,6 +44,9 @@ func (n *netter) schema() string {
 		CREATE TABLE c (id INTEGER NOT NULL PRIMARY KEY%s, v INTEGER, n COUNTER, up INTEGER REFERENCES b%s, side INTEGER REFERENCES a%s);`,
 		action(cascade, null), action(cascade, cascade, null), action(cascade, null, ""),
 		n.pick("", " REFERENCES b"+action(cascade)), action(cascade, cascade, null, ""), action(cascade, null, ""))
+	if n.isUncounted {
+		text = strings.ReplaceAll(text, "COUNTER", "INTEGER")
+	}
 	for _, t := range nettedTables {
 		text += fmt.Sprintf("\nCREATE POLICY p ON %s USING (has_role('member'));", t)
 		if n.isAlone {
@@ -217,7 +222,7 @@ func TestStatementsMeanInOneTransactionWhatTheyDoInSeveral(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*nettingSeeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := &netter{racer: racer{rand.New(rand.NewPCG(seed, 2))}, isAlone: seed%4 == 3}
+			random := &netter{racer: racer{rand.New(rand.NewPCG(seed, 2))}, isAlone: seed%4 == 3, isUncounted: seed%3 == 2}
 			schema := random.schema()
 			r := &nettingRace{raceTrack: raceTrack{t: t}, history: []string{schema}}
 			r.whole, r.single = r.newPair(schema), r.newPair(schema)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // RandomCause makes up a small cause, of any shape, from the operations that choose gives.
@@ -48,4 +49,15 @@ func ForgeEntry(rng *rand.Rand, c *op.Change, seen func() op.Seen, choose func()
 	}
 	sources := [...]uint64{0, 0, 0, 0x1_0000_0001, 0x1_0000_0001, 0x1_0000_0002, 0x1_0001_0001, 0x1_0001_0002, 0x2_0000_0001}
 	c.Source = sources[crc32.ChecksumIEEE(fmt.Append(nil, c.Sets, c.Entry))%uint32(len(sources))]
+}
+
+// FitRules takes from a forged change what only rules 1 have, if the catalog has later rules.
+func FitRules(catalog *schema.Catalog, c *op.Change) {
+	if !catalog.HasLives() {
+		return
+	}
+	c.Cause, c.Source = nil, 0
+	if c.Entry == op.Again {
+		c.Ends = ""
+	}
 }

@@ -39,10 +39,7 @@ type count struct {
 	amount     int64
 }
 
-// engineHasLives is false until the engine's fold tells lives apart. Every write is then of the old life.
-const engineHasLives = false
-
-func (w write) isOfRulesOne() bool { return !engineHasLives || !w.by.catalog.HasLives() }
+func (w write) isOfRulesOne() bool { return !w.by.catalog.HasLives() }
 
 // beginsLife holds for every insert but a REPLACE that names lives.
 func (w write) beginsLife() bool {

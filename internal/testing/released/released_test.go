@@ -44,7 +44,7 @@ func TestUnsentWritesArriveAndTheTicketCanBeSpent(t *testing.T) {
 			all[d.Name].checkVerifies()
 		}
 		f.checkTicket(t, all[f.Inviter])
-		all[f.Devices[0].Name].checkAnswers(f.Further)
+		all[f.Devices[0].Name].checkFurther(f.Further)
 	})
 }
 
@@ -63,7 +63,7 @@ func TestUnsentWritesArriveAfterTheRulesAreRaised(t *testing.T) {
 			r.checkVerifies()
 		}
 		f.checkTicket(t, all[f.Inviter])
-		all[f.Devices[0].Name].checkAnswers(f.Further)
+		all[f.Devices[0].Name].checkFurther(f.Further)
 	})
 }
 

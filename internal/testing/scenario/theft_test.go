@@ -214,6 +214,7 @@ func (h *heist) forge(name string) {
 	}
 	c.References = []op.Seen{anySeen()}
 	ledgertest.ForgeEntry(h.rng, &c, anySeen, func() op.ID { return anyOp().ID })
+	ledgertest.FitRules(h.catalog(), &c)
 	now := h.now.UnixMilli()
 	time := pick(h.rng, now, now, now-20_000, now+20_000, 0, math.MaxInt64)
 	_, err := d.Ledger.Write(d.Signer, time, op.Rows{c})

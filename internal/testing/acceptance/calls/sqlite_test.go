@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,7 +21,8 @@ CREATE TABLE cascading (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE
 CREATE TABLE following (id TEXT PRIMARY KEY, p INTEGER REFERENCES p ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED);`
 
 func TestForeignKeysRefuseWhatSQLiteRefuses(t *testing.T) {
-	Play(t, Found(t, family), `
+	// A row with a counter may not change its key.
+	Play(t, Found(t, strings.ReplaceAll(family, "COUNTER", "INTEGER")), `
 		INSERT INTO p (id) VALUES (1), (2), (3)
 		INSERT INTO plain VALUES (1, 1)
 		INSERT INTO cascading VALUES (1, 2), (2, 2)

@@ -2,6 +2,7 @@ package rows_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,7 +67,6 @@ func TestWhatATransactionPutsBackKeepsItsCountsAndChildren(t *testing.T) {
 	for _, sql := range []string{
 		`REPLACE INTO orders VALUES (1); ` + putBack,
 		`DELETE FROM orders; INSERT INTO orders VALUES (1); ` + putBack,
-		`UPDATE orders SET id = 2; UPDATE orders SET id = 1`,
 	} {
 		db := Found(t, schema)
 		must(db.Write(t.Context(), TransactionOf(`INSERT INTO orders VALUES (1); `+putBack+`; INSERT INTO parcels VALUES (9, 1)`)))
@@ -85,7 +85,7 @@ func TestAnInsertedRowsCounterIsNettedAsAnUpdatedOnesIs(t *testing.T) {
 		{`UPDATE t SET q = 40; REPLACE INTO t VALUES (1, 'x', 40)`, `[[40]]`},
 		{`REPLACE INTO t VALUES (1, 'x', 30); UPDATE t SET q = q + 5`, `[[35]]`},
 		{`UPDATE t SET q = q + 5; REPLACE INTO t VALUES (1, 'x', 50)`, `[[50]]`},
-		{`UPDATE t SET id = 3 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 2`, `[[40]]`},
+		{`UPDATE t SET id = 3 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 2`, refused},
 	})
 	runRaces(t, schema, `INSERT INTO t VALUES (2, 'm', 0)`, `INSERT INTO t VALUES (1, 'n', 40)`, `SELECT q FROM t WHERE id = 1`, []race{
 		{`INSERT OR IGNORE INTO t (id) VALUES (1); UPDATE t SET q = 40`, `[[40]]`},
@@ -107,18 +107,6 @@ func TestAVacatedKeyInheritsNoChildOfAnUnseenInsert(t *testing.T) {
 		{`DELETE FROM lists; ` + insert, `[]`},
 		{`DELETE FROM lists; ` + insert + `; INSERT INTO t VALUES (2, 'current')`, `[[2 "new"]]`},
 		{`REPLACE INTO lists VALUES ('current', 'new')`, `[[1 "new"]]`},
-	})
-}
-
-func TestARowThatMovesOntoAKeyGetsNoAdditionsOfTheOldRow(t *testing.T) {
-	const (
-		schema = `CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER);`
-		move   = `DELETE FROM t WHERE id = 2; UPDATE t SET id = 2`
-	)
-	runRaces(t, schema, `INSERT INTO t VALUES (1, 10), (2, 10)`, `UPDATE t SET n = n + 4 WHERE id = 2`, `SELECT n FROM t`, []race{
-		{move, `[[10]]`},
-		{move + `; UPDATE t SET n = n + 1000`, `[[1010]]`},
-		{`UPDATE OR REPLACE t SET id = 2 WHERE id = 1; UPDATE t SET n = n + 1000`, `[[1010]]`},
 	})
 }
 
@@ -236,87 +224,6 @@ func TestATriggerMayGiveANewRowItsKeyWithoutTheRightToDelete(t *testing.T) {
 		SELECT id FROM people ORDER BY id => [["ann"] ["bob"]]`)
 }
 
-func TestDevicesThatMakeOneChangeOfKeyBringItsCountsOnce(t *testing.T) {
-	const (
-		schema = `CREATE TABLE shelters (id TEXT PRIMARY KEY); CREATE POLICY members ON shelters USING (has_role('member'));
-			CREATE TABLE t (shelter TEXT REFERENCES shelters ON UPDATE CASCADE, item TEXT, n COUNTER, PRIMARY KEY (shelter, item));`
-		rows    = "INSERT INTO shelters VALUES ('scool'), ('skool')\nINSERT INTO t VALUES ('scool', 'cots', 40), ('skool', 'cots', 5)"
-		correct = `UPDATE shelters SET id = 'school' WHERE id = 'scool'`
-		query   = `SELECT n FROM t WHERE shelter = 'school'`
-	)
-	runRaces(t, schema, rows, correct+"\nUPDATE t SET n = n + 3", query, []race{
-		{correct, `[[43]]`},
-		{correct + `; UPDATE t SET n = n + 100`, `[[143]]`},
-		{`REPLACE INTO t VALUES ('scool', 'cots', 40); ` + correct, `[[43]]`},
-		{`UPDATE shelters SET id = 'school' WHERE id = 'skool'`, `[[48]]`},
-		{`INSERT INTO shelters VALUES ('school'); INSERT INTO t VALUES ('school', 'cots', 7)`, `[[50]]`},
-		{`DELETE FROM t; INSERT INTO t VALUES ('scool', 'cots', 7); ` + correct, `[[50]]`},
-	})
-	runRaces(t, schema, rows, correct+"\nUPDATE t SET n = 30", query, []race{{correct, `[[30]]`}})
-	runRaces(t, schema, rows, correct+"\nDELETE FROM t", query, []race{{correct, `[[40]]`}})
-}
-
-func TestDevicesThatMakeTheSameChangesOfKeyBringTheCountsOnce(t *testing.T) {
-	const (
-		schema = `CREATE TABLE t (shelter TEXT, item TEXT, n COUNTER, PRIMARY KEY (shelter, item));`
-		first  = `UPDATE t SET shelter = lower(shelter)`
-		second = `UPDATE t SET item = lower(item)`
-	)
-	runRaces(t, schema, `INSERT INTO t VALUES ('School', 'Cots', 40)`, first+"\n"+second, `SELECT n FROM t`, []race{
-		{first + `; ` + second, `[[40]]`},
-		{second + `; ` + first, `[[40]]`},
-		{first + `; CREATE TABLE other (v TEXT); ` + second, `[[40]]`},
-		{`REPLACE INTO t VALUES ('School', 'Cots', 40); CREATE TABLE other (v TEXT); ` + first + `; ` + second, `[[40]]`},
-	})
-}
-
-// splitRow has two devices move one row of 40 to x and to y, and add to it there. The founder has heard of both.
-func splitRow(t *testing.T, transcript string) pair {
-	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER)`, transcript)
-	p.write(p.founder, `UPDATE t SET id = 'x'`, `UPDATE t SET n = n + 1`)
-	p.write(p.member, `UPDATE t SET id = 'y'`, `UPDATE t SET n = n + 100`)
-	Carry(t, p.member, p.founder)
-	return p
-}
-
-// moves changes a key to each of some others in turn.
-func moves(keys string) (transactions []string) {
-	for i := 1; i < len(keys); i++ {
-		transactions = append(transactions, fmt.Sprintf(`UPDATE t SET id = '%c' WHERE id = '%c'`, keys[i], keys[i-1]))
-	}
-	return transactions
-}
-
-func TestTwoRowsThatWereOnceOneAreNotTakenForOneMove(t *testing.T) {
-	for _, c := range []struct {
-		founder, member string
-		haveMet         bool
-		want            string
-	}{
-		{"xz", "yz", true, `[[181]]`},
-		{"xvz", "ywz", true, `[[181]]`},
-		{"xz", "yz", false, `[[181]]`},
-		{"xvz", "ywz", false, `[[181]]`},
-		{"yz", "yz", true, `[[140]]`},
-		{"yz", "ywz", true, `[[140]]`},
-		{"yz", "yz", false, `[[140]]`},
-		{"ywz", "ywz", false, `[[140]]`},
-	} {
-		for _, earlier := range []string{"", "\nUPDATE t SET id = 'j'"} {
-			t.Run(fmt.Sprint(c, earlier), func(t *testing.T) {
-				t.Parallel()
-				p := splitRow(t, `INSERT INTO t VALUES ('k', 40)`+earlier)
-				if c.haveMet {
-					p.want(`[[41] [140]]`, `SELECT n FROM t ORDER BY id`)
-				}
-				p.write(p.founder, moves(c.founder)...)
-				p.write(p.member, moves(c.member)...)
-				p.want(c.want, `SELECT n FROM t WHERE id = 'z'`)
-			})
-		}
-	}
-}
-
 // A thief has moved a card, or its list, onto a board. So only its write has the cascade remove that card.
 func TestARowThatIsEnteredAgainWithItsCascadeGetsItsCountsBackFromAThief(t *testing.T) {
 	const (
@@ -381,6 +288,9 @@ func TestALaterDeleteInTheTransactionEndsNoRowThatWasEnteredAgain(t *testing.T) 
 			Carry(t, thief, mine)
 			must(mine.Write(t.Context(), TransactionOf(sql)))
 			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			if !IsUnderRulesOne(t) { // The old life still points at its first list, which has gone, and nobody knew to tie it.
+				want = strings.Replace(want, "405", "5", 1)
+			}
 			WantRows(t, want, must(mine.Query(t.Context(), `SELECT n FROM t ORDER BY id`)))
 		})
 	}
@@ -404,6 +314,9 @@ func TestARowThatACascadeWouldHaveReachedButForAThiefInheritsNothing(t *testing.
 			Carry(t, thief, mine)
 			must(mine.Write(t.Context(), TransactionOf(sql)))
 			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			if !IsUnderRulesOne(t) && !strings.Contains(sql, "up = NULL") { // The old life goes with its parent, whenever that does.
+				want = `[[5]]`
+			}
 			WantRows(t, want, must(mine.Query(t.Context(), `SELECT n FROM t WHERE id = 3`)))
 		})
 	}

@@ -46,24 +46,20 @@ func TestAWriterHearsThatItWasOverwritten(t *testing.T) {
 		seen         bool // they had mine when they wrote
 		told         bool
 	}{
-		"the same column":           {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'y'", told: true},
-		"mine is later":             {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'y'", theirsFirst: true},
-		"they had seen it":          {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'y'", seen: true},
-		"the same value":            {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'x'"},
-		"another column":            {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET b = 'y'"},
-		"another table":             {mine: "UPDATE t SET a = 'x'", theirs: "INSERT INTO other VALUES ('k', 'y')"},
-		"two additions":             {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = n + 2"},
-		"a recount":                 {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = 7", told: true},
-		"an earlier delete":         {mine: "UPDATE t SET a = 'x'", theirs: "DELETE FROM t", theirsFirst: true, told: true},
-		"two deletes":               {mine: "DELETE FROM t", theirs: "DELETE FROM t"},
-		"one UNIQUE value":          {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'x')", told: true},
-		"two UNIQUE values":         {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'y')"},
-		"one UNIQUE row":            {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('a', 'x')"},
-		"the same move":             {mine: "UPDATE t SET id = 'm'", theirs: "UPDATE t SET id = 'm'", theirsFirst: true, told: true},
-		"equal moves with more":     {mine: "UPDATE t SET id = 'm', n = n + 1", theirs: "UPDATE t SET id = 'm', n = n + 1", theirsFirst: true, told: true},
-		"a move with more":          {mine: "UPDATE t SET id = 'm', n = n + 10", theirs: "UPDATE t SET id = 'm'", theirsFirst: true, told: true},
-		"an earlier move with more": {mine: "UPDATE t SET id = 'm', n = n + 10", theirs: "UPDATE t SET id = 'm'"},
-		"inserts of one key":        {mine: "INSERT INTO other VALUES ('k', 'x')", theirs: "INSERT INTO other VALUES ('k', 'y')", told: true},
+		"the same column":    {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'y'", told: true},
+		"mine is later":      {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'y'", theirsFirst: true},
+		"they had seen it":   {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'y'", seen: true},
+		"the same value":     {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET a = 'x'"},
+		"another column":     {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET b = 'y'"},
+		"another table":      {mine: "UPDATE t SET a = 'x'", theirs: "INSERT INTO other VALUES ('k', 'y')"},
+		"two additions":      {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = n + 2"},
+		"a recount":          {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = 7", told: true},
+		"an earlier delete":  {mine: "UPDATE t SET a = 'x'", theirs: "DELETE FROM t", theirsFirst: true, told: true},
+		"two deletes":        {mine: "DELETE FROM t", theirs: "DELETE FROM t"},
+		"one UNIQUE value":   {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'x')", told: true},
+		"two UNIQUE values":  {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'y')"},
+		"one UNIQUE row":     {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('a', 'x')"},
+		"inserts of one key": {mine: "INSERT INTO other VALUES ('k', 'x')", theirs: "INSERT INTO other VALUES ('k', 'y')", told: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

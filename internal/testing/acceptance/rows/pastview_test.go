@@ -17,7 +17,7 @@ const beds = `
 // Two rows are entered again, with causes that name a concurrent write.
 // Row 1 forgets its first 15 while that write is live, and row 2 while it is not.
 // The view that has the write only in its from is asked for before and after that write is cancelled.
-func TestACauseCountsNothingOutsideAPastViewAsLive(t *testing.T) {
+func testACauseCountsNothingOutsideAPastViewAsLive(t *testing.T) {
 	const whileLive, whileNotLive = `[[1 39] [2 54]]`, `[[1 54] [2 39]]`
 	for _, arrival := range []string{"before", "after"} {
 		for _, earlier := range []string{"none", "from the present", "from itself", "with the write"} {

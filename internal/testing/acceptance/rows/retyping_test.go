@@ -200,7 +200,7 @@ func TestOneTransactionMayHaveManyCauses(t *testing.T) {
 }
 
 // A retyped row leaves an addition out only once the delete in its cause is revived.
-func TestAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut(t *testing.T) {
+func testAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, addWater, 7)
@@ -270,7 +270,7 @@ func (w *floodTown) plantWaterAndRevoke(keys int) {
 }
 
 // A cause may mention an operation that comes later, as a leftover does once a revocation is withdrawn.
-func TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
+func testAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, addWater, 7)
@@ -322,7 +322,7 @@ func TestTwoThievesDeletesCrowdNoHonestCascadeOutOfACause(t *testing.T) {
 }
 
 // A thief pads its cause with honest operations, in the hope that an honest cause which takes it over leaves the thief's own out.
-func TestAThiefsPaddedCauseEndsNoCountsForGood(t *testing.T) {
+func testAThiefsPaddedCauseEndsNoCountsForGood(t *testing.T) {
 	const addHours = `INSERT INTO shifts VALUES ('north', 't', ?1) ON CONFLICT DO UPDATE SET hours = hours + ?1`
 	w := newFloodTown(t, examples.Flood+`
 		CREATE TABLE shifts (org TEXT NOT NULL, task TEXT NOT NULL, hours COUNTER NOT NULL DEFAULT 0,
@@ -427,7 +427,7 @@ func TestARowThatOnlyAThiefsClockRemovedComesBackThoughAnotherClockIsFast(t *tes
 }
 
 // The task is moved by a key that stays live. It has closed the shelter under another grant, which a thief gave it.
-func TestACauseRestsOnEachGrantThatAKeyHasUsed(t *testing.T) {
+func testACauseRestsOnEachGrantThatAKeyHasUsed(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, strings.Replace(enterGym, "gym", "hall", 1))

@@ -5,16 +5,16 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// These tests ask that an insert goes with the parent in its primary key, even if a new row has taken that key.
+// These tests hold that an insert goes with the parent in its primary key, even if a new row has taken that key.
 
 // A volunteer who is offline enters stock at a shelter. It is closed and opened again, and the founder
 // enters the same item there before hearing from her.
-func TestBugAnUnseenInsertUnderAnOldParentIsAddedToTheNewRow(t *testing.T) {
-	knownbug.Expect(t, "stale-insert-adds-up")
+func TestAnUnseenInsertUnderAnOldParentIsNotAddedToTheNewRow(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	vera := w.enrol("volunteer")
@@ -28,8 +28,7 @@ func TestBugAnUnseenInsertUnderAnOldParentIsAddedToTheNewRow(t *testing.T) {
 }
 
 // The founder has never held the old row, so nothing that it signs mentions that.
-func TestBugAnInsertUnderAnOldParentIsAddedWhicheverIsLater(t *testing.T) {
-	knownbug.Expect(t, "stale-insert-adds-up")
+func TestAnInsertUnderAnOldParentIsLeftOutWhicheverIsLater(t *testing.T) {
 	for name, schema := range map[string]string{"flood": examples.Flood, "groups": examples.FloodGroups} {
 		t.Run(name, func(t *testing.T) {
 			w := newFloodTown(t, schema)
@@ -51,8 +50,7 @@ func TestBugAnInsertUnderAnOldParentIsAddedWhicheverIsLater(t *testing.T) {
 	}
 }
 
-func TestBugAnInsertUnderAParentThatAThiefEndedCountsBeforeTheRevocation(t *testing.T) {
-	knownbug.Expect(t, "stale-insert-adds-up")
+func TestAnInsertUnderAParentThatAThiefEndedCountsOnlyAfterTheRevocation(t *testing.T) {
 	for name, reopen := range waysToReopenTheGym {
 		t.Run(name, func(t *testing.T) {
 			w, thief := stockAGymThatAThiefReopened(t, reopen)
@@ -66,8 +64,7 @@ func TestBugAnInsertUnderAParentThatAThiefEndedCountsBeforeTheRevocation(t *test
 }
 
 // The new row has been deleted again when the old one's insert arrives, which is later by the clock.
-func TestBugADeletedRowHoldsUpAnInsertUnderAnOldParent(t *testing.T) {
-	knownbug.Expect(t, "stale-insert-adds-up")
+func TestADeletedRowHoldsUpNoInsertUnderAnOldParent(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	vera := w.enrol("volunteer")
@@ -81,16 +78,59 @@ func TestBugADeletedRowHoldsUpAnInsertUnderAnOldParent(t *testing.T) {
 	w.want(`[["supplies"]]`, `SELECT table_name FROM tidewatch_hidden`)
 }
 
-// A pallet points at its stock by a column, so only the cause of its next insert can end its count.
-func TestBugTheChildrenOfAnInsertUnderAnOldParentShow(t *testing.T) {
-	knownbug.Expect(t, "stale-insert-adds-up")
+// A pallet points at its stock by a column.
+func TestTheChildrenOfAnInsertUnderAnOldParentAreHidden(t *testing.T) {
 	w, thief := stackAPalletInAGymThatAThiefReopened(t)
 	w.want(`[]`, selectPallets)
-	if t.Failed() {
-		return // The old pallet shows, so its key is not free.
-	}
 	w.exec(w.hq, addPallet, 2)
 	w.want(`[[2 0]]`, selectPallets)
 	w.revoke(thief)
 	w.want(`[[42 1]]`, selectPallets)
+}
+
+// A coordinator who is offline enters a task at a shelter. That is closed and opened again, and the founder
+// enters a task with the same id there before hearing from her.
+func TestAnUnseenTaskAtAnOldShelterGivesTheNewOneNoAssignments(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	carla := w.enrol("coordinator")
+	w.exec(carla, enterTask)
+	w.exec(carla, assignVera)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.carry(carla, w.hq)
+	w.want(`[]`, selectAssignments)
+}
+
+// More revoked keys have entered the old stock than one alternative of a cause can mention.
+func TestNoNumberOfRevokedKeysMakesARetypedRowInherit(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 400)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.plantWaterAndRevoke(limit.CauseTerms)
+	w.exec(w.hq, addWater, 5)
+	w.want(`[["water" 5]]`, selectSupplies)
+}
+
+// More revoked keys have moved the old task than one alternative of a cause can mention.
+func TestNoNumberOfRevokedKeysMakesARetypedTaskInherit(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.exec(w.hq, assignVera)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	const reopened = 6 // the depth of the gym's second insert
+	planted := forgedMove("gym")
+	planted[0].References = []op.Seen{op.MakeSeen(op.Dot{Tag: op.Anyone, Depth: reopened})}
+	for range limit.CauseTerms {
+		thief := w.forger("coordinator", "north")
+		w.send(thief.Next(planted))
+		w.revoke(thief.Key())
+	}
+	w.exec(w.hq, enterTask)
+	w.want(`[]`, selectAssignments)
 }

@@ -1,0 +1,96 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Write is one live change to a key, as the history has it. Its Sets have no values.
+type Write struct {
+	Stamp
+	Verb  op.Verb
+	Items []Item // of its columns and foreign keys
+
+	lives op.Lives
+}
+
+// Writes lists the key's live writes in order. It reads the whole history.
+func (c *Census) Writes() ([]Write, error) {
+	r := c.row
+	var recorded []entry
+	var writes []Write
+	err := r.scanAll(c.archive, func(e *entry) {
+		recorded = append(recorded, entry{Stamp: e.Stamp, anchors: slices.Clone(e.anchors)})
+		writes = append(writes, Write{Verb: op.Update})
+	}, func(it Item) {
+		w := &writes[len(writes)-1]
+		w.lives = r.livesOf(it)
+		switch {
+		case it.isInsert():
+			w.Verb = op.Insert
+		case it.isDelete():
+			w.Verb = op.Delete
+		case it.Slot >= FirstSlot:
+			w.Items = append(w.Items, it)
+		}
+	})
+	for i := range writes {
+		var failure error
+		writes[i].Stamp, failure = r.place(&recorded[i], c.archive, c.log)
+		err = cmp.Or(err, failure)
+	}
+	writes = slices.DeleteFunc(writes, func(w Write) bool { return !c.log.Live(w.Pos) })
+	slices.SortFunc(writes, func(a, b Write) int { return a.Compare(b.Stamp, c.log) })
+	return writes, err
+}
+
+// Takes reports whether a present life has one item of an insert or an update. A later write may have replaced the item.
+func (c *Census) Takes(life *Life, w Write, it Item) bool {
+	names, isAll := c.reachOf(w.Stamp, w.lives, it)
+	return (isAll || names.Has(life.Name)) && c.counts(life, w.Stamp, it)
+}
+
+// Has reports whether a present life has the whole of an insert or an update.
+func (c *Census) Has(life *Life, w Write) bool {
+	if w.Verb == op.Insert && !w.lives.Has(life.Name) {
+		return false
+	}
+	return !slices.ContainsFunc(w.Items, func(it Item) bool { return !c.Takes(life, w, it) })
+}
+
+// RowTakes reports whether one of the row's members has one item of an insert or an update.
+func (c *Census) RowTakes(w Write, it Item) bool {
+	return c.membersTake(w.Stamp, w.lives, it)
+}
+
+func (c *Census) membersTake(write Stamp, named op.Lives, it Item) bool {
+	for life := range c.hostsOf(write, named, it) {
+		if c.row.IsMember(life.Name) && c.counts(life, write, it) {
+			return true
+		}
+	}
+	return false
+}
+
+// VoidAdditions finds the live writes whose additions to a counter the row does not take.
+func (r *Row) VoidAdditions(a Archive, log Log) (map[Stamp]bool, error) {
+	void := map[Stamp]bool{}
+	if !r.divided && !r.reused && !r.movedIn {
+		return void, nil
+	}
+	c, err := r.Census(a, log)
+	for i := FirstSlot; i < len(r.slots) && err == nil; i++ {
+		err = r.walk(a, log, laneOf(i, Add), &r.birth, func(write Stamp, it Item) {
+			isVoid := Covers(c.ended, write, log) || c.repeats[write]
+			if r.divided {
+				isVoid = log.Live(write.Pos) && !c.membersTake(write, r.livesOf(it), it)
+			}
+			if isVoid {
+				void[write] = true
+			}
+		})
+	}
+	return void, err
+}

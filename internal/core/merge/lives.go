@@ -1,0 +1,170 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Each insert begins a life of its key, and each update names the lives that it writes. Constraints judge each
+// life as if it were a row, and the lives that show are one row. docs/protocol.md has the rules.
+//
+// Nearly every key has had one life. All its writes then belong to that life, whatever they name, and nothing here runs.
+// A key that has had several is divided. Its slots take only the writes of its members: the lives that show or,
+// while none does, the latest. The caller judges the lives of a Census, and passes the members to Join.
+
+// A member is a life whose writes a divided row takes.
+type member struct {
+	name  op.Life
+	birth Stamp // no earlier write adds to the life's counters
+}
+
+var oldLife = op.MakeLives(op.OldLife)
+
+// LivesOf is the lives that the change at a place begins or names. HasLives says that the change is of rules 2 or later.
+// Id gives the id of its operation. A delete names none, and belongs to all.
+func LivesOf(c *op.RawChange, place int, hasLives bool, id func() op.ID) op.Lives {
+	switch {
+	case c.Verb == op.Delete:
+		return ""
+	case !hasLives:
+		return oldLife
+	case c.OwnLife != 0:
+		return op.MakeLives(append(slices.Collect(c.Lives.All()), op.LifeOf(id(), c.OwnLife-1))...)
+	case c.Verb == op.Insert && c.Lives == "":
+		return op.MakeLives(op.LifeOf(id(), place))
+	}
+	return c.Lives
+}
+
+// IsDivided reports whether the key has had inserts of several lives, live or not.
+func (r *Row) IsDivided() bool { return r.divided }
+
+// NeedsJoin reports whether the row's values are out of date until the next Join.
+func (r *Row) NeedsJoin() bool { return r.unjoined }
+
+// MemberCount is how many lives a divided row consists of.
+func (r *Row) MemberCount() int { return len(r.members) }
+
+// IsMember reports whether the row takes the writes of a life that is present.
+func (r *Row) IsMember(name op.Life) bool { return !r.divided || r.member(name) != nil }
+
+func (r *Row) member(name op.Life) *member {
+	place, found := slices.BinarySearchFunc(r.members, name, func(m member, name op.Life) int { return cmp.Compare(m.name, name) })
+	if !found {
+		return nil
+	}
+	return &r.members[place]
+}
+
+// isFirstLife reports whether a set has the key's first life, and no other.
+func (r *Row) isFirstLife(lives op.Lives) bool { return lives.Len() == 1 && lives.At(0) == r.first }
+
+// livesOf is the lives that the write of an item in the history begins or names.
+func (r *Row) livesOf(it Item) op.Lives {
+	if it.lives.areSpelt {
+		return it.lives.spelt
+	}
+	if r.firstAsSet == "" {
+		r.firstAsSet = op.MakeLives(r.first)
+	}
+	return r.firstAsSet
+}
+
+// divide is for when the key's second life is recorded.
+func (r *Row) divide() {
+	r.divided, r.unjoined, r.members = true, true, append(r.members[:0], member{name: r.first})
+}
+
+// surelyTakes is a quick test, which reads no history, of whether all of an update counts in the row.
+func (r *Row) surelyTakes(write Stamp, lives op.Lives, log Log) bool {
+	if !r.divided || r.unjoined {
+		return !r.divided
+	}
+	for name := range lives.All() {
+		if m := r.member(name); m != nil && !m.birth.After(write, log) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastInsert is the last of the members' inserts, if the row exists.
+func (r *Row) lastInsert() Stamp {
+	if r.divided {
+		return r.entered
+	}
+	return r.Winner(Existence)
+}
+
+// Join makes a divided row of some of the present lives of its census, which are in ascending order of their names.
+// It reports whether a former member has left.
+func (r *Row) Join(c *Census, lives []*Life) (hasLeft bool, err error) {
+	stayed := 0
+	for _, life := range lives {
+		if r.member(life.Name) != nil {
+			stayed++
+		}
+	}
+	hasLeft = stayed < len(r.members)
+	if !r.unjoined && !hasLeft && stayed == len(lives) {
+		return false, nil
+	}
+	r.members, r.entered, r.birth, r.endedReach = r.members[:0], Stamp{}, Stamp{}, 0
+	for i, life := range lives {
+		r.members = append(r.members, member{life.Name, life.birth})
+		if life.LastInsert().After(r.entered, c.log) {
+			r.entered = life.LastInsert()
+		}
+		if i == 0 || r.birth.After(life.birth, c.log) {
+			r.birth = life.birth
+		}
+		if life.Name == op.OldLife {
+			r.endedReach = c.ended.Reach()
+		}
+	}
+	for i := FirstSlot; i < len(r.slots); i++ {
+		r.slots[i].lost, r.slots[i].moved = true, true
+	}
+	r.unjoined = false
+	return hasLeft, r.resolve(&sieve{row: r, archive: c.archive, log: c.log, census: c})
+}
+
+// A sieve says which live writes a row takes. It counts the key's lives only if a write's own names do not settle that.
+type sieve struct {
+	row     *Row
+	archive Archive
+	log     Log
+	census  *Census // nil until it is needed
+	err     error   // of taking the census
+}
+
+func (s *sieve) takes(write Stamp, it Item) bool {
+	r := s.row
+	if !r.divided {
+		return true
+	}
+	lives := r.livesOf(it)
+	if write.Depth > r.endedReach && !r.movedIn && r.surelyTakes(write, lives, s.log) {
+		return true
+	}
+	if s.census == nil && s.err == nil {
+		s.census, s.err = r.Census(s.archive, s.log)
+	}
+	return s.err == nil && s.census.membersTake(write, lives, it)
+}
+
+// resolveMembersCounters is resolveCounters for a divided row, whose birth Join has found.
+func (r *Row) resolveMembersCounters(s *sieve) (err error) {
+	for i := FirstSlot; i < len(r.slots) && err == nil; i++ {
+		slot := &r.slots[i]
+		if slot.counted && slot.lost {
+			err = r.electRecount(i, s.takes, s.archive, s.log)
+		}
+		if slot.counted && slot.moved && err == nil {
+			err = r.total(i, s.takes, s.archive, s.log)
+		}
+	}
+	return err
+}

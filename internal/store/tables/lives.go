@@ -1,0 +1,237 @@
+package tables
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A key that has had several lives is judged life by life, and the lives that show are joined into its row.
+//
+// Those may point at other parents, and hold other UNIQUE values, than the row shows. The app's table cannot find
+// such a row from the parent or the claim, so _tw_resting lists it. An entry may outlive its reason.
+const (
+	addResting  literal = `INSERT OR IGNORE INTO _tw_resting VALUES (?, ?)`
+	getResting  literal = `SELECT child FROM _tw_resting WHERE support = ?`
+	dropResting literal = `DELETE FROM _tw_resting WHERE support = ?`
+	anyResting  literal = `SELECT 1 FROM _tw_resting LIMIT 1`
+)
+
+// A judgedLife is a present life with its values, by column. Only those that constraints read are filled in.
+type judgedLife struct {
+	*merge.Life
+	values []op.Value
+}
+
+// A family is the present lives of one key.
+type family struct {
+	census *merge.Census
+	lives  []judgedLife
+	// claimants has the lives that keep each UNIQUE value that has been asked about.
+	claimants map[merge.Claim]map[op.Life]bool
+}
+
+// familyOf reads the lives of a row. The values are void if f.own lacks a write afterwards.
+func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row) *family {
+	f.own.layout = t.layout
+	census, err := row.Census(&f.own.archive, f.own)
+	if !f.db.ok(asDamage(err)) || !f.db.ok(asDamage(census.Elect(t.judgedSlots()))) {
+		return &family{}
+	}
+	family := &family{census: census, claimants: map[merge.Claim]map[op.Life]bool{}}
+	for _, life := range census.Present {
+		values := make([]op.Value, len(t.Columns))
+		for i, c := range t.Key {
+			values[c] = key[i]
+		}
+		for _, c := range t.constrained {
+			values[c] = life.Value(t.slots[c], t.Columns[c].Default)
+		}
+		family.lives = append(family.lives, judgedLife{life, values})
+	}
+	return family
+}
+
+// fetchedFamilyOf is familyOf outside a step. It fetches the writes that it needs.
+func (f *fold) fetchedFamilyOf(t *table, key []op.Value, row *merge.Row) *family {
+	f.own.wanted, f.own.lacks, f.fetched = nil, false, map[merge.Stamp][]merge.Item{}
+	defer func() { f.fetched = nil }()
+	if family := f.familyOf(t, key, row); !f.own.lacks {
+		return family
+	}
+	f.fetch(f.own.wanted, math.MaxInt)
+	return f.familyOf(t, key, row)
+}
+
+// judgedSlots lists the slots that decide whether a life shows.
+func (t *table) judgedSlots() (slots []int) {
+	for _, c := range t.constrained {
+		slots = append(slots, t.slots[c])
+	}
+	for _, fk := range t.parents {
+		slots = append(slots, fk.slot)
+	}
+	return slots
+}
+
+// relinkLives is relink for a divided row. It also sets o.values. If o.wanted is then set, the row is void.
+func (f *fold) relinkLives(t *table, o *outcome, row *merge.Row) {
+	m := f.own
+	m.wanted, m.lacks, m.sampler.isOn = nil, false, true
+	defer func() {
+		o.samples = append(o.samples, m.sampler.stop()...)
+		if m.lacks {
+			o.wanted = slices.Concat(o.needed, m.wanted)
+		}
+	}()
+	family := f.familyOf(t, o.primary, row)
+	if m.lacks || f.db.err != nil {
+		return
+	}
+	var shown []judgedLife
+	var members []*merge.Life
+	for _, life := range family.lives {
+		isLost := func(u unique) bool { return f.lifeHasLost(t, u, o.key, family, life) }
+		if f.judgeRow(t, subject{o.key, row, life, life.values}, isLost) {
+			shown, members = append(shown, life), append(members, life.Life)
+		}
+	}
+	// A reference that named no live insert may now name one of a hidden life.
+	mayHaveLostStrays := row.NeedsJoin() && len(shown) < len(family.lives)
+	if row.Shown = len(shown) > 0; !row.Shown {
+		members = family.census.Latest()
+	}
+	hasLeft, err := row.Join(family.census, members)
+	f.db.ok(asDamage(err))
+	f.forgetStanding(o.key)
+	if hasLeft || mayHaveLostStrays {
+		o.shift.Lost = merge.Kinds{Cascading: true, Plain: true}
+	}
+	o.shift.Gained = o.shift.Gained || hasLeft || row.MemberCount() > o.members
+	if row.Shown && !m.lacks {
+		o.values = t.values(o.values, o.primary, row)
+		f.setNulled(t, row, shown)
+		f.noteResting(t, o, shown)
+	}
+}
+
+// lifeHasLost reports whether a life has a UNIQUE value that its own claims do not keep.
+func (f *fold) lifeHasLost(t *table, u unique, key string, family *family, life judgedLife) bool {
+	claim, has := merge.ClaimOf(u.Unique, life.values)
+	if !has {
+		return false
+	}
+	if family.claimants[claim] == nil {
+		slot := merge.Existence
+		if c := t.cellColumn(u.Columns); c >= 0 {
+			slot = t.slots[c]
+		}
+		state := f.parentRow(claimKey(claim))
+		if ownerOf(state) != key {
+			return true
+		}
+		last := life.LastInsert()
+		if slot != merge.Existence {
+			last = life.Winner(slot)
+		}
+		if state.Winner(merge.OwnerSlot) == merge.ClaimStamp(last) {
+			return false
+		}
+		claimants, err := family.census.Claimants(state, slot)
+		f.db.ok(asDamage(err))
+		family.claimants[claim] = claimants
+	}
+	return !family.claimants[claim][life.Name]
+}
+
+// cellColumn is one of some columns that is outside the primary key, or -1.
+func (t *table) cellColumn(columns []int) int {
+	if i := slices.IndexFunc(columns, func(c int) bool { return t.Columns[c].Cell >= 0 }); i >= 0 {
+		return columns[i]
+	}
+	return -1
+}
+
+// setNulled has a foreign key read NULL if it does so in every life that has the value which the row shows.
+func (f *fold) setNulled(t *table, row *merge.Row, shown []judgedLife) {
+	for _, fk := range t.parents {
+		if !fk.Nulls() {
+			continue
+		}
+		slot := t.slots[t.cellColumn(fk.Columns)]
+		last := slices.MaxFunc(shown, func(a, b judgedLife) int { return a.Winner(slot).Compare(b.Winner(slot), f.own) }).Winner(slot)
+		holds := func(life judgedLife) bool { return life.Winner(slot) == last && !life.Nulled(fk.slot) }
+		row.SetNulled(fk.slot, !slices.ContainsFunc(shown, holds))
+	}
+}
+
+// A support is a parent's key or a claim's, without which a row would be hidden.
+type support struct {
+	key     string // empty if the row has no reference or no value
+	columns []int  // those of the constraint
+}
+
+// supportsOf has an item for each constraint that can hide a row with these values, in the same order for all rows.
+func (t *table) supportsOf(values []op.Value) (supports []support) {
+	for _, fk := range t.parents {
+		if key, points := fk.parentKey(nil, values); !fk.Nulls() {
+			supports = append(supports, support{columns: fk.Columns})
+			if points {
+				supports[len(supports)-1].key = string(key)
+			}
+		}
+	}
+	for _, u := range t.uniques {
+		if claim, has := merge.ClaimOf(u.Unique, values); u.nulls == nil {
+			supports = append(supports, support{columns: u.Columns})
+			if has {
+				supports[len(supports)-1].key = claimKey(claim)
+			}
+		}
+	}
+	return supports
+}
+
+// noteResting lists a row under each support on which its lives disagree.
+func (f *fold) noteResting(t *table, o *outcome, shown []judgedLife) {
+	if len(shown) == 1 {
+		return
+	}
+	own := t.supportsOf(o.values)
+	for _, life := range shown {
+		for i, s := range t.supportsOf(life.values) {
+			if s.key == own[i].key {
+				continue
+			}
+			for _, key := range []string{s.key, own[i].key} {
+				if key != "" {
+					f.db.exec(addResting, blobOf(key), blobOf(o.key))
+					f.hasResting = true
+				}
+			}
+		}
+	}
+}
+
+// restingOn lists the rows whose lives may disagree about a parent or a claim.
+func (f *fold) restingOn(support string) (rows []string) {
+	if f.hasResting {
+		f.db.each(getResting, func(s *sqlite3.Stmt) { rows = append(rows, string(s.ColumnRawBlob(0))) }, blobOf(support))
+	}
+	return rows
+}
+
+// recheckResting rechecks the rows that are listed under a support. Those that still rest on it are listed again.
+func (f *fold) recheckResting(support string) {
+	rows := f.restingOn(support)
+	for _, key := range rows {
+		f.revisit(touch{key: key, recheck: true})
+	}
+	if len(rows) > 0 {
+		f.db.exec(dropResting, blobOf(support))
+	}
+}

@@ -1,0 +1,97 @@
+package rows_test
+
+import (
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// A database goes on working under rules 1 until its founders raise them. The tests whose names begin with
+// a small letter are of causes, which only rules 1 have.
+func TestUnderRulesOne(t *testing.T) {
+	t.Parallel()
+	for _, test := range []func(*testing.T){
+		TestConcurrentDeliveriesAddUpWhateverAThiefEntered,
+		TestAThiefsManyWritesToARowChangeNoCause,
+		TestAWriterHearsThatARetypedRowHasLeftItsAdditionOut,
+		TestConcurrentInsertsAfterADeleteAddUp,
+		TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsACancelledWrite,
+		TestCountersComeBackWithARetypedRow,
+		TestAKeyThatAThiefMentionedFirstHidesNoRows,
+		TestChildrenComeBackHoweverTheRetyperHeardOfTheDelete,
+		testAForgedCauseHidesNothingAfterTheRevocation,
+		TestEveryReloadedRowGetsItsOwnBack,
+		TestChildrenComeBackWhicheverThiefIsRevokedFirst,
+		TestATaskThatAThiefMovedGetsItsAssignmentsBack,
+		TestAnHonestCascadeOutlastsAThiefsMeddling,
+		TestRowsThatAThiefsRevocationRemovedComeBackWhole,
+		TestARevokedThiefsClockOrdersNoLaterWrites,
+		TestAnAdditionIsWhatItSaysWhateverTheCounterHolds,
+		TestADeleteEndsEveryReferenceThatItsWriterHasSeen,
+		TestRowsInACycleThatAThiefHidComeBackWithTheirCounts,
+		TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsAThiefsLiveWrite,
+		TestAnInsertAfterACascadeAddsToThatOfADeviceWhichLacksTheOldRow,
+		TestConcurrentInsertsAddUpHoweverManyKeysPlantedTheRow,
+		TestConcurrentInsertsKeepTheirChildrenHoweverManyAThiefPlanted,
+		TestARetypedRowInheritsNoCountsThatAThiefHadCancelled,
+		TestARetypedRowInheritsNoChildThatTwoThievesHadHidden,
+		TestARetypedRowInheritsNoChildHoweverOftenAThiefMovedIt,
+		TestAKeyWhoseOnlyInsertWasCancelledInheritsNothing,
+		TestADeleteEndsAChildThatItsWriterHasNotSeen,
+		TestADeleteInTheRootBuildsOnNoCancelledWork,
+		TestOneTransactionMayHaveManyCauses,
+		testAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut,
+		TestACountThatReplacedAThiefsComesBackWithARetypedRow,
+		TestNoNumberOfThievesMakesARetypedRowEndADelivery,
+		testAWriterHearsThatACauseHoldsOnceItsOperationHasCome,
+		TestTwoThievesDeletesCrowdNoHonestCascadeOutOfACause,
+		testAThiefsPaddedCauseEndsNoCountsForGood,
+		TestARowThatOnlyAThiefsClockRemovedComesBackWhenRetyped,
+		TestARetypedRowInheritsNothingThoughItsCascadeFollowedAThiefsClock,
+		TestARowThatOnlyAThiefsClockRemovedComesBackThoughAnotherClockIsFast,
+		testACauseRestsOnEachGrantThatAKeyHasUsed,
+		TestNoDepthOfATreeMakesARetypedRowInherit,
+		TestARowUnderAVeryLongCycleInheritsNothing,
+		TestNoDepthOfATreeMakesAThiefsCascadeFinal,
+		TestARowUnderAReorderedTreeInheritsNothing,
+		TestARowUnderAReorderedTreeComesBackFromAThiefsCascade,
+		TestReloadingATreeCostsNoMoreEachTime,
+		TestARetypedRowInheritsNothingThoughAThiefHadRevivedItsParent,
+		TestARowComesBackFromAThiefThoughItsParentWasMovedAsItWasRetyped,
+		TestAStatementIsNeverTakenForAForeignKeysAction,
+		TestAKeyThatOneTransactionVacatesAndUsesInheritsNoChild,
+		TestWhatATransactionPutsBackKeepsItsCountsAndChildren,
+		TestAnInsertedRowsCounterIsNettedAsAnUpdatedOnesIs,
+		TestAVacatedKeyInheritsNoChildOfAnUnseenInsert,
+		TestAnUpdateBeforeACascadeNeitherRevivesItsRowNorTakesAUniqueValue,
+		TestARowThatOutlastsACascadeIsNotAdoptedByANewParent,
+		TestWhatATriggerDoesToARowThatItsCascadeRemovesIsNotSaved,
+		TestAnUpdateIsSavedThoughACascadeThenRemovesItsRow,
+		TestAReferenceToAReplacedParentIsSavedThoughACascadeThenRemovesItsRow,
+		TestACascadeAfterAReplaceOnlyHidesTheRow,
+		TestADeletedKeyInheritsNoChildThoughEveryForeignKeyCascades,
+		TestATriggersUpdateIsSavedThoughItsNextStatementCascadesOverTheRow,
+		TestATriggerMayGiveANewRowItsKeyWithoutTheRightToDelete,
+		TestARowThatIsEnteredAgainWithItsCascadeGetsItsCountsBackFromAThief,
+		TestARowUnderAParentThatIsEnteredAgainWithItsCascadeInheritsNothing,
+		TestALaterDeleteInTheTransactionEndsNoRowThatWasEnteredAgain,
+		TestARowThatACascadeWouldHaveReachedButForAThiefInheritsNothing,
+		TestALineThatIsSavedBackKeepsItsCountWhoeverReplacesItsOrder,
+		TestALineThatIsSavedBackWithItsOrderKeepsAllAdditions,
+		TestAChildThatStayedOutlastsAConcurrentInsertOfItsParent,
+		TestAnInsertUnderAnOldParentIsReportedAsItCounts,
+		TestDroppingAForeignKeyChangesNoCount,
+		TestANewRowUnderALineThatWasSavedBackInheritsNothing,
+		TestRevokingAThiefWhoReopenedAParentRestoresTheCountsUnderIt,
+		TestRevokingAThiefWhoReopenedAParentRestoresTheChildrenUnderIt,
+		TestAThiefsClockDoesNotOutlastItThroughAnHonestWrite,
+		TestARevocationPutsHonestWritesBackInTheOrderOfTheirClocks,
+		TestAWriteBeatsARevivedOneThatItsAuthorHadSeen,
+		TestAWriteBeatsTheFastWritesThatACutKeeps,
+		testACauseCountsNothingOutsideAPastViewAsLive,
+	} {
+		name := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
+		t.Run(name[strings.LastIndex(name, ".")+len(".Test"):], test)
+	}
+}
