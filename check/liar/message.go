@@ -57,6 +57,9 @@ const (
 	tagLacking
 )
 
+// tagStalled is an added message, so its fields come as bytes.
+const tagStalled = 128
+
 // The protocol's limits.
 const (
 	wireVersion        = 8
@@ -114,6 +117,7 @@ var layouts = map[byte]string{
 	tagNarrowed:      "s",
 	tagOffer:         "[i]",
 	tagLacking:       "[i]",
+	tagStalled:       "b",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.
