@@ -31,7 +31,7 @@ Updating is off by default. A key that is taken is more often a mistake than an 
 
 `encoding/csv` was not used: it turns CR LF within a quoted field into LF, and does not say whether a field was quoted.
 
-What remains unknowable: `1.234` in a `REAL` column of a file with no other sign of its decimal mark is read as SQL reads it. A row of totals that fits the columns is a row, with a note if it begins with "Total".
+What remains unknowable: `1.234` in a `REAL` column of a file with no other sign of its decimal mark is read as SQL reads it. A last line that begins with "Total" is refused: a second set of 106 variants showed that a note alone let it into the table. Totals under another label that fit the columns are a row.
 
 ## Dumps
 

@@ -66,17 +66,18 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 	t.Parallel()
 	db := Found(t, shelters)
 	for file, want := range map[string]string{
-		"\n \n":                                   "line 1: the file is empty",
-		"\xff\xfel\x00a\x00t\x00":                 "line 1: the file has zero bytes, as UTF-16",
-		"shelter_name\nGym\n\xc9cole\n":           "line 3: the file is in another encoding than UTF-8",
-		"Gym,51.5\n":                              `line 1: t has no column "Gym"`,
-		"Shelters\nshelter_name,lat,beds\n":       `line 2: t has no column "beds"`,
-		"Gym,1\nshelter_name,lat\nHall,2\n":       "line 1: this comes before line 2",
-		"shelter_name,lat,\nGym,1,east\n":         "line 2: field 3 has a value, and its column has no name",
-		"shelter_name,lat\nHall,1\nGym,2,\n":      "line 3: wrong number of fields",
-		"shelter_name;lat\nGym;1,234\n":           `line 2: lat is "1,234"`,
-		"shelter_name;lat\nGym;0,5\nHall;1.234\n": `line 3: lat is "1.234"`,
-		"shelter_name,lat\nGym,\"0,5\"\nHall,1\n": `line 2: lat is "0,5"`,
+		"\n \n":                                      "line 1: the file is empty",
+		"\xff\xfel\x00a\x00t\x00":                    "line 1: the file has zero bytes, as UTF-16",
+		"shelter_name\nGym\n\xc9cole\n":              "line 3: the file is in another encoding than UTF-8",
+		"Gym,51.5\n":                                 `line 1: t has no column "Gym"`,
+		"Shelters\nshelter_name,lat,beds\n":          `line 2: t has no column "beds"`,
+		"Gym,1\nshelter_name,lat\nHall,2\n":          "line 1: this comes before line 2",
+		"shelter_name,lat,\nGym,1,east\n":            "line 2: field 3 has a value, and its column has no name",
+		"shelter_name,lat\nHall,1\nGym,2,\n":         "line 3: wrong number of fields",
+		"shelter_name,lat\nGym,1\nHall,2\nTotal,3\n": "line 4: this last line looks like a total",
+		"shelter_name;lat\nGym;1,234\n":              `line 2: lat is "1,234"`,
+		"shelter_name;lat\nGym;0,5\nHall;1.234\n":    `line 3: lat is "1.234"`,
+		"shelter_name,lat\nGym,\"0,5\"\nHall,1\n":    `line 2: lat is "0,5"`,
 	} {
 		if report, refusal := load(t, db, file, false); !strings.Contains(refusal, want) || report.Saved > 0 {
 			t.Errorf("%q gives %+v, %q, want %q", file, report, refusal, want)
@@ -86,12 +87,12 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 
 func TestWhatIsPassedOverOrDoubtfulIsNoted(t *testing.T) {
 	t.Parallel()
-	report, _ := load(t, Found(t, shelters), "Shelters\nshelter_name,loud\nGym ,\nshelter_name,loud\nHall,\nTotal,\n", false)
+	report, _ := load(t, Found(t, shelters), "Shelters\nshelter_name,loud\nGym ,\nshelter_name,loud\nTotal,\nHall,\n", false)
 	var lines []int
 	for _, note := range report.Notes {
 		lines = append(lines, note.Line)
 	}
-	if fmt.Sprint(lines) != "[1 2 3 4 6]" || report.Saved != 3 {
+	if fmt.Sprint(lines) != "[1 2 3 4]" || report.Saved != 3 {
 		t.Errorf("%+v", report)
 	}
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -51,6 +52,9 @@ func (s *sheet) valuesOf(r record) (map[int]op.Value, error) {
 	if err := s.checkWidth(r); err != nil {
 		return nil, err
 	}
+	if r.line == s.totalLine {
+		return nil, errors.New("this last line looks like a total of the others; delete it, or move it up if it is a row")
+	}
 	values := map[int]op.Value{}
 	for i, number := range s.columns {
 		if number < 0 {
@@ -78,9 +82,6 @@ func (s *sheet) valuesOf(r record) (map[int]op.Value, error) {
 
 // doubtAbout says why a record, which is saved as it stands, may not be what its author meant. It is "" for most.
 func (s *sheet) doubtAbout(r record) string {
-	if len(r.fields) > 1 && slices.Contains([]string{"total", "totals", "grand total"}, strings.ToLower(r.fields[0].trimmed())) {
-		return "this looks like a total, and is taken for a row"
-	}
 	for i, f := range r.fields[:min(len(r.fields), len(s.columns))] {
 		hasStraySpace := !s.isPadded && !f.isQuoted && f.text != f.trimmed()
 		if number := s.columns[i]; hasStraySpace && number >= 0 && keepsSpaces(s.table.Columns[number]) {

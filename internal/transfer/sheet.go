@@ -15,6 +15,8 @@ import (
 
 var separators = []string{",", ";", "\t", "|"}
 
+var totalLabels = []string{"total", "totals", "grand total"}
+
 // titleLines is how far down a file its header may be.
 const titleLines = 20
 
@@ -32,6 +34,7 @@ type sheet struct {
 
 	isPadded    bool // The header has spaces around its names, so those around other unquoted fields are no data either.
 	decimalMark string
+	totalLine   int // of the last record, if that is labelled as a total
 }
 
 func badFile(line int, format string, args ...any) error {
@@ -135,10 +138,16 @@ func (s *sheet) readHeader() error {
 	return nil
 }
 
-// survey finds what takes the whole body to tell: the records' width, and the decimal mark.
+// survey finds what takes the whole body to tell: the records' width, the decimal mark, and a line of totals.
 func (s *sheet) survey() {
 	s.width = math.MaxInt
+	above := 0
 	for r := range s.records(func(int, string) {}) {
+		s.totalLine = 0
+		if above > 1 && len(r.fields) > 1 && slices.Contains(totalLabels, strings.ToLower(r.fields[0].trimmed())) {
+			s.totalLine = r.line
+		}
+		above++
 		if r.err == nil {
 			s.width = min(s.width, len(r.fields))
 		}
