@@ -40,7 +40,7 @@ func (f *anchorFinder) holds(log *oplog.Reader, view *ledger.View, anchor op.Anc
 
 // writesOf is empty if the log cannot be read, and the reader then keeps the error.
 func (f *anchorFinder) writesOf(log *oplog.Reader, view *ledger.View, p oplog.Pos) map[signedWrite]bool {
-	if writes, found := f.writes[p]; found || log.Entry(p).Kind != op.KindRows {
+	if writes, found := f.writes[p]; found || !log.Entry(p).Kind.MayHaveRows() {
 		return writes
 	}
 	record, err := log.Read(p)

@@ -245,7 +245,7 @@ func (c *Cursor) noteFetched() {
 	var last replica.Pos
 	for p, e := range log.Entries(c.told+1, c.to.Position()) {
 		isFetched := !ledger.IsWrittenHere(e.Mark) && log.KeyOf(e.Author) == c.source.Key()
-		if isFetched && e.Kind == op.KindRows && !c.cancelled.Has(p) {
+		if isFetched && e.Kind.MayHaveRows() && !c.cancelled.Has(p) {
 			byPartition[log.PartitionOf(e.Author)], last = &revival{at: p}, p
 		}
 	}
@@ -253,7 +253,7 @@ func (c *Cursor) noteFetched() {
 		return
 	}
 	for p, e := range log.Entries(1, last) {
-		if r := byPartition[log.PartitionOf(e.Author)]; r != nil && p < r.at && e.Kind == op.KindRows {
+		if r := byPartition[log.PartitionOf(e.Author)]; r != nil && p < r.at && e.Kind.MayHaveRows() {
 			r.ops = append(r.ops, p)
 		}
 	}
@@ -348,7 +348,7 @@ func (c *Cursor) pointsAfterOwnWrites(points []replica.Pos) map[replica.Pos]bool
 	found := map[replica.Pos]bool{}
 	for _, own := range latestOwn(c.to.Log(), c.ownTips(), c.to.Position()) {
 		next, _ := slices.BinarySearch(points, own)
-		if next < len(points) && c.to.Log().Entry(own).Kind == op.KindRows {
+		if next < len(points) && c.to.Log().Entry(own).Kind.MayHaveRows() {
 			found[points[next]] = true
 		}
 	}

@@ -276,7 +276,7 @@ func (w *overwriteWatch) concernedBy(ops []oplog.Pos) (concerned map[oplog.Pos]b
 		}
 	}
 	for i := 0; i < len(ops) && err == nil; i++ {
-		if w.isOwn(ops[i]) && w.log.Entry(ops[i]).Kind == op.KindRows {
+		if w.isOwn(ops[i]) && w.log.Entry(ops[i]).Kind.MayHaveRows() {
 			concerned[ops[i]] = true
 		}
 		err = w.readChanges(ops[i], func(table *schema.Table, raw *op.RawChange, _ merge.Stamp) {
@@ -313,7 +313,7 @@ func (w *overwriteWatch) takeEarlier(ops []oplog.Pos) (found []overwrite, err er
 
 // readChanges visits the row changes of the operation at p, unless nothing is watched.
 func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
-	if len(w.queue) == 0 || w.log.Entry(p).Kind != op.KindRows {
+	if len(w.queue) == 0 || !w.log.Entry(p).Kind.MayHaveRows() {
 		return w.log.Err()
 	}
 	record, err := w.log.Read(p)
@@ -374,7 +374,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 	w.taken = p
 	seen := w.noteAwareness(p, record, isOwn)
 	w.noteArrival(p)
-	if w.log.Entry(p).Kind != op.KindRows || w.view.Cancelled.Has(p) {
+	if !w.log.Entry(p).Kind.MayHaveRows() || w.view.Cancelled.Has(p) {
 		return nil, nil
 	}
 	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)

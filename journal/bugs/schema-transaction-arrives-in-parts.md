@@ -1,6 +1,6 @@
 # schema-transaction-arrives-in-parts: another device can show a part of a transaction that changes the schema
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** The reader who listed the promises, as the third of the documents' contradictions. A later reader of the documents saw that it had only been explained, and not fixed.
 
@@ -11,4 +11,6 @@
 **What was tried.** Nothing was built. To refuse such transactions would take back P72, which ORMs' migrations rely on. To hold the first operations back until the last arrives needs a new field,
 and a rule that no operation may build on a part, which is a change of validity in the ledger, the sync protocol and every model.
 
-**Test.** `TestBugATransactionThatChangesTheSchemaArrivesInParts` in bug_schema_transaction_in_parts_test.go, which is expected to fail.
+**Fix.** Under rules 2 the transaction is one operation: a schema change that carries the rows. One that writes a group's rows, or is too large for an operation, is refused. Under rules 1 it still arrives in parts. See [schema-transactions.md](../schema-transactions.md).
+
+**Test.** `TestATransactionThatChangesTheSchemaArrivesWhole` in internal/testing/acceptance/schemas/transaction_test.go.

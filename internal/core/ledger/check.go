@@ -38,19 +38,21 @@ type Valid struct {
 	uses      []authority.GrantID
 	suspects  []Pos // the flagged part of its lineage
 
-	op       op.Verified
-	parents  []Pos
-	aborts   uint64
-	cost     uint64
-	catalog  *schema.Catalog // of its past
-	act      *act            // nil for row changes and merges
-	version  *schema.Version // for the genesis and schema changes
-	memo     []byte          // see WriteAnswer
-	suspends bool            // see Suspends
-	awaited  bool            // a barrier was waiting for it, by a mark, when it was checked
-	local    bool            // see flagLocal
-	recalled bool            // see flagRecalled
-	presumed bool            // see flagPresumed
+	op      op.Verified
+	parents []Pos
+	aborts  uint64
+	cost    uint64
+	catalog *schema.Catalog // of its past
+	act     *act            // nil for row changes and merges
+	version *schema.Version // for the genesis and schema changes
+	// changedCatalog numbers the rows of a schema change. It is nil for any other operation.
+	changedCatalog *schema.Catalog
+	memo           []byte // see WriteAnswer
+	suspends       bool   // see Suspends
+	awaited        bool   // a barrier was waiting for it, by a mark, when it was checked
+	local          bool   // see flagLocal
+	recalled       bool   // see flagRecalled
+	presumed       bool   // see flagPresumed
 }
 
 // Op is the operation.
@@ -388,16 +390,7 @@ func (l *Ledger) checkBody(v *Valid, grants []authority.Grant) (err error) {
 	case op.Merge:
 		return nil
 	case op.Rows:
-		if err := validateRows(v.catalog, body); err != nil {
-			return err
-		}
-		if err := checkPlacement(v.catalog, body, o.Partition); err != nil {
-			return err
-		}
-		if err := checkSeen(v.catalog, body, v.depthBounds()); err != nil {
-			return err
-		}
-		return allowRows(v.catalog, body, o.Author, l.held)
+		return checkRows(v, v.catalog, body, l.held)
 	}
 	v.act = newAct(o)
 	managed, err := l.resolveAct(v.act, v.catalog)
@@ -415,9 +408,35 @@ func (l *Ledger) checkBody(v *Valid, grants []authority.Grant) (err error) {
 			return fmt.Errorf("%w: the evidence is not by the grant's key", op.ErrSignature)
 		}
 	case op.Schema:
-		v.version, err = schema.Compile(v.catalog, o.ID, o.Depth, body.Text)
+		return checkSchemaChange(v, body, l.held)
 	}
 	return err
+}
+
+// checkRows checks the row changes of an operation, which a catalog numbers.
+func checkRows(v *Valid, c *schema.Catalog, rows op.Rows, held []schema.Held) error {
+	if err := validateRows(c, rows); err != nil {
+		return err
+	}
+	if err := checkPlacement(c, rows, v.Op().Partition); err != nil {
+		return err
+	}
+	if err := checkSeen(c, rows, v.depthBounds()); err != nil {
+		return err
+	}
+	return allowRows(c, rows, v.Op().Author, held)
+}
+
+// checkSchemaChange compiles a schema change, and checks any row changes that come with it.
+func checkSchemaChange(v *Valid, change op.Schema, held []schema.Held) (err error) {
+	if v.version, err = schema.Compile(v.catalog, v.Op().ID, v.Op().Depth, change.Text); err != nil || len(change.Rows) == 0 {
+		return err
+	}
+	if v.catalog.Rules() < 2 || v.version.Raise != 0 || v.version.Succession != nil {
+		return fmt.Errorf("%w: a schema change may have row changes only from rules 2 on, and a raise or a succession has none", schema.ErrConstraint)
+	}
+	v.changedCatalog = schema.Merge(append(v.catalog.Versions(), v.version))
+	return checkRows(v, v.changedCatalog, change.Rows, held)
 }
 
 func validateRows(c *schema.Catalog, rows op.Rows) error {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -99,7 +100,7 @@ type Batch struct {
 	Ops      []Applied
 }
 
-// An Applied is a saved operation, with the catalog of its own past, which
+// An Applied is a saved operation, with the catalog that
 // numbers its tables and columns. The operation may lack its Parents: see op.SkimParts.
 type Applied struct {
 	Op      *op.Op
@@ -239,7 +240,7 @@ func (l *Ledger) Append(v Valid) Pos {
 	if cap(l.note) > keptStaged {
 		l.note = nil
 	}
-	l.staged = append(l.staged, Applied{o, v.catalog})
+	l.staged = append(l.staged, Applied{o, cmp.Or(v.changedCatalog, v.catalog)})
 	if p == 0 {
 		return 0 // The log has refused it, and Commit will fail.
 	}

@@ -29,8 +29,11 @@ func (b depthBounds) forEnds() uint32 { return b.own - 1 }
 
 // forReference is the bound on what a change names for one of its table's foreign keys.
 func (b depthBounds) forReference(c *schema.Catalog, ch *op.Change, foreignKey int) uint32 {
+	if b.root >= b.own {
+		return b.own
+	}
 	keys := c.TableByNumber(ch.Table).ForeignKeys
-	if b.root < b.own && foreignKey < len(keys) && c.TableByID(keys[foreignKey].Parent).PartitionColumn() < 0 {
+	if foreignKey < len(keys) && c.TableByID(keys[foreignKey].Parent).PartitionColumn() < 0 {
 		return b.root
 	}
 	return b.own
@@ -53,7 +56,7 @@ func checkSeen(c *schema.Catalog, rows op.Rows, b depthBounds) error {
 	return nil
 }
 
-// fitSeen returns the changes with the depths lowered that checkSeen would refuse.
+// fitSeen returns the changes with the depths lowered that checkSeen would refuse. In the root it needs no catalog.
 func fitSeen(c *schema.Catalog, rows op.Rows, b depthBounds) op.Rows {
 	rows = slices.Clone(rows)
 	for i := range rows {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -331,7 +332,13 @@ func (v View) CatalogOf(log *oplog.Reader, p Pos) (*schema.Catalog, error) {
 	if len(schemas.all) <= 1 {
 		return schemas.latest, nil
 	}
-	versions := v.source.versions(log.Entry(p).Mark)
+	e := log.Entry(p)
+	versions := v.source.versions(e.Mark)
+	if e.Kind == op.KindSchema {
+		if i, isHeld := slices.BinarySearchFunc(schemas.all, p, func(s *schemaOp, p Pos) int { return cmp.Compare(s.pos, p) }); isHeld {
+			versions = schemas.all[i].past
+		}
+	}
 	if err := log.Err(); err != nil {
 		return nil, fmt.Errorf("finding the schema of operation %d: %w", p, err)
 	}

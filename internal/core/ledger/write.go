@@ -286,8 +286,13 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 	catalog := l.source.schemas.under(s.versions)
 	d.Depth, d.Catalog = s.depth+1, catalog.Hash()
 	d.Parents = l.log.AppendIDs(nil, parents)
-	if rows, ok := d.Body.(op.Rows); ok {
-		d.Body = fitSeen(l.catalog(), rows, boundsOf(d.Partition, d.Depth, s.rootDepth))
+	bounds := boundsOf(d.Partition, d.Depth, s.rootDepth)
+	switch body := d.Body.(type) {
+	case op.Rows:
+		d.Body = fitSeen(l.catalog(), body, bounds)
+	case op.Schema:
+		body.Rows = fitSeen(nil, body.Rows, bounds)
+		d.Body = body
 	}
 	return d, parents
 }

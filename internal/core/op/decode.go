@@ -105,8 +105,7 @@ func (d *decoder) checkPlace(o *Op) {
 // The ids in causes are left zero. Other kinds of operation have no changes.
 func ReadRows(seq uint32, rest []byte) (time int64, rows Rows, err error) {
 	time, body, err := ReadBody(seq, rest)
-	rows, _ = body.(Rows)
-	return time, rows, err
+	return time, RowsOf(body), err
 }
 
 // ReadBody is ReadRows for any kind of body. The ids in it are left zero.
@@ -165,7 +164,7 @@ func (d *decoder) tail(o *Draft) {
 	case KindWithdrawal:
 		o.Body = Withdrawal{d.id(d.parent())}
 	case KindSchema:
-		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length"), d.marks(), d.spares()}
+		o.Body = d.schema(o.Time)
 	case KindGenesis:
 		o.Body = d.genesis()
 	case KindProof:
@@ -312,6 +311,27 @@ func (d *decoder) revocation() Revocation {
 	r.Marks = d.marks()
 	r.Aliases = readAliases(&d.Reader, limit.Aliases, "the number of aliases")
 	return r
+}
+
+// rowsFollow begins a schema change that has row changes. Any other begins with the length of its text, which is not zero.
+const rowsFollow = 0
+
+// takesRowsFollow takes that byte, if it comes next.
+func (d *decoder) takesRowsFollow() bool {
+	ahead := d.Reader
+	if first := ahead.Take(1); len(first) == 0 || first[0] != rowsFollow {
+		return false
+	}
+	d.Reader = ahead
+	return true
+}
+
+func (d *decoder) schema(time int64) (s Schema) {
+	if d.takesRowsFollow() {
+		s.Rows = d.rows(time)
+	}
+	s.Text, s.Marks, s.Spares = d.text(limit.SchemaBytes, "the schema's length"), d.marks(), d.spares()
+	return s
 }
 
 func (d *decoder) spares() (ids []ID) {

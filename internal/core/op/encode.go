@@ -101,7 +101,7 @@ func (d Draft) normalized() Draft {
 	case Withdrawal:
 		parents = append(parents, body.Revocation)
 	case Schema:
-		d.Body = Schema{body.Text, sortedSet(body.Marks, Mark.Compare), sortedSet(body.Spares, ID.Compare)}
+		d.Body = Schema{body.Text, sortedSet(body.Marks, Mark.Compare), sortedSet(body.Spares, ID.Compare), body.Rows}
 	case Genesis:
 		d.Depth = 1
 		body.Rules = cmp.Or(body.Rules, limit.Rules)
@@ -183,6 +183,9 @@ func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {
 }
 
 func (s Schema) appendTo(b []byte, _ []ID) []byte {
+	if len(s.Rows) > 0 {
+		b = s.Rows.appendTo(append(b, rowsFollow), nil)
+	}
 	b = appendMarks(codec.AppendBytes(b, s.Text), s.Marks)
 	b = codec.AppendInt(b, len(s.Spares))
 	for _, id := range s.Spares {

@@ -176,6 +176,9 @@ const (
 	KindProof
 )
 
+// MayHaveRows reports whether an operation of the kind can change rows.
+func (k Kind) MayHaveRows() bool { return k == KindRows || k == KindSchema }
+
 func (k Kind) String() string {
 	return [...]string{"merge", "rows", "grants", "revocation", "withdrawal", "schema", "genesis", "proof"}[k]
 }
@@ -224,6 +227,17 @@ type Schema struct {
 	// or a mark, an entry does not make anybody fetch the operation, so it may name a cancelled one.
 	// It also lists the operations whose grants a raise of an allowance, in this or such a change, is to reach.
 	Spares []ID
+	// Rows, from rules 2 on, are the row changes of the same transaction. The schema with this change numbers them.
+	Rows Rows
+}
+
+// RowsOf is the row changes of any body.
+func RowsOf(body Body) Rows {
+	if change, isSchema := body.(Schema); isSchema {
+		return change.Rows
+	}
+	rows, _ := body.(Rows)
+	return rows
 }
 
 // A Genesis founds a database.

@@ -171,6 +171,7 @@ func goodSamples() []sample {
 		{"row changes with a trace and a receipt", must(alice.Sign(receipted)).Op().Encode()},
 		{"changes that name lives", signed(namedLives).Encode()},
 		{"a counter that is saved back, and a settlement", signed(settling).Encode()},
+		{"a schema change with row changes", signed(Schema{Text: "ALTER TABLE t ADD n;\nTHEN;\nDROP TABLE u", Rows: everyValue}).Encode()},
 	}
 }
 
@@ -351,6 +352,7 @@ func malformedSamples() []sample {
 		{"a saved counter that is NULL", updateWith("\x10\x01\x04\x00")},
 		{"a settlement of 0", updateWith("\x20" + name(0))},
 		{"a delete that settles", byHand{body: "\x01\x01\x06\x00\x20" + name(9) + "\x00\x01\x03\x00"}},
+		{"a schema change with an empty list of row changes", byHand{body: "\x05\x00\x00\x01;\x00\x00"}},
 	} {
 		samples = append(samples, sample{s.name, s.bytes()})
 	}
@@ -479,7 +481,7 @@ func FuzzParse(f *testing.F) {
 		if !bytes.Equal(o.Encode(), input) || o.Size() != len(input) {
 			t.Fatalf("it encodes to %x", o.Encode())
 		}
-		want, _ := o.Body.(Rows)
+		want := RowsOf(o.Body)
 		if time, rows, err := ReadRows(o.Seq, o.Rest()); err != nil || time != o.Time || !reflect.DeepEqual(rows, want) {
 			t.Fatalf("ReadRows gives %v, %v, %v", time, rows, err)
 		}

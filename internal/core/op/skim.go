@@ -32,12 +32,8 @@ func (o *Op) WithParents(parents []ID) *Op {
 	return &with
 }
 
-// Skimmed reports whether o's row changes were left out. No other operation has
-// an empty Rows.
-func (o *Op) Skimmed() bool {
-	rows, ok := o.Body.(Rows)
-	return ok && len(rows) == 0
-}
+// Skimmed reports whether o's row changes were left out.
+func (o *Op) Skimmed() bool { return o.changes > 0 && len(RowsOf(o.Body)) == 0 }
 
 // Whole returns v with all of its Body.
 func (v Verified) Whole() Verified {

@@ -45,7 +45,7 @@ type RawSets []byte
 func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err error) {
 	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
 	time, kind, _ := d.opening(seq)
-	if kind != KindRows {
+	if hasRows := kind == KindRows || kind == KindSchema && d.takesRowsFollow(); !hasRows {
 		return time, nil, d.Err()
 	}
 	changes = make([]RawChange, d.some(limit.Changes, 5, "the number of changes"))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // A view or a trigger is kept as text, so concurrent versions can change what its names mean. Under rules 2 no merge mends a text.
@@ -17,24 +16,18 @@ import (
 // A basis is the hash of all that decides the meaning of a view or a trigger.
 type basis [sha256.Size]byte
 
-// A wordList is what the texts of a view or a trigger may refer to.
+// A wordList is the texts of a view or a trigger.
 type wordList struct {
-	names         []string // folded
-	usesPositions bool     // The texts may use columns that they do not name.
+	tokens        []token
+	usesPositions bool // The texts may use columns that they do not name.
 }
 
 func wordsOf(d dependent) (w wordList) {
 	for _, text := range d.texts() {
+		w.tokens = append(w.tokens, tokenize(text)...)
 		w.usesPositions = w.usesPositions || mayUsePositions(text)
-		for _, t := range tokenize(text) {
-			w.usesPositions = w.usesPositions || t.is("NATURAL")
-			if mayBeName(t) {
-				w.names = append(w.names, fold(t.text))
-			}
-		}
 	}
-	slices.Sort(w.names)
-	w.names = slices.Compact(w.names)
+	w.usesPositions = w.usesPositions || slices.ContainsFunc(w.tokens, func(t token) bool { return t.is("NATURAL") })
 	return w
 }
 
@@ -54,41 +47,52 @@ func (c *Catalog) bases() map[[16]byte]basis {
 	return all
 }
 
+// basisOf puts in each word's place the ids of all that it can name. So a RENAME that rewrites the text leaves the basis as it was.
 func (c *Catalog) basisOf(subject dependent, words map[[16]byte]wordList, views map[string]*View) basis {
-	var b strings.Builder
 	var tables []*Table
-	texts, isNamed, usesPositions := []dependent{subject}, map[string]bool{}, false
+	texts, meanings := []wordList{words[subject.id()]}, map[string]string{}
 	reach := func(name string) {
-		if t := c.Table(name); t != nil {
-			tables = append(tables, t)
-			fmt.Fprint(&b, t.ID)
-		} else if v := views[fold(name)]; v != nil {
-			texts = append(texts, v)
-			fmt.Fprint(&b, v.ID)
-		} else if f := find(c.FullTexts, func(f *FullText) bool { return belongsTo(name, f.Name) }); f != nil {
-			fmt.Fprintf(&b, "%v %q", f.ID, speller{table: c.tableIDs[f.Table]}.indexed(f))
+		if _, isReached := meanings[name]; isReached {
+			return
 		}
-		b.WriteByte(0)
+		meanings[name] = ""
+		if t := c.Table(name); t != nil {
+			tables, meanings[name] = append(tables, t), t.ID.String()
+		} else if v := views[name]; v != nil {
+			texts, meanings[name] = append(texts, words[v.ID]), fmt.Sprint(v.ID)
+		} else if f := find(c.FullTexts, func(f *FullText) bool { return belongsTo(name, f.Name) }); f != nil {
+			meanings[name] = fmt.Sprintf("%v %s %q", f.ID, name, speller{table: c.tableIDs[f.Table]}.indexed(f))
+		}
 	}
-	reach(subject.targetIn(c))
+	reach(fold(subject.targetIn(c)))
 	for i := 0; i < len(texts); i++ {
-		fmt.Fprintf(&b, "%q", texts[i].texts())
-		usesPositions = usesPositions || words[texts[i].id()].usesPositions
-		for _, name := range words[texts[i].id()].names {
-			if !isNamed[name] {
-				isNamed[name] = true
-				reach(name)
+		for _, t := range texts[i].tokens {
+			if mayBeName(t) {
+				reach(fold(t.text))
 			}
 		}
 	}
+
+	hash := sha256.New()
+	usesPositions := slices.ContainsFunc(texts, func(w wordList) bool { return w.usesPositions })
 	for _, t := range tables {
 		for _, column := range t.all {
-			if usesPositions || isNamed[fold(column.Name)] {
-				fmt.Fprintf(&b, "%v %q", column.ID, fold(column.Name))
+			meanings[fold(column.Name)] += column.ID.String()
+			if usesPositions {
+				fmt.Fprintf(hash, "%v %q", column.ID, fold(column.Name))
 			}
 		}
 	}
-	return sha256.Sum256([]byte(b.String()))
+	for _, w := range texts {
+		for _, t := range w.tokens {
+			if meaning := meanings[fold(t.text)]; mayBeName(t) && meaning != "" {
+				fmt.Fprintf(hash, "<%s>", meaning)
+			} else {
+				fmt.Fprintf(hash, "%d%q", t.kind, t.text)
+			}
+		}
+	}
+	return basis(hash.Sum(nil))
 }
 
 // Stale has the ids of the views and triggers whose bases no author has seen. There are none under rules 1.
@@ -119,8 +123,8 @@ func (c *Catalog) underRules1() *Catalog {
 	return Merge(slices.DeleteFunc(slices.Clone(c.versions), func(v *Version) bool { return v.rules >= 2 }))
 }
 
-// keepBases is for the end of a text. It records the bases that the text's author has seen. Stale is that of the text's past.
-func (c *compiler) keepBases(stale map[[16]byte]bool) {
+// keepBases is for the end of a stage. It records the bases that the text's author has seen.
+func (c *compiler) keepBases() {
 	if c.version.IsEmpty() {
 		return
 	}
@@ -130,7 +134,7 @@ func (c *compiler) keepBases(stale map[[16]byte]bool) {
 		id, seen := d.id(), bases[d.id()]
 		// SQLite does not check the names in UPDATE OF, so a RENAME that has missed one would silence the trigger.
 		isMissed := slices.ContainsFunc(c.referents[id], func(r referent) bool { return c.catalog.hasRenamed(r) && firesOn(d, r) })
-		if stale[id] || isMissed || slices.Contains(d.provenanceOf().seen, seen) {
+		if c.stale[id] || isMissed || slices.Contains(d.provenanceOf().seen, seen) {
 			continue
 		}
 		c.edit(func(c *Catalog) {

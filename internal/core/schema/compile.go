@@ -46,7 +46,7 @@ func Check(text string) (err error) {
 }
 
 // A compiler turns declarations into edits, and applies each to a private
-// catalog at once, so that those after it can be checked.
+// catalog at once, so that those after it can be checked. In its fields, "this text" is the present stage: see stage.go.
 type compiler struct {
 	parser
 	script script // the declarations that have been read, and not yet checked
@@ -58,6 +58,10 @@ type compiler struct {
 	referents map[[16]byte][]referent
 	// stars is the catalog's starGraph when this text began.
 	stars starGraph
+	// stale is what the catalog's Stale gave then.
+	stale map[[16]byte]bool
+	// defined has the policies that this text has given a definition.
+	defined map[policyID]bool
 }
 
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
@@ -69,7 +73,7 @@ func newCompiler(past *Catalog, id op.ID, depth uint32) *compiler {
 	if past != nil {
 		v.past = past.versions
 	}
-	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
+	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}, defined: map[policyID]bool{}}
 	v.rules = c.catalog.rules
 	return c
 }
@@ -100,27 +104,21 @@ func compileLeniently(text string) *compiler {
 func (c *compiler) read(text string) {
 	c.version.rules = c.catalog.rules // A genesis has just stated them.
 	c.parser = parser{text: text, tokens: lex(text)}
-	c.referents = c.catalog.allReferents()
-	stale := c.catalog.Stale()
-	if c.respells() {
-		c.stars = c.catalog.starGraph()
-		c.noteDoubts()
-	}
+	c.beginStage()
 	for c.peek().kind != tokenEnd {
 		if c.accept(";") {
 			continue
 		}
-		c.statement()
+		if c.acceptsThen() {
+			c.nextStage()
+		} else {
+			c.statement()
+		}
 		if c.peek().kind != tokenEnd {
 			c.expect(";")
 		}
 	}
-	c.flush()
-	if c.respells() {
-		c.keepOriginals()
-	} else {
-		c.keepBases(stale)
-	}
+	c.endStage()
 }
 
 // respells reports whether a merge mends the texts that this version bears on. See basis.go.

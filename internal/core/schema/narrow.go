@@ -41,7 +41,7 @@ func (c *compiler) word(t *Table, id policyID, d definition) {
 	}
 	b := fmt.Appendln(nil, d.verbs, t.ids(d.of))
 	w.digest = sha256.Sum256(d.check.appendMeaning(d.using.appendMeaning(b)))
-	c.version.wordings[id] = w
+	c.version.wordings[id], c.defined[id] = w, true
 }
 
 // appendMeaning appends the rule's tokens, with what each name stands for.

@@ -98,7 +98,7 @@ func (c *compiler) policy(d policyDecl) {
 	define, old := c.definition(t, d), t.policy(d.name.text)
 	scoped := scoping{c.version, define(t).scopes()}
 	c.editTable(t, func(t *Table) { t.scopings = append(t.scopings, scoped) })
-	if d.replace && old != nil && !slices.ContainsFunc(old.definitions, func(d definition) bool { return d.version == c.version.Op }) {
+	if d.replace && old != nil && !c.defined[old.id] {
 		c.replacePolicy(t, old, define)
 		return
 	}

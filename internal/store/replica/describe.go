@@ -90,13 +90,14 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 	for _, m := range op.MarksOf(body) {
 		c.Marks = append(c.Marks, Mark{m.Partition, m.Author, m.Seq, m.ID})
 	}
-	switch body := body.(type) {
-	case op.Rows:
-		c.Changes = mapped(body, func(change op.Change) RowChange {
+	if rows := op.RowsOf(body); len(rows) > 0 {
+		c.Changes = mapped(rows, func(change op.Change) RowChange {
 			t := catalog.TableByNumber(change.Table)
 			sets := mapped(change.Sets, func(s op.Set) Set { return Set{t.Columns[s.Column].Name, s.Value, s.Add} })
 			return RowChange{t.Name, change.Verb.String(), change.Key, sets}
 		})
+	}
+	switch body := body.(type) {
 	case op.Grants:
 		c.Grants = mapped(body, func(g op.Grant) Grant { return Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} })
 	case op.Revocation:
@@ -115,6 +116,8 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 // or ends grants, it names the first, which the caller gives.
 func (c Content) summary(grant Grant) string {
 	switch {
+	case c.Schema != "" && len(c.Changes) > 0:
+		return "change the schema, and " + Content{Changes: c.Changes}.summary(grant)
 	case len(c.Changes) > 0 && c.Changes[0].Table == "tidewatch_names" && len(c.Changes[0].Sets) > 0:
 		first := c.Changes[0]
 		return fmt.Sprintf("name %.12s %s%s", first.Row[0].Text(), first.Sets[0].Value, andMore(len(c.Changes)))
@@ -156,7 +159,7 @@ func (s *Snapshot) describe(p Pos) (e Explanation, err error) {
 		return e, err
 	}
 	var catalog *schema.Catalog
-	if o.Body.Kind() == op.KindRows {
+	if o.Body.Kind().MayHaveRows() {
 		if catalog, err = s.view.CatalogOf(s.log, p); err != nil {
 			return e, err
 		}

@@ -87,7 +87,7 @@ func (s *search) picks(p Pos) (bool, error) {
 	if s.Author != nil && s.log.KeyOf(e.Author) != *s.Author {
 		return false, nil
 	}
-	if s.table == nil || e.Kind != op.KindRows {
+	if s.table == nil || !e.Kind.MayHaveRows() {
 		return s.table == nil, nil
 	}
 	record, err := s.log.Read(p)

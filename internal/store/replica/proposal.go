@@ -69,6 +69,9 @@ func OpenProposal(file []byte) (op.Verified, error) {
 	if k := o.Body.Kind(); k == op.KindRows || k == op.KindMerge || k == op.KindGenesis {
 		return op.Verified{}, fmt.Errorf("%w: an operation of the kind %q is not a proposal", ErrBadRequest, k)
 	}
+	if o.ChangeCount() > 0 {
+		return op.Verified{}, fmt.Errorf("%w: a schema change that also changes rows is not a proposal", ErrBadRequest)
+	}
 	// Another grant could be revoked or suspended, and take the founders' decision down with it.
 	if !slices.Equal(o.Uses, []op.GrantRef{{Op: o.DB}}) {
 		return op.Verified{}, fmt.Errorf("%w: a proposal uses the founders' grant, and no other", ErrBadRequest)

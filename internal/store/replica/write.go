@@ -94,7 +94,7 @@ func (g *Group) Err() error { return g.draft.err }
 // Close frees the group. What it staged stays so.
 func (g *Group) Close() { g.draft.Close() }
 
-// stageSteps stages a draft's steps, each as an operation. The result names the last.
+// stageSteps stages a draft's steps. The result names the last operation.
 func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requestID string) (result Result, err error) {
 	rowIDs, err := d.scratch.LocalRowIDs(steps)
 	if err != nil {
@@ -127,14 +127,18 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		}
 	}
 	var last Pos
-	steps = sandbox.Operations(steps)
+	if len(steps) > 0 && steps[0].Catalog.Rules() >= 2 {
+		steps = []sandbox.Step{sandbox.Whole(steps)}
+	} else {
+		steps = sandbox.Operations(steps)
+	}
 	for i, step := range steps {
 		var receipt op.Receipt
 		if i == len(steps)-1 {
 			receipt = r.receiptFor(requestID, d.outcome())
 		}
 		if step.Schema != "" {
-			last, err = r.Ledger.WriteAnswer(r.Signer, millis(now), op.Schema{Text: step.Schema}, receipt, nil)
+			last, err = r.stageSchema(now, d.Position(), step, receipt)
 		} else {
 			last, err = r.stageRows(now, d.Position(), step, receipt)
 		}
@@ -171,6 +175,19 @@ func (r *Replica) stageSole(now time.Time, d *Draft, step sandbox.Step, requestI
 		return Result{}, err
 	}
 	return r.answer(requestID, p, d.outcome(), results, ""), nil
+}
+
+// stageSchema stages a schema change with any edits that it has. Nothing is stamped after it until it is saved.
+func (r *Replica) stageSchema(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
+	change := op.Schema{Text: step.Schema}
+	if len(step.Edits) > 0 {
+		stamped, err := r.stamp(now, basis, step)
+		if err != nil {
+			return 0, err
+		}
+		change.Rows = stamped.Rows
+	}
+	return r.Ledger.WriteAnswer(r.Signer, millis(now), change, receipt, nil)
 }
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {

@@ -19,8 +19,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A Step is a part of a transaction that becomes one operation: a schema change, or the
-// edits between two of those. Some schema changes share an operation: see JoinsLast.
+// A Step is a part of a transaction: a schema change, or edits. Under rules 2 all the edits come last, and
+// the steps make one operation: see Whole. Under rules 1 each is an operation, but for JoinsLast.
 type Step struct {
 	Schema string
 	Edits  []merge.Edit
@@ -180,11 +180,22 @@ func (s *Scratch) change(ctx context.Context, text string) error {
 			return err
 		}
 	}
+	changes := newChangeSet(next)
+	if next.Rules() >= 2 {
+		steps = slices.Clip(s.done)
+		err = s.own(ctx, func() (err error) {
+			changes, err = s.carry(next)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
 	if steps, err = joinBarrier(s.version.Catalog, append(steps, Step{Schema: text, Catalog: next})); err != nil {
 		return err
 	}
 	s.done = steps
-	s.catalog, s.changes = next, newChangeSet(next)
+	s.catalog, s.changes = next, changes
 	return nil
 }
 

@@ -36,7 +36,7 @@ type Scratch struct {
 	open       bool
 	aborted    error
 	done       []Step                     // up to the last schema change
-	changes    *changeSet                 // since then
+	changes    *changeSet                 // since then; under rules 2, since the transaction began
 	catalog    *schema.Catalog            // with the transaction's schema changes
 	shaped     *schema.Catalog            // what the fork's tables fit
 	ranUnder   []*schema.Catalog          // the changed schemas under which statements have run; see ReturnCheck
@@ -369,6 +369,9 @@ func (s *Scratch) Steps() ([]Step, error) {
 	}
 	var edits []merge.Edit
 	err := s.own(context.Background(), func() (err error) {
+		if err := s.reshape(); err != nil { // The changes may have been carried over a schema change.
+			return err
+		}
 		// A transaction that reloads a table may write as many rows as any other.
 		if edits, err = s.edits(!s.catalog.HasLives()); errors.Is(err, errTooManyChanges) && s.catalog.HasLives() {
 			edits, err = s.edits(true)

@@ -101,7 +101,7 @@ type rowsOp struct {
 // read is safe on several goroutines.
 func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 	e := log.Entry(p)
-	if e.Kind != op.KindRows && e.Depth > 0 {
+	if !e.Kind.MayHaveRows() && e.Depth > 0 {
 		return rowsOp{pos: p}, nil
 	}
 	r, err := log.Read(p)
@@ -137,7 +137,7 @@ func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (e
 	for p, e := range log.Entries(from, to) {
 		if p == positions[i] {
 			ops[i].pos = p
-			if e.Kind == op.KindRows {
+			if e.Kind.MayHaveRows() {
 				ops[i].depth = e.Depth
 			}
 			i++

@@ -54,7 +54,7 @@ func (db *database) isSettled(w write) bool {
 	if settlement == nil {
 		return false
 	}
-	rows := settlement.Body.(op.Rows)
+	rows := op.RowsOf(settlement.Body)
 	if len(rows) == 1 {
 		return true
 	}

@@ -85,7 +85,7 @@ func fold(catalog *schema.Catalog, live []*node) *database {
 	db := &database{catalog: catalog, live: live}
 	var writes []write
 	for _, n := range live {
-		rows, _ := n.Body.(op.Rows)
+		rows := op.RowsOf(n.Body)
 		for i := range rows {
 			if w := (write{&rows[i], n, i, n.Time + rows[i].Lift}); w.Settles != 0 {
 				db.markers = append(db.markers, w)

@@ -50,7 +50,7 @@ type node struct {
 	parents []*node
 	depth   uint32
 	past    barrierSet      // the barriers among its ancestors
-	catalog *schema.Catalog // of its past
+	catalog *schema.Catalog // of its past, and of itself too if it is a schema change with rows
 
 	spent map[op.GrantRef]uint64 // its spending under each grant that it uses
 	// isMembership is set for a membership operation, whose spending is counted apart.

@@ -25,7 +25,7 @@ func validSettlement(n *node, rows op.Rows) error {
 }
 
 // isApplication holds for the change that follows a marker.
-func (w write) isApplication() bool { return w.place > 0 && w.by.Body.(op.Rows)[0].Settles != 0 }
+func (w write) isApplication() bool { return w.place > 0 && op.RowsOf(w.by.Body)[0].Settles != 0 }
 
 // isInRow holds if a life that shows has a write, and counts it if it writes a counter.
 func (r *row) isInRow(w write) bool {
@@ -56,7 +56,7 @@ func (db *database) settlementOf(w write) *node {
 // counts holds for an application that can hide nothing in the view's catalog, and whose marker
 // is the last to settle a live write that is in no row.
 func (db *database) counts(application write) bool {
-	source := db.rows[application.table().ID][spell(application.by.Body.(op.Rows)[0].Key)]
+	source := db.rows[application.table().ID][spell(op.RowsOf(application.by.Body)[0].Key)]
 	if source == nil {
 		return false
 	}

@@ -138,7 +138,14 @@ func (h *History) validBody(n *node) (err error) {
 		if err := h.validSuccession(n); err != nil {
 			return err
 		}
-		n.version, err = schema.Compile(n.catalog, n.ID, n.depth, body.Text)
+		if n.version, err = schema.Compile(n.catalog, n.ID, n.depth, body.Text); err != nil || len(body.Rows) == 0 {
+			return err
+		}
+		if n.catalog.Rules() < 2 || n.version.Raise != 0 || n.version.Succession != nil {
+			return errors.New("a raise, a succession, or a schema change under rules 1, has row changes")
+		}
+		n.catalog = schema.Merge(append(n.catalog.Versions(), n.version))
+		return h.validRows(n, body.Rows)
 	}
 	return err
 }

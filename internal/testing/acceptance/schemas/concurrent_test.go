@@ -169,6 +169,18 @@ func TestATextOutlivesConcurrentChangesToWhatItDoesNotUse(t *testing.T) {
 	}
 }
 
+func TestAnOlderTextTakesTheNamesOfConcurrentRenames(t *testing.T) {
+	const older = twoColumns + `; CREATE VIEW v AS SELECT a || b FROM t;
+		CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.b || new.a); END`
+	for _, second := range []string{"ALTER TABLE t RENAME b TO y\nALTER TABLE log RENAME m TO line", "ALTER TABLE t RENAME b TO x", "ALTER TABLE t RENAME a TO y"} {
+		for db := range mergedInEitherOrder(t, 2, older, "ALTER TABLE t RENAME a TO x", second) {
+			Play(t, db, `INSERT INTO t VALUES (1, 'a', 'b')
+			SELECT * FROM v => [["ab"]]
+			WITH l (id, text) AS (SELECT * FROM log) SELECT text FROM l => [["ba"]]`)
+		}
+	}
+}
+
 func TestTextsThatRules1HaveRespeltKeepTheirVerdictsAfterARaise(t *testing.T) {
 	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
 		CREATE VIEW of_@ AS SELECT line FROM t`

@@ -1140,11 +1140,20 @@ func TestATransactionThatChangesPoliciesCancelsOnlyWhatItsOutcomeForbids(t *test
 }
 
 func TestAPolicyIsRefusedIfItCannotShareAnOperationWithAnEarlierDrop(t *testing.T) {
-	Play(t, Found(t, openToVolunteers+`CREATE TABLE t (id INT PRIMARY KEY)`), `BEGIN
-		DROP POLICY own ON t
-		INSERT INTO t VALUES (1)
-		CREATE POLICY own ON t USING (TRUE) => !would cancel
-		ROLLBACK
+	const (
+		schema = openToVolunteers + `CREATE TABLE t (id INT PRIMARY KEY)`
+		around = "BEGIN\nDROP POLICY own ON t\nINSERT INTO t VALUES (1)\nCREATE POLICY own ON t USING (TRUE)"
+	)
+	underRules1, _ := twoFoundersUnder(t, 1, schema)
+	Play(t, underRules1, around+" => !would cancel")
+
+	// Under rules 2 a write may stand between them, and they still cancel nothing.
+	founder := Found(t, schema)
+	phone := volunteerOf(t, founder)
+	Play(t, phone, `INSERT INTO t VALUES (2)`)
+	Play(t, founder, around+"\nCOMMIT")
+	exchange(t, founder, phone)
+	Play(t, founder, `SELECT id FROM t ORDER BY id => [[1] [2]]
 		BEGIN
 		CREATE OR REPLACE POLICY own ON t USING (FALSE)
 		DROP POLICY own ON t

@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/opfile"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
@@ -89,13 +88,9 @@ func TestASignedSchemaKeepsItsSlipsAndCanBeGivenBack(t *testing.T) {
 	signer := ledgertest.Signer("founder", t.Name())
 	founders := []op.Key{signer.Key(), must(tidewatch.DeviceKey(dir))}
 	genesis := must(signer.Sign(op.Draft{Seq: 1, Body: op.Genesis{Rules: 1, Founders: founders, Threshold: 1, Schema: signed}})).Op()
-	var file strings.Builder
-	w := opfile.NewWriter(&file, genesis.ID)
-	must(0, w.Write(genesis))
-	must(0, w.Close())
 	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true, DB: tidewatch.ID(genesis.ID)}))
 	defer db.Close()
-	foldFile(t, db, []byte(file.String()))
+	foldFile(t, db, fileOf(genesis.ID, genesis))
 
 	Play(t, db, signed+"\nINSERT INTO t (\u00a0id) VALUES ('gym')\n"+`SELECT n IS NULL, state FROM t => [[1 "‘open’"]]`)
 	must(migrate(t, db, must(db.Schema(t.Context()))+"CREATE TABLE more (n COUNTER)"))
