@@ -1,6 +1,24 @@
 package merge
 
-import "tidewatch.example/tidewatch/internal/core/op"
+import (
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A RowKey names a row under any catalog, by its table and its encoded primary key.
+type RowKey struct {
+	Table schema.TableID
+	Key   string
+}
+
+// KeyOf names the row with a primary key.
+func KeyOf(table schema.TableID, key []op.Value) RowKey {
+	var b []byte
+	for _, v := range key {
+		b = op.AppendValue(b, v)
+	}
+	return RowKey{table, string(b)}
+}
 
 // An Edit is a local transaction's change to one row, before it has been given a time, an entry
 // and references. A cascade and ON DELETE SET NULL make no Edit: the fold does those by itself.
@@ -26,6 +44,9 @@ type Edit struct {
 	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
 	Unchanged []int
 }
+
+// Row names the row of an edit that was made under a catalog.
+func (e *Edit) Row(c *schema.Catalog) RowKey { return KeyOf(c.TableByNumber(e.Table).ID, e.Key) }
 
 // A Prior says what a transaction did to a row before it inserted one with the same key.
 type Prior uint8

@@ -17,6 +17,13 @@ func (t *Table) IsConstrained(column int) bool {
 	return slices.ContainsFunc(t.Cells[t.Columns[column].Cell].Columns, t.CanHideItself)
 }
 
+// SetsForeignKey reports whether some sets write a column of one of the table's foreign keys.
+func (t *Table) SetsForeignKey(sets []op.Set) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(fk ForeignKey) bool {
+		return slices.ContainsFunc(sets, func(s op.Set) bool { return slices.Contains(fk.Columns, s.Column) })
+	})
+}
+
 // misfitRules says which field of a change the catalog's rules do not have, or is empty.
 func (c *Catalog) misfitRules(ch *op.Change) string {
 	needsRules2 := ch.NamesLives() || len(ch.Saved) > 0 || ch.Settles != 0

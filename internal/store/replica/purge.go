@@ -23,7 +23,7 @@ const (
 // It deletes the rows that those hide, and writes the NULLs that they show. Otherwise every
 // child that a cascade has ever removed would return. The tables must show the whole log.
 func (r *Replica) stagePurge(now time.Time, next *schema.Catalog) error {
-	p := purge{current: r.Ledger.Catalog(), next: next, rejoined: map[rowAt]bool{}, edits: map[purged]merge.Edit{}}
+	p := purge{current: r.Ledger.Catalog(), next: next, rejoined: map[merge.RowKey]bool{}, edits: map[purged]merge.Edit{}}
 	for _, t := range p.current.Tables {
 		if len(t.DroppedConstraints(next)) > 0 {
 			p.due = append(p.due, t)

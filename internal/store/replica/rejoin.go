@@ -12,24 +12,10 @@ import (
 // row shows, and recounts. The life then rejoins its row and adds nothing. Its children would return with it, so
 // their references to it are purged as if they were dropped.
 
-// A rowAt is a table and an encoded primary key.
-type rowAt struct {
-	table schema.TableID
-	key   string
-}
-
-func rowAtKey(table schema.TableID, key []op.Value) rowAt {
-	var encoded []byte
-	for _, v := range key {
-		encoded = op.AppendValue(encoded, v)
-	}
-	return rowAt{table, string(encoded)}
-}
-
 // A purge gathers the edits that must come before a schema change.
 type purge struct {
 	current, next *schema.Catalog
-	rejoined      map[rowAt]bool        // the rows that have a life written over
+	rejoined      map[merge.RowKey]bool // the rows that have a life written over
 	edits         map[purged]merge.Edit // the latest for each, since more may turn out to be needed
 	order         []purged              // as they were first found
 	due           []*schema.Table       // those whose rows must be looked at, or looked at again
@@ -37,7 +23,7 @@ type purge struct {
 
 // purged is a row, or one of its lives.
 type purged struct {
-	row  rowAt
+	row  merge.RowKey
 	life op.Lives
 }
 
@@ -48,11 +34,11 @@ func (p *purge) visit(t *schema.Table, dropped [][16]byte, c merge.Conflict) {
 		for _, n := range fk.Columns {
 			parent = append(parent, c.Values[n])
 		}
-		if p.rejoined[rowAtKey(fk.Parent, parent)] {
+		if p.rejoined[merge.KeyOf(fk.Parent, parent)] {
 			dropped = append(slices.Clip(dropped), fk.ID)
 		}
 	}
-	row := rowAtKey(t.ID, c.Key)
+	row := merge.KeyOf(t.ID, c.Key)
 	change, isNeeded := conflict{c, t, dropped}.purge()
 	switch {
 	case !isNeeded || c.Life != "" && change.Verb != op.Delete:
@@ -75,13 +61,13 @@ func (p *purge) add(target purged, change op.Change) {
 }
 
 // rejoin has the tables looked at whose rows may point at a life that is written over.
-func (p *purge) rejoin(row rowAt) {
+func (p *purge) rejoin(row merge.RowKey) {
 	if p.rejoined[row] {
 		return
 	}
 	p.rejoined[row] = true
 	for _, t := range p.current.Tables {
-		isChild := slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool { return fk.Parent == row.table })
+		isChild := slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool { return fk.Parent == row.Table })
 		if isChild && p.next.TableByID(t.ID) != nil && !slices.Contains(p.due, t) {
 			p.due = append(p.due, t)
 		}

@@ -362,3 +362,6 @@ func TestAChangeThatRereadsACrowdedRowIsReported(t *testing.T) {
 		t.Errorf("the insert at %d has reread %v, want the writes at %d", last, got, crowd)
 	}
 }
+
+// chainEnds is how many of one author's first and last writes package causes weighs singly.
+const chainEnds = 4

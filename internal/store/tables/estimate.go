@@ -68,13 +68,7 @@ func (s *State) parentTable(own *schema.Table) *table { return s.parents[own.ID]
 // which may lack a filter.
 func (t *table) mayShowOrHide(own *schema.Table, change *op.Change) bool {
 	isFiltered := func(s op.Set) bool { return t.IsFiltered(t.ColumnByID(own.Columns[s.Column].ID)) }
-	return change.Verb != op.Update || setsForeignKey(own, change.Sets) || slices.ContainsFunc(change.Sets, isFiltered)
-}
-
-func setsForeignKey(t *schema.Table, sets []op.Set) bool {
-	return slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
-		return slices.ContainsFunc(sets, func(s op.Set) bool { return slices.Contains(fk.Columns, s.Column) })
-	})
+	return change.Verb != op.Update || own.SetsForeignKey(change.Sets) || slices.ContainsFunc(change.Sets, isFiltered)
 }
 
 // Cascade counts, up to most, the other rows that a new operation would show or hide in s.

@@ -52,12 +52,12 @@ func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, follo
 	return overtaken
 }
 
-func insertedOrDeletedBy(steps []Transaction) map[stampKey]bool {
-	rows := map[stampKey]bool{}
+func insertedOrDeletedBy(steps []Transaction) map[merge.RowKey]bool {
+	rows := map[merge.RowKey]bool{}
 	for _, tx := range steps {
 		for _, e := range tx.Edits {
 			if table := tx.Catalog.TableByNumber(e.Table); table != nil && e.Verb != op.Update {
-				rows[stampKeyOf(table.ID, e.Key)] = true
+				rows[merge.KeyOf(table.ID, e.Key)] = true
 			}
 		}
 	}
@@ -72,7 +72,7 @@ type meanwhile struct {
 	following ledger.Following // as of basis
 	from      Pos              // no operation up to here has another verdict now, or is in a group that has been regained
 
-	own map[stampKey]bool // the rows that the transaction inserts or deletes, and so may not have read
+	own map[merge.RowKey]bool // the rows that the transaction inserts or deletes, and so may not have read
 }
 
 func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
@@ -108,7 +108,7 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 
 // isGone reports whether a row that the transaction has read no longer shows. A cascade does that without writing to it.
 func (m *meanwhile) isGone(table schema.TableID, key []op.Value) bool {
-	if m.own[stampKeyOf(table, key)] {
+	if m.own[merge.KeyOf(table, key)] {
 		return false
 	}
 	f := m.fold

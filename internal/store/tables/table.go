@@ -44,6 +44,8 @@ func (l *layout) appendKey(b []byte, key []op.Value) []byte {
 	return b
 }
 
+func (l *layout) keyOf(k merge.RowKey) string { return string(l.appendKey(nil, nil)) + k.Key }
+
 const keyPrefix = 2
 
 func tableNumber(key []byte) uint16 { return binary.BigEndian.Uint16(key) }

@@ -21,10 +21,10 @@ func (s *stamper) ties() (ties []merge.Edit) {
 		return nil
 	}
 	shaken := s.shakenRows()
-	written := map[stampKey][]*merge.Edit{}
+	written := map[merge.RowKey][]*merge.Edit{}
 	for i := 0; i < len(s.tx.Edits) && len(shaken) > 0; i++ {
 		e := &s.tx.Edits[i]
-		k := stampKeyOf(s.tx.Catalog.TableByNumber(e.Table).ID, e.Key)
+		k := e.Row(s.tx.Catalog)
 		written[k] = append(written[k], e)
 	}
 	partition, _ := s.tx.Catalog.TableByNumber(s.tx.Edits[0].Table).PartitionOf(s.tx.Edits[0].Key)
@@ -33,7 +33,7 @@ func (s *stamper) ties() (ties []merge.Edit) {
 		if t == nil || t.partitionOf(primary) != partition || len(ties)+len(s.tx.Edits) >= limit.Changes {
 			continue
 		}
-		k := stampKey{t.ID, key[keyPrefix:]}
+		k := merge.RowKey{Table: t.ID, Key: key[keyPrefix:]}
 		staged := s.tables.stamped[k]
 		if staged.deleted || staged.insertDepth != 0 {
 			continue

@@ -1,6 +1,10 @@
-package tables
+package causes
 
-import "slices"
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+)
 
 // A row may have any number of hidden ancestors, and the delete that removed it may be at the very top.
 // So they are searched without recursion, and all that is kept of each is its key and its condition.
@@ -15,29 +19,29 @@ const mostPasses = 4
 
 // An ancestry works out removals.hidden for hidden ancestors. It takes parents first, so only a row in a cycle needs a second pass.
 type ancestry struct {
-	rows  map[string]*ancestor
+	rows  map[merge.RowKey]*ancestor
 	path  []*ancestor // from the first ancestor to the one that is being worked out
 	stale []*ancestor // the worklist: rows whose parents have gained since their last pass
 }
 
 // An ancestor is a row that a cause depends on, and that does not show or may have been revived.
 type ancestor struct {
-	key      string
+	key      merge.RowKey
 	hidden   condition
-	needs    []string    // the parents that it has asked about, and that had not been met
-	children []*ancestor // those that have asked about it
+	needs    []merge.RowKey // the parents that it has asked about, and that had not been met
+	children []*ancestor    // those that have asked about it
 	passes   int
 	isDue    bool // it is in the path or in the worklist
 }
 
 // hiddenAncestor holds while an ancestor is hidden.
-func (r *removals) hiddenAncestor(key string) condition {
+func (r *removals) hiddenAncestor(key merge.RowKey) condition {
 	a := &r.ancestry
 	if len(a.path) > 0 {
 		return a.ask(key)
 	}
 	a.meet(key)
-	for len(a.path)+len(a.stale) > 0 && r.fold.db.err == nil {
+	for len(a.path)+len(a.stale) > 0 && r.tables.OK(nil) {
 		if len(a.path) == 0 {
 			a.path, a.stale = append(a.path, a.stale[0]), a.stale[1:]
 		}
@@ -56,9 +60,9 @@ func (r *removals) hiddenAncestor(key string) condition {
 }
 
 // meet has a row worked out next, unless it has been met before.
-func (a *ancestry) meet(key string) {
+func (a *ancestry) meet(key merge.RowKey) {
 	if a.rows == nil {
-		a.rows = map[string]*ancestor{}
+		a.rows = map[merge.RowKey]*ancestor{}
 	}
 	if a.rows[key] == nil {
 		a.rows[key] = &ancestor{key: key, isDue: true}
@@ -67,7 +71,7 @@ func (a *ancestry) meet(key string) {
 }
 
 // ask gives what is known so far of a parent of the row that is being worked out.
-func (a *ancestry) ask(key string) condition {
+func (a *ancestry) ask(key merge.RowKey) condition {
 	top, parent := a.path[len(a.path)-1], a.rows[key]
 	if parent == nil {
 		top.needs = append(top.needs, key)

@@ -1,4 +1,4 @@
-package tables
+package causes
 
 import (
 	"cmp"
@@ -29,47 +29,44 @@ const (
 	mostWeighings   = 1 << 15 // of a write, or one of its anchors, against another write to its row
 	mostWork        = 1 << 22 // in one transaction: see isSpent
 	mostShownLevels = 32      // above a row, up to which ancestors that show are asked about
-	mostOpBytes     = 8 << 20
-	mostParents     = 10_000 // that are kept loaded
+	mostParents     = 10_000  // that are kept loaded
 )
 
 // A removals works out the causes for one transaction.
 type removals struct {
-	fold   *fold
+	tables Tables
 	writer uint64 // the tag of the transaction's author
 	// endedHere holds while a change that the tables do not show yet ends the references of one kind to a row.
-	endedHere func(row stampKey, plain bool) condition
+	endedHere func(row merge.RowKey, plain bool) condition
 	// writtenHere reports whether such a change writes a row, which may then have another parent than the tables say.
-	writtenHere func(row stampKey) bool
+	writtenHere func(row merge.RowKey) bool
 	// isAhead says that such changes may have hidden ancestors which still show in the tables.
 	isAhead bool
 	// mayHaveMoved, if it is set, limits that to the nearest ancestors, and to those of which it is false.
-	mayHaveMoved func(row stampKey) bool
+	mayHaveMoved func(row merge.RowKey) bool
 
-	parents map[string]*parentRow
+	parents map[merge.RowKey]*parentRow
 	broken  map[reference]condition // by writes to the parent itself
 
 	ancestry ancestry
 	work     int // about how many endings have been weighed, and how many terms staysAfter has combined
 
-	ops     map[Pos]rowsOp
-	opBytes int
 }
 
 // A loadedRow is a private copy of a row's merge state.
 type loadedRow struct {
 	merge.Row
-	table   *table
-	key     string
+	table   *schema.Table
+	key     merge.RowKey
 	inserts []merge.Insert
 	moves   map[merge.Stamp]merge.Move // nil until staysAfter needs it
 
 	weighings int // by staysAfter
 }
 
-// A reference is what a row points at under one foreign key. Its parent is empty if that is nothing.
+// A reference is what a row points at under one foreign key.
 type reference struct {
-	parent string
+	parent merge.RowKey
 	named  op.Seen
 	plain  bool
 }
@@ -95,18 +92,13 @@ type stretch struct{ first, last merge.Stamp }
 // that rows have now are weighed, and not those that another verdict would give them.
 func (r *removals) isSpent() bool { return r.work > mostWork }
 
-// load takes a key without the table's number.
-func (r *removals) load(t *table, key string) *loadedRow {
-	row := &loadedRow{table: t, key: string(t.layout.appendKey(nil, nil)) + key}
-	r.fold.db.ok(asDamage(row.Decode(r.fold.rows.peek(row.key))))
-	inserts, err := row.Inserts(&r.fold.own.archive, r.fold.own)
-	r.fold.db.ok(asDamage(err))
+func (r *removals) load(k merge.RowKey) *loadedRow {
+	row := &loadedRow{table: r.tables.Table(k.Table), key: k}
+	r.tables.OK(row.Decode(r.tables.State(k)))
+	inserts, err := row.Inserts(r.tables, r.tables)
+	r.tables.OK(err)
 	row.inserts = inserts
 	return row
-}
-
-func (row *loadedRow) values() []op.Value {
-	return row.table.values(nil, decodeKey(nil, []byte(row.key)), &row.Row)
 }
 
 func (r *removals) termOf(t merge.Term) term {
@@ -114,7 +106,7 @@ func (r *removals) termOf(t merge.Term) term {
 		return term{Term: t, isTrue: t.Cancelled}
 	}
 	t.Awaited = op.ID{}
-	return term{t, t.IsTrue(r.fold.own), r.fold.own.Author(t.Pos)}
+	return term{t, t.IsTrue(r.tables), r.tables.Author(t.Pos)}
 }
 
 // live holds while the operation at p is live.
@@ -122,7 +114,7 @@ func (r *removals) live(p Pos) condition { return condition{{r.termOf(merge.Term
 
 // isOwnAndLive reports whether the operation at p is live, and is the writer's.
 func (r *removals) isOwnAndLive(p Pos) bool {
-	return r.fold.own.Live(p) && r.fold.own.Origin(p).Author == r.writer
+	return r.tables.Live(p) && r.tables.Origin(p).Author == r.writer
 }
 
 // cancelled holds while the operation at p is not live. It makes no provision for the writer's own
@@ -145,8 +137,8 @@ func (r *removals) allCancelled(ops []Pos) condition {
 
 // stretches sums up some writes, and gives the result in the order of writes.
 func (r *removals) stretches(writes []merge.Stamp) (stretches []stretch) {
-	log := r.fold.own
-	writes = slices.DeleteFunc(writes, func(w merge.Stamp) bool { return w.Pos >= firstProvisional })
+	log := r.tables
+	writes = slices.DeleteFunc(writes, func(w merge.Stamp) bool { return log.Author(w.Pos) == 0 })
 	slices.SortFunc(writes, func(a, b merge.Stamp) int { return a.Compare(b, log) })
 	chains := map[uint32][]merge.Stamp{}
 	for _, w := range writes {
@@ -188,8 +180,8 @@ func (r *removals) eachIsCancelledOr(writes []merge.Stamp, gone func(merge.Stamp
 }
 
 func (r *removals) entries(row *loadedRow, slot int, effect merge.Effect) []merge.Entry {
-	entries, err := row.Entries(&r.fold.own.archive, r.fold.own, slot, effect)
-	r.fold.db.ok(asDamage(err))
+	entries, err := row.Entries(r.tables, r.tables, slot, effect)
+	r.tables.OK(err)
 	return entries
 }
 
@@ -204,20 +196,21 @@ func stampsOf(entries []merge.Entry) []merge.Stamp {
 // hidden holds while a reference, a UNIQUE value or a filter keeps a row from showing. It may hold
 // too while the row does not exist.
 func (r *removals) hidden(row *loadedRow) (c condition) {
-	values := row.values()
-	for _, fk := range row.table.parents {
+	values := r.tables.Values(row.key, &row.Row)
+	for i := range row.table.ForeignKeys {
+		fk := foreignKey{&row.table.ForeignKeys[i], r.tables.Slot(row.table.ID, row.table.ForeignKeys[i].ID)}
+		isOutsideKey := func(c int) bool { return row.table.Columns[c].Cell >= 0 }
 		switch {
 		case fk.Nulls():
-		case fk.isInKey():
-			c = c.or(r.hiddenByKey(fk, row, values))
-		default:
+		case slices.ContainsFunc(fk.Columns, isOutsideKey):
 			c = c.or(r.hiddenByColumns(fk, row, values))
+		default:
+			c = c.or(r.hiddenByKey(fk, row, values))
 		}
 	}
-	for _, u := range row.table.uniques {
-		lost, takenBy := r.fold.lost(u, row.key, values)
-		if !lost || u.nulls != nil || !row.Exists() {
-			continue
+	for u, takenBy := range r.tables.Losses(row.key, values) {
+		if !row.Exists() {
+			break
 		}
 		clash := always
 		if takenBy != 0 {
@@ -233,8 +226,10 @@ func (r *removals) hidden(row *loadedRow) (c condition) {
 	return c
 }
 
-func (fk *foreignKey) isInKey() bool {
-	return !slices.ContainsFunc(fk.Columns, func(c int) bool { return fk.child.Columns[c].Cell >= 0 })
+// A foreignKey is one of a table's, with the slot that holds what a row names for it.
+type foreignKey struct {
+	*schema.ForeignKey
+	slot int
 }
 
 // prevailing holds while the condition does that goes with the last live write to set a slot.
@@ -250,7 +245,7 @@ func (r *removals) prevailing(row *loadedRow, slot int, of func(merge.Stamp) con
 	owns, stays := make([]condition, len(lasts)), make([]condition, len(lasts))
 	for i, write := range slices.Backward(lasts) { // The latest matter most, so they are weighed first.
 		prevails := write == row.Winner(slot)
-		if !reset.After(write, r.fold.own) && (prevails || !r.isSpent()) {
+		if !reset.After(write, r.tables) && (prevails || !r.isSpent()) {
 			owns[i], stays[i] = of(write), r.staysAfter(row, write, prevails, lasts[:i])
 		}
 	}
@@ -286,11 +281,11 @@ func lastsOf(stretches []stretch) []merge.Stamp {
 // that place to an anchor on a thief's write, and then loses it with the thief's revocation.
 // The write that prevails now is always weighed, since the cause would not hold without it.
 func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, prevails bool, earlier []merge.Stamp) condition {
-	log := r.fold.own
+	log := r.tables
 	if row.moves == nil {
 		var err error
-		row.moves, err = row.Moves(&log.archive, log)
-		r.fold.db.ok(asDamage(err))
+		row.moves, err = row.Moves(log, log)
+		r.tables.OK(err)
 	}
 	move, isMoved := row.moves[write]
 	if !isMoved {
@@ -353,7 +348,8 @@ func (r *removals) staysAfter(row *loadedRow, write merge.Stamp, prevails bool, 
 func (r *removals) keepsValues(row *loadedRow, columns []int) condition {
 	c := always
 	for _, column := range columns {
-		slot, declared := row.table.slots[column], row.table.Columns[column]
+		declared := row.table.Columns[column]
+		slot := r.tables.Slot(row.table.ID, declared.ID)
 		if declared.Cell < 0 || declared.Counter || row.Winner(slot).Pos == 0 {
 			continue
 		}
@@ -368,7 +364,7 @@ func (r *removals) keepsValues(row *loadedRow, columns []int) condition {
 }
 
 // hiddenByKey holds while no live insert of a row has a reference that holds, under a foreign key in its primary key.
-func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value) condition {
+func (r *removals) hiddenByKey(fk foreignKey, row *loadedRow, values []op.Value) condition {
 	entries := r.entries(row, fk.slot, merge.Note)
 	if len(entries) == 0 {
 		return r.isBroken(fk, values, "")
@@ -380,7 +376,7 @@ func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value
 	var dots []op.Dot
 	for _, e := range entries {
 		named[e.Stamp] = op.Seen(e.Note)
-		if r.fold.own.Live(e.Pos) {
+		if r.tables.Live(e.Pos) {
 			dots = named[e.Stamp].AppendDots(dots)
 		}
 	}
@@ -389,7 +385,7 @@ func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value
 		switch {
 		case !r.isSpent():
 			return r.isBroken(fk, values, named[write])
-		case r.fold.own.Live(write.Pos):
+		case r.tables.Live(write.Pos):
 			return r.isBroken(fk, values, namedNow)
 		}
 		return never
@@ -397,17 +393,16 @@ func (r *removals) hiddenByKey(fk *foreignKey, row *loadedRow, values []op.Value
 }
 
 // hiddenByColumns holds while the reference is broken that the last live write to a foreign key made.
-func (r *removals) hiddenByColumns(fk *foreignKey, row *loadedRow, values []op.Value) condition {
-	t := fk.child
+func (r *removals) hiddenByColumns(fk foreignKey, row *loadedRow, values []op.Value) condition {
+	t := row.table
 	return r.prevailing(row, fk.slot, func(write merge.Stamp) condition {
 		if write == row.Winner(fk.slot) {
 			return r.isBroken(fk, values, op.Seen(row.Value(fk.slot, op.Value{}).Text()))
 		}
-		own, change := r.changeOf(write)
-		if change == nil {
+		items := r.tables.Items(write, t.ID)
+		if items == nil {
 			return never
 		}
-		items, _ := bind(own, t.layout.knownSlot).appendItems(nil, change, "")
 		written := slices.Clone(values)
 		var named op.Seen
 		for _, it := range items {
@@ -415,7 +410,7 @@ func (r *removals) hiddenByColumns(fk *foreignKey, row *loadedRow, values []op.V
 				named = op.Seen(it.Value.Text())
 			}
 			for _, column := range fk.Columns {
-				if t.Columns[column].Cell >= 0 && t.slots[column] == it.Slot {
+				if t.Columns[column].Cell >= 0 && r.tables.Slot(t.ID, t.Columns[column].ID) == it.Slot {
 					written[column] = it.Value
 				}
 			}
@@ -424,35 +419,17 @@ func (r *removals) hiddenByColumns(fk *foreignKey, row *loadedRow, values []op.V
 	})
 }
 
-// changeOf reads a write from the log, with its table as its author had that. It gives nil after an error.
-func (r *removals) changeOf(write merge.Stamp) (*schema.Table, *op.RawChange) {
-	f := r.fold
-	o, found := r.ops[write.Pos]
-	if !found {
-		var err error
-		o, err = read(f.log, f.view, write.Pos)
-		f.db.ok(err)
-		if r.ops == nil || r.opBytes > mostOpBytes {
-			r.ops, r.opBytes = map[Pos]rowsOp{}, 0
-		}
-		r.ops[write.Pos] = o
-		r.opBytes += o.bytes
-	}
-	if write.Place >= len(o.rows) {
-		return nil, nil
-	}
-	change := &o.rows[write.Place]
-	return o.catalog.TableByNumber(change.Table), change
-}
-
 // isBroken holds while the reference does not that a row with these values makes.
-func (r *removals) isBroken(fk *foreignKey, values []op.Value, named op.Seen) condition {
-	key, points := fk.parentKey(nil, values)
-	if !points {
-		return never
+func (r *removals) isBroken(fk foreignKey, values []op.Value, named op.Seen) condition {
+	var key []op.Value
+	for _, c := range fk.Columns {
+		if values[c].Type() == op.TypeNull {
+			return never
+		}
+		key = append(key, values[c])
 	}
-	ref := reference{string(key), named, fk.Plain()}
-	endedHere := r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}, ref.plain)
+	ref := reference{merge.KeyOf(fk.Parent, key), named, fk.Plain()}
+	endedHere := r.endedHere(ref.parent, ref.plain)
 	if endedHere.isCertain() {
 		return always
 	}
@@ -474,34 +451,33 @@ func (r *removals) mayBeHiddenHere(parent *parentRow) bool {
 	if !r.isAhead || r.mayHaveMoved == nil {
 		return r.isAhead
 	}
-	return len(r.ancestry.path) < mostShownLevels && !r.mayHaveMoved(stampKey{parent.table.ID, parent.key[keyPrefix:]})
+	return len(r.ancestry.path) < mostShownLevels && !r.mayHaveMoved(parent.key)
 }
 
 // mayHaveBeenRevived reports whether a row that shows is worth asking about all the same. Another
 // author has entered it again, and once that is cancelled an earlier cascade may hide it.
 func (r *removals) mayHaveBeenRevived(parent *parentRow) bool {
-	isByAnother := func(e ending) bool { return !e.isDelete && r.fold.own.Live(e.Pos) && !r.isOwnAndLive(e.Pos) }
+	isByAnother := func(e ending) bool { return !e.isDelete && r.tables.Live(e.Pos) && !r.isOwnAndLive(e.Pos) }
 	return !r.isSpent() && len(r.ancestry.path) < mostShownLevels && slices.ContainsFunc(parent.endings, isByAnother) &&
-		!r.writtenHere(stampKey{parent.table.ID, parent.key[keyPrefix:]})
+		!r.writtenHere(parent.key)
 }
 
-// parent takes a key with the table's number.
-func (r *removals) parent(key string) *parentRow {
+func (r *removals) parent(key merge.RowKey) *parentRow {
 	if parent := r.parents[key]; parent != nil {
 		return parent
 	}
 	if r.parents == nil || len(r.parents) == mostParents {
-		r.parents, r.broken = map[string]*parentRow{}, map[reference]condition{}
+		r.parents, r.broken = map[merge.RowKey]*parentRow{}, map[reference]condition{}
 	}
-	r.parents[key] = r.loadParent(r.fold.numbered[tableNumber([]byte(key[:keyPrefix]))], key[keyPrefix:])
+	r.parents[key] = r.loadParent(key)
 	return r.parents[key]
 }
 
-func (r *removals) loadParent(t *table, key string) *parentRow {
-	log := r.fold.own
-	parent := &parentRow{loadedRow: r.load(t, key)}
-	deletes, err := parent.Deletes(&log.archive, log)
-	r.fold.db.ok(asDamage(err))
+func (r *removals) loadParent(key merge.RowKey) *parentRow {
+	log := r.tables
+	parent := &parentRow{loadedRow: r.load(key)}
+	deletes, err := parent.Deletes(log, log)
+	r.tables.OK(err)
 
 	// Each kind has its own share, so that an author's many inserts do not crowd out its deletes.
 	byStamp := map[merge.Stamp]merge.Insert{}
@@ -528,7 +504,7 @@ func (r *removals) loadParent(t *table, key string) *parentRow {
 
 // isNotAdmitted holds while no insert of a parent stands that a reference names, and the parent is not in its first life.
 func (r *removals) isNotAdmitted(parent *parentRow, ref reference) condition {
-	log := r.fold.own
+	log := r.tables
 	var named, others []merge.Stamp
 	for _, insert := range parent.inserts {
 		switch {
@@ -560,11 +536,11 @@ func (r *removals) areEnded(parent *parentRow, inserts []merge.Stamp, plain bool
 	lasts := lastsOf(stretches)
 	origins := make([]op.Origin, len(lasts))
 	for i, insert := range lasts {
-		origins[i] = r.fold.own.Origin(insert.Pos)
+		origins[i] = r.tables.Origin(insert.Pos)
 	}
 	covers := func(e ending, i int) bool {
 		if e.isDelete {
-			return e.After(lasts[i], r.fold.own)
+			return e.After(lasts[i], r.tables)
 		}
 		return (e.Entry == op.Again || !plain) && e.Ends.Covers(origins[i])
 	}
@@ -622,7 +598,7 @@ func (r *removals) spell(c condition) (cause op.Cause) {
 		for i, t := range a {
 			terms[i] = op.Term{Op: t.Awaited, Cancelled: t.Cancelled}
 			if t.Pos != 0 {
-				terms[i].Op = r.fold.log.ID(t.Pos)
+				terms[i].Op = r.tables.ID(t.Pos)
 			}
 		}
 		cause = append(cause, terms)
