@@ -53,7 +53,7 @@ func (n *Node) alerts() alert.Report {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.report
+	return withDisowning(c.report, n)
 }
 
 // refreshAlerts returns nil if the last report will do for a position. Otherwise it sees

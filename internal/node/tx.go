@@ -237,7 +237,8 @@ func (t *Tx) Commit() (replica.Result, error) {
 		if !t.isWriting() {
 			return replica.Result{}, nil
 		}
-		return t.node.saveDraft(ctx, t.draft, "")
+		result, err := t.node.saveDraft(ctx, t.draft, "")
+		return warnIfDisowned(result, t.node.engine), err
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 // The kinds of alert.
 const (
 	UpgradeNeeded   = "upgrade_needed"
+	Disowned        = "disowned"
 	Suspended       = "suspended"
 	Forked          = "forked"
 	CancelledWork   = "cancelled_work"
@@ -33,7 +34,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{UpgradeNeeded, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
+var Kinds = []string{UpgradeNeeded, Disowned, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {

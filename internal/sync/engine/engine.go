@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -128,6 +129,7 @@ type Engine struct {
 	credentials []credential
 	// groupDigests has the digest of what credentialIn has given in this generation, by group.
 	groupDigests map[string][32]byte
+	disowned     atomic.Pointer[Disowning]
 
 	outputs   []Output
 	refusals  []Output // for links that there was no room for

@@ -154,6 +154,7 @@ func (l *link) noteScope(start *wire.Start) {
 // The next list to start is taken for the answer. So no inquiry begins while a request for a list is
 // under way, since the peer would answer that one by the scope that was asked for before.
 func (l *link) reviewScope() {
+	l.reviewDisowning()
 	if l.list.View() == nil || !l.list.CaughtUp() {
 		return
 	}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/node/alert"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+)
+
+// This file tells a device's owner that a peer takes it for revoked, though its own log does not.
+
+func describeDisowning(d *engine.Disowning) string {
+	return fmt.Sprintf("is refused by the member %s, which says %.300q. Its own log does not show that, but if it is true, "+
+		"its writes are cancelled everywhere else. Ask a superior whether it is still a member", d.By.Short(), d.Reason)
+}
+
+// withDisowning adds the alert to a report, if a disowning stands.
+func withDisowning(report alert.Report, n *Node) alert.Report {
+	if d := n.engine.Disowned(); d != nil {
+		report.Alerts = slices.Concat([]alert.Alert{{Kind: alert.Disowned, Key: n.key, Message: describeDisowning(d)}}, report.Alerts)
+	}
+	return report
+}
+
+// warnIfDisowned adds the warning to the result of a write, if a disowning stands.
+func warnIfDisowned(result replica.Result, e *engine.Engine) replica.Result {
+	if d := e.Disowned(); d != nil && result.Op != nil {
+		result.Warning = joinWarnings(result.Warning, "this device "+describeDisowning(d))
+	}
+	return result
+}
