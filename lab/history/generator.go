@@ -218,12 +218,7 @@ func (w *generator) grant(by, first, count int, role string, scope func(i int) s
 		grants[i] = op.Grant{Key: w.signer(first + i).Key(), Role: role, Scope: scope(i)}
 	}
 	w.settle()
-	// As the product does, it makes a grant in its group if the role may not write in the root.
-	var partition string
-	if w.Schema == flood.Partitioned && role == "volunteer" {
-		partition = scope(0)
-	}
-	w.writeIn(partition, by, grants)
+	w.write(by, grants)
 	for i := range grants {
 		w.Authors[first+i].Grant, w.Authors[first+i].GrantIndex = w.Head, uint32(i)
 	}

@@ -63,11 +63,13 @@ func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 
 // A Variant makes Chaos take a path that it would seldom find.
 type Variant struct {
-	Groups    bool // the database is partitioned, and most replicas follow one group
-	Backlogs  bool // there are 40,000 members, and replicas come by thousands of their operations
-	Phones    bool // every line is a phone's
-	Restores  bool // one device is restored about once a second
-	SlowDisks bool // a save takes up to half a second, so that whole exchanges fit inside one
+	Groups bool // the database is partitioned, and most replicas follow one group
+	// GrantsInRoot goes with Groups. Without it, volunteers' grants are in their groups, as under rules 1.
+	GrantsInRoot bool
+	Backlogs     bool // there are 40,000 members, and replicas come by thousands of their operations
+	Phones       bool // every line is a phone's
+	Restores     bool // one device is restored about once a second
+	SlowDisks    bool // a save takes up to half a second, so that whole exchanges fit inside one
 }
 
 // VariantFor gives each seed of a long search a variant. Of every twenty, seven have none, and one
@@ -93,6 +95,7 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	w := newWorld(seed, simnet.Path{}, simnet.Line{})
 	if v.Groups {
 		w = newGroupWorld(seed, simnet.Path{}, simnet.Line{})
+		w.grantsInRoot = v.GrantsInRoot
 	}
 	w.costs = LaptopCosts
 	w.costs.Fsync = pick(w, []time.Duration{time.Millisecond, 5 * time.Millisecond, 60 * time.Millisecond})

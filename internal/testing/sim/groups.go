@@ -25,7 +25,7 @@ func newGroupWorld(seed uint64, path simnet.Path, line simnet.Line) *world {
 func (w *world) isPartitioned() bool { return w.groupBase != nil }
 
 // enrolIn grants a role in one scope to count new keys. A coordinator's grant is in the root,
-// and opens its group. A volunteer's is in the group.
+// and opens its group. A volunteer's is in the group, as under rules 1, unless the world has grantsInRoot.
 func (w *world) enrolIn(scope, role string, count int) (authors []*ledgertest.Author) {
 	for len(authors) < count {
 		var grants op.Grants
@@ -36,7 +36,7 @@ func (w *world) enrolIn(scope, role string, count int) (authors []*ledgertest.Au
 			grants = append(grants, op.Grant{Key: s.Key(), Role: role, Scope: scope})
 		}
 		var v op.Verified
-		if role == "volunteer" {
+		if role == "volunteer" && !w.grantsInRoot {
 			v = w.founderOf(scope).Next(grants, w.base[len(w.base)-1])
 			w.groupBase[scope] = append(w.groupBase[scope], v)
 		} else {
@@ -47,6 +47,11 @@ func (w *world) enrolIn(scope, role string, count int) (authors []*ledgertest.Au
 			a.Uses = []op.GrantRef{ledgertest.Ref(v, i)}
 		}
 		w.store.Add(v.Op())
+		if role == "volunteer" && w.grantsInRoot { // A merge stands for their names, with which a group's history begins.
+			names := w.founderOf(scope).Next(op.Merge{}, v)
+			w.groupBase[scope] = append(w.groupBase[scope], names)
+			w.store.Add(names.Op())
+		}
 	}
 	return authors
 }
@@ -104,7 +109,7 @@ func (w *world) drawGroup(groups int) string {
 // buildGroups is build for a partitioned database. One replica in a hundred is a hub, and at
 // least one for every ten inhabited groups. Hubs are honest, and are not phones.
 func (w *world) buildGroups(load Load) (writers, honest []*node) {
-	w.costs = load.Costs
+	w.costs, w.grantsInRoot = load.Costs, true
 	sizes := map[string]int{}
 	for range load.Replicas {
 		group := w.drawGroup(load.Groups)

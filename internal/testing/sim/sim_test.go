@@ -40,6 +40,10 @@ func TestChaosOnPhones(t *testing.T)     { testVariant(t, Variant{Phones: true},
 func TestChaosWithRestores(t *testing.T) { testVariant(t, Variant{Restores: true}, "--restores") }
 func TestChaosOnSlowDisks(t *testing.T)  { testVariant(t, Variant{SlowDisks: true}, "--slow-disks") }
 
+func TestChaosInGroupsWithGrantsInTheRoot(t *testing.T) {
+	testVariant(t, Variant{Groups: true, GrantsInRoot: true}, "--groups --grants-in-root")
+}
+
 func testVariant(t *testing.T, v Variant, flag string) {
 	t.Parallel()
 	for s := range uint64(fixedSeeds / 5) {

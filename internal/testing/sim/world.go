@@ -36,9 +36,10 @@ type world struct {
 	verified map[verification]op.Verified
 
 	// These are empty unless the database is partitioned.
-	groups    []string
-	groupBase map[string][]op.Verified // what a group's followers start with, after base
-	founderIn map[string]*ledgertest.Author
+	groups       []string
+	grantsInRoot bool                     // volunteers are granted as under rules 2
+	groupBase    map[string][]op.Verified // what a group's followers start with, after base
+	founderIn    map[string]*ledgertest.Author
 
 	// onSave hears of every operation that a replica saves.
 	onSave func(n *node, o *op.Op)

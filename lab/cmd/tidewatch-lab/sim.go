@@ -36,6 +36,7 @@ func chaosCommand() *cobra.Command {
 	// to measure. See journal/simulator.md.
 	cmd.Flags().BoolVar(&variant.Backlogs, "backlogs", false, "have 40,000 members, and backlogs of thousands of their operations")
 	cmd.Flags().BoolVar(&variant.Groups, "groups", false, "partition the database, and have liars fake parents and marks")
+	cmd.Flags().BoolVar(&variant.GrantsInRoot, "grants-in-root", false, "with --groups, make volunteers' grants in the root, as under rules 2")
 	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's line")
 	cmd.Flags().BoolVar(&variant.Restores, "restores", false, "restore one device from a backup again and again, while it writes")
 	cmd.Flags().BoolVar(&variant.SlowDisks, "slow-disks", false, "make a save take up to half a second")
