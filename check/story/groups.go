@@ -126,8 +126,7 @@ func narrowedHub(s *stage) {
 	hub.restart("--follow", "north")
 	hub.expectGroups("[north]")
 	hub.expect(allTasks, "[[north a]]")
-	hub.expectLiveGrants(sam, "[[member south]]") // Under rules 2 the grant is in the root, and only its name is in the south.
-	hub.expect("SELECT scope FROM tidewatch_grants WHERE name = 'Sam'", "[]")
+	hub.expectLiveGrants(sam, "[]")
 	hub.verify()
 	hub.restart()
 	s.agree(founder, hub)

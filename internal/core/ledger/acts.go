@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // This file describes grants and revocations by the operation, for a copy that must follow a
@@ -57,15 +58,48 @@ type Act struct {
 	Cut     []op.ID // with what its marks name
 }
 
-// Act reads the operation at p.
+// Act reads the operation at p, and leaves out the grants that the view does not list.
 func (v View) Act(p Pos) Act {
 	a := v.source.act(p)
-	return Act{a.ID, a.author, a.time, a.Makes, revokedBy(a), v.cutOf(a)}
+	listed := Act{ID: a.ID, Author: a.author, Time: a.time, Makes: a.Makes, Revokes: revokedBy(a)}
+	if v.Following.Limited {
+		var acts actCache
+		listed.Makes = slices.DeleteFunc(listed.Makes, func(g authority.Grant) bool { return !v.lists(g) })
+		listed.Revokes = slices.DeleteFunc(listed.Revokes, func(id authority.GrantID) bool {
+			g, _ := acts.grant(&v.source, id)
+			return !v.lists(g)
+		})
+	}
+	if len(listed.Revokes) > 0 {
+		listed.Cut = v.cutOf(a)
+	}
+	return listed
+}
+
+// lists reports whether a grant of a followed partition belongs in the device's tables. The root has the members of
+// every group, and rows for those would take most of a phone's folder.
+func (v *View) lists(g authority.Grant) bool {
+	return g.Key == v.Following.Own || v.Following.Has(v.homeOf(g.ID, g.Terms))
+}
+
+// homeOf is the group of a grant that is for one group alone and was made under rules 2, and otherwise the partition in which it was made.
+func (v *View) homeOf(id authority.GrantID, g authority.Terms) string {
+	madeUnder := v.source.schemas.under(v.source.versions(v.source.log.Entry(id.Pos()).Mark))
+	if hasMembershipInRoot(madeUnder) && isGroupRole(madeUnder, g.Held) {
+		return g.Scope
+	}
+	return g.Partition
+}
+
+// PartitionOfName is where the name of a grant's holder is kept.
+func (v View) PartitionOfName(g Grant) string {
+	role, _ := v.Catalog.Role(g.Role)
+	return v.homeOf(g.Local, authority.Terms{Held: schema.Held{Role: role, Scope: g.Scope}, Partition: g.Partition})
 }
 
 // FirstRevoked describes the first of the grants that the revocation at p ends.
 func (v View) FirstRevoked(p Pos) (g Grant, found bool) {
-	revoked := v.Act(p).Revokes
+	revoked := revokedBy(v.source.act(p))
 	if len(revoked) == 0 {
 		return Grant{}, false
 	}

@@ -48,6 +48,8 @@ type Following struct {
 
 	// HeldElsewhere is the device's own live grants that lie in other groups, as far as it has heard. It has no bearing on the set.
 	HeldElsewhere []schema.Held
+	// Own is the device's key, if Limited. It has no bearing on the set either.
+	Own op.Key `json:"-"`
 }
 
 // HasSameGroups reports whether two sets are equal.
@@ -72,7 +74,7 @@ func (l *Ledger) following() Following {
 	if all {
 		return Following{}
 	}
-	f := Following{Limited: true, Groups: groups}
+	f := Following{Limited: true, Groups: groups, Own: l.follower.key}
 	if len(l.Narrowed()) == 0 {
 		return f
 	}

@@ -177,13 +177,3 @@ func (l *Ledger) PartitionOfGrant(by op.Key, g op.Grant) string {
 	}
 	return partition
 }
-
-// PartitionOfName is where the name of a grant's holder is kept.
-func (v View) PartitionOfName(g Grant) string {
-	madeUnder := v.source.schemas.under(v.source.versions(v.source.log.Entry(g.Pos).Mark))
-	role, _ := v.Catalog.Role(g.Role)
-	if hasMembershipInRoot(madeUnder) && isGroupRole(madeUnder, schema.Held{Role: role, Scope: g.Scope}) {
-		return g.Scope
-	}
-	return g.Partition
-}

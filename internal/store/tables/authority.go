@@ -71,7 +71,7 @@ const (
 
 // showAuthority brings the tidewatch_ tables from one view to another. If since is the zero
 // View, they are as a checkpoint left them. A group that is not followed is left out, since what
-// is known of it may be out of date.
+// is known of it may be out of date, and so are its members' grants in the root.
 func (f *fold) showAuthority(since, v ledger.View) {
 	d := f.db
 	if !since.Following.Equal(v.Following) {
@@ -110,15 +110,19 @@ func (f *fold) resumeAuthority() map[Pos]ledger.Verdict {
 	d, position := f.db, op.Int(int64(f.position))
 	d.script(`DELETE FROM tidewatch_forks`)
 	if exists(d, findLaterAct, position) {
-		for _, table := range []string{"acts", "cuts", "grants", "endings"} {
-			d.scan(`DELETE FROM tidewatch_local_`+table+` WHERE pos > ?`, func(*sqlite3.Stmt) {}, position)
-		}
+		forgetActsAfter(d, f.position)
 	}
 	stored := map[Pos]ledger.Verdict{}
 	d.each(listVerdicts, func(s *sqlite3.Stmt) {
 		stored[Pos(s.ColumnInt64(0))] = ledger.Verdict{Status: authority.Status(s.ColumnText(1)), Ends: s.ColumnBool(2)}
 	})
 	return stored
+}
+
+func forgetActsAfter(d *db, p Pos) {
+	for _, table := range []string{"acts", "cuts", "grants", "endings"} {
+		d.scan(`DELETE FROM tidewatch_local_`+table+` WHERE pos > ?`, func(*sqlite3.Stmt) {}, op.Int(int64(p)))
+	}
 }
 
 func exists(d *db, q query, args ...op.Value) (found bool) {
@@ -157,10 +161,13 @@ func (f *fold) storeAct(v ledger.View, p Pos) {
 		return
 	}
 	a := v.Act(p)
+	if len(a.Makes)+len(a.Revokes) == 0 {
+		return
+	}
 	f.unsaved += 1 + len(a.Makes) + len(a.Revokes)
 	d.exec(putAct, pos, hexOf(a.ID), hexOf(a.Author), op.Int(a.Time))
-	for i, g := range a.Makes {
-		ref := op.GrantRef{Op: a.ID, Index: uint32(i)}
+	for _, g := range a.Makes {
+		ref := op.GrantRef{Op: a.ID, Index: uint32(g.ID.Index())}
 		d.exec(putGrant, op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope))
 	}
 	if len(a.Revokes) == 0 {

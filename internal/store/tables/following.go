@@ -23,6 +23,7 @@ func (f *fold) showGroups(next ledger.Following) {
 		return
 	}
 	f.following = next
+	forgetActsAfter(f.db, 0) // Which of an operation's grants are listed depends on the groups, so showAuthority stores them afresh.
 	partitioned := map[*layout]bool{}
 	for _, t := range f.tables {
 		mayBeInGroups := inGroups(t.Table) || t.Table == f.catalog.Names

@@ -103,6 +103,8 @@ type Table struct {
 	byID   map[op.ID]*Op
 	// named counts the Ops in byName by the length of their prefix, which is nearly always the same.
 	named [wire.MaxPrefix + 1]int
+	// removed counts the Ops that have left byName since it was made.
+	removed int
 }
 
 // NewTable makes an empty table.
@@ -201,6 +203,11 @@ func (t *Table) remove(o *Op) {
 	if name := (key{o.prefix, o.seq, uint32(o.length)}); t.byName[name] == o {
 		delete(t.byName, name)
 		t.named[o.length]--
+		t.removed++
+	}
+	// A map keeps its room, which a long download makes megabytes.
+	if worthFreeing := 4096; len(t.byName) == 0 && t.removed >= worthFreeing {
+		t.byName, t.removed = map[key]*Op{}, 0
 	}
 	if t.byID[o.ID] == o {
 		delete(t.byID, o.ID)

@@ -191,7 +191,7 @@ func TestADeviceWhoseGrantIsCancelledHidesItsGroup(t *testing.T) {
 // A hub that has been narrowed to north hears nothing more of south. So south must read as empty, in the tables that
 // describe the network too: they would otherwise call a revoked thief's grant live, in an answer that is synced.
 func TestAGroupThatIsNotFollowedReadsAsEmptyInEveryTable(t *testing.T) {
-	c := NewOldCounty(t)
+	c := NewCounty(t)
 	thief := must(tidewatch.DeviceKey(t.TempDir()))
 	c.Grant(thief, "volunteer", "south")
 	must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('south', 'hall', 'Hall', 50, 1, 100, 'open')`))
