@@ -86,7 +86,7 @@ type Rename struct {
 	Name string
 }
 
-// An Action changes who may do what, or the schema. Exactly one of its first seven fields is set.
+// An Action changes who may do what, or the schema. Exactly one of its first eight fields is set.
 type Action struct {
 	Grants   []Grant
 	TopUp    *Key // a device: see [DB.TopUp]
@@ -95,6 +95,9 @@ type Action struct {
 	Withdraw *ID    // a revocation
 	Schema   string // the whole new schema
 	Founders *Succession
+	// RenewGroup names a group. The grants that were made in it under rules 1 are made again in the root, so that every
+	// device accepts their holders. This device must be synced in the group, or it would let revoked keys back in.
+	RenewGroup string
 
 	// Role and Scope go with TopUp, which then renews that role alone. That is needed if the device
 	// may have been enrolled in either of two. Scope may be left out if the device has the role in only one.
@@ -113,7 +116,8 @@ func (a Action) internal() replica.Action {
 	return replica.Action{
 		Grants: mapped(a.Grants, func(g Grant) replica.Grant { return replica.Grant(g) }),
 		TopUp:  a.TopUp, Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
-		Founders: (*schema.Succession)(a.Founders), Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
+		Founders: (*schema.Succession)(a.Founders), RenewGroup: a.RenewGroup,
+		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
 	}
 }
 
@@ -123,7 +127,7 @@ type GrantState struct {
 	Grant
 	Op      ID     `json:"op"` // that made it
 	Granter Key    `json:"granter"`
-	Status  string `json:"status"` // live, revoked or cancelled
+	Status  string `json:"status"` // live, revoked or cancelled; or renewed, in the dry run of a renewal
 }
 
 func grantStateOf(g replica.GrantState) GrantState {

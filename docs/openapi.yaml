@@ -960,7 +960,7 @@ components:
             id: {$ref: "#/components/schemas/Hex"}
             op: {$ref: "#/components/schemas/Hex"}
             granter: {$ref: "#/components/schemas/Hex"}
-            status: {type: string, enum: [live, revoked, cancelled]}
+            status: {type: string, enum: [live, revoked, cancelled, renewed]}
     RevocationState:
       type: object
       required: [op, author, keys, status]
@@ -1298,7 +1298,7 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [upgrade_needed, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, failing_text, dropped_unique]}
+        kind: {type: string, enum: [upgrade_needed, disowned, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, failing_text, dropped_unique]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}
@@ -1326,7 +1326,11 @@ components:
       allOf:
         - {$ref: "#/components/schemas/NamedRole"}
         - {$ref: "#/components/schemas/ActionOptions"}
-        - {type: object, required: [key], properties: {key: {$ref: "#/components/schemas/Prefix"}}}
+        - type: object
+          description: Exactly one of key and group is given.
+          properties:
+            key: {$ref: "#/components/schemas/Prefix"}
+            group: {type: string, description: Renews in the root the grants that were made in this group under rules 1.}
     Peer:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]

@@ -42,8 +42,8 @@ its founders must raise that. A granter for every group has one counter for all 
 Take a stolen grant of `ALLOWANCE a, b IN ROOT`, and all the grants that descend from it, on one branch of each.
 
 **The root stores at most b + a / 128, and one proof for each grant.** Each unit of a membership counter is either spent on 1/128 of a byte or handed on, and no
-grant gets a larger counter than was paid for it. Whatever is paid from b costs its bytes once. With the flood schema that is 5 MB, and about 1,600 puppets
-with a proof of under 2 KB each. The test of this spends the counter in five ways, and the best of them stores 98% of the bound.
+grant gets a larger counter than was paid for it. Whatever is paid from b costs its bytes once. With the flood schema that is 5 MB, and 1,800 puppets
+with a proof of about 2 KB each. The test of this spends the counter in five ways, and the best of them stores 98% of the bound.
 
 **Its group stores at most 2a:** its own counter there, and what the membership counter hands on. A puppet that can grant has two counters too, which is why it costs twice.
 

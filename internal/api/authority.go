@@ -131,12 +131,19 @@ type namedRole struct {
 }
 
 type topUpRequest struct {
-	Key string `json:"key"`
+	Key   string `json:"key"`
+	Group string `json:"group"`
 	namedRole
 	actionOptions
 }
 
 func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
+	if in.Group != "" {
+		if in.Key != "" || in.namedRole != (namedRole{}) {
+			return nil, badRequest(`give "group" without "key", "role" or "scope"`)
+		}
+		return s.act(r, tidewatch.Action{RenewGroup: in.Group}, in.actionOptions)
+	}
 	key, err := s.db.FindKey(in.Key)
 	if err != nil {
 		return nil, err

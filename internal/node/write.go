@@ -121,7 +121,7 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 	if err != nil {
 		return replica.Result{}, err
 	}
-	return result.WithResultsFor(statements), nil
+	return warnIfDisowned(result.WithResultsFor(statements), n.engine), nil
 }
 
 func changesSchema(st sandbox.Statement) bool { return sandbox.KindOf(st.SQL) == sandbox.Define }
@@ -371,7 +371,7 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 	if a.Revoke != nil && result.Op != nil {
 		result.Disputed, _ = locked(n, func() ([]op.ID, error) { return n.replica.DisputedBy(*result.Op), nil })
 	}
-	return result, err
+	return warnIfDisowned(result, n.engine), err
 }
 
 // migrate vets a migration and saves it as one transaction, so no local write comes in between.
@@ -401,8 +401,11 @@ func (n *Node) migrate(ctx context.Context, a replica.Action) (replica.Result, e
 	}
 }
 
-// vet refuses a migration that would not work with the rows that are here. It gives the hash of the schema that those had.
+// vet refuses a renewal on a device that may be behind, and a migration that would not work with the rows that are here. It gives the hash of the schema that those had.
 func (n *Node) vet(ctx context.Context, a replica.Action) (vetted [32]byte, err error) {
+	if a.RenewGroup != "" {
+		return vetted, n.coverage().checkRenewal(a.RenewGroup)
+	}
 	if a.Schema == "" {
 		return vetted, nil
 	}

@@ -183,7 +183,7 @@ export interface GrantState extends Grant {
   id: Id;
   op: Id;
   granter: Key;
-  status: "live" | "revoked" | "cancelled";
+  status: "live" | "revoked" | "cancelled" | "renewed";
 }
 
 /** What an action would do. Each list stops at 1,000 entries. */
@@ -291,7 +291,7 @@ export interface Peer {
 
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
-  kind: "upgrade_needed" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier"
+  kind: "upgrade_needed" | "disowned" | "suspended" | "forked" | "cancelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier"
     | "failing_text" | "dropped_unique";
   key: Key;
   name?: string;

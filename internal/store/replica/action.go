@@ -23,7 +23,7 @@ type Grant struct {
 	Name  string `json:"name,omitempty"` // what to call its holder
 }
 
-// An Action is a write that is not to rows. Exactly one of its first seven fields is set.
+// An Action is a write that is not to rows. Exactly one of its first eight fields is set.
 type Action struct {
 	Grants   []Grant
 	TopUp    *op.Key
@@ -32,6 +32,8 @@ type Action struct {
 	Withdraw *op.ID // a revocation
 	Schema   string // the whole new schema
 	Founders *schema.Succession
+	// RenewGroup names a group, whose grants from rules 1 are made again in the root.
+	RenewGroup string
 
 	// BasedOn, if not empty, is the text of the schema that Schema was edited from.
 	BasedOn string
@@ -64,7 +66,8 @@ type plan struct {
 	groups  int             // how many of the last bodies make grants in groups
 	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
-	cut     *ledger.Cut // that a revocation keeps
+	renewed []GrantState // the first of the grants that the bodies make again
+	cut     *ledger.Cut  // that a revocation keeps
 	warning string
 	// unfinished says what is left undone if only the first body is written, as by a proposal.
 	unfinished string
@@ -80,14 +83,16 @@ const (
 
 func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	switch {
-	case count(len(a.Grants) > 0, a.TopUp != nil, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "", a.Founders != nil) != 1:
-		return plan{}, fmt.Errorf("%w: give exactly one of grants, a top-up, a name, a revocation, a withdrawal, a schema and a change of founders", ErrBadRequest)
+	case count(len(a.Grants) > 0, a.TopUp != nil, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "", a.Founders != nil, a.RenewGroup != "") != 1:
+		return plan{}, fmt.Errorf("%w: give exactly one of grants, a top-up, a renewal, a name, a revocation, a withdrawal, a schema and a change of founders", ErrBadRequest)
 	case len(a.Grants) > limit.Grants:
 		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
 		return r.planGrants(a.Grants, a.NamesAsked, by)
 	case a.TopUp != nil:
 		return r.planTopUp(ledger.RenewalRequest{Target: *a.TopUp, Limited: true, Role: a.Role, Scope: a.Scope})
+	case a.RenewGroup != "":
+		return r.planGroupRenewal(a.RenewGroup)
 	case a.Rename != nil:
 		return r.planRename(*a.Rename)
 	case a.Revoke != nil:
@@ -147,6 +152,9 @@ func (r *Replica) planRaise(rules uint32) plan {
 }
 
 func (r *Replica) planGrants(grants []Grant, namesAsked bool, by actor) (plan, error) {
+	if err := r.checkNewGroups(grants); err != nil {
+		return plan{}, err
+	}
 	var granter op.Key
 	if by == byThisDevice {
 		granter = r.Signer.Key()
@@ -404,6 +412,7 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	}
 	e, err := r.Ledger.Preview(plan.bodies...)
 	effect := r.EffectOf(e)
+	effect.Grants = append(effect.Grants, plan.renewed...)
 	effect.Cut, effect.Steps, effect.Warning = cut, plan.steps, plan.warning
 	return effect, err
 }

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -50,6 +52,30 @@ func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement
 		}
 	}
 	return placements
+}
+
+// checkNewGroups refuses to open a group whose name differs from another's only in case. That is nearly always a slip,
+// and its holder would find an empty group.
+func (r *Replica) checkNewGroups(grants []Grant) error {
+	l := r.Ledger
+	var known []string
+	for _, g := range grants {
+		if !l.Partitioned() || g.Scope == schema.EveryScope || l.HasGroup(g.Scope) {
+			continue
+		}
+		if known == nil {
+			known = l.Groups()
+		}
+		if slices.Contains(known, g.Scope) {
+			continue
+		}
+		if i := slices.IndexFunc(known, func(group string) bool { return strings.EqualFold(group, g.Scope) }); i >= 0 {
+			return fmt.Errorf("%w: this would open a group %.130q beside %.130q, from which it differs only in case; grant it in %.130[3]q, or choose another name",
+				ErrBadRequest, g.Scope, known[i])
+		}
+		known = append(known, g.Scope)
+	}
+	return nil
 }
 
 func (g Grant) body() op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// Under rules 1 a volunteer's grant is made in its group, and other groups' devices do not accept it. This file makes
+// such grants again in the root. Only a person asks for that, since a device that is behind would let revoked keys back in.
+
+// statusRenewed is what a dry run says of a grant that would be made again.
+const statusRenewed = "renewed"
+
+// planGroupRenewal renews what a top-up of each member would, of the live grants that were made in a group.
+func (r *Replica) planGroupRenewal(group string) (plan, error) {
+	l := r.Ledger
+	if !slices.Contains(l.Groups(), group) {
+		return plan{}, fmt.Errorf("%w: there is no group %.130q", ErrNotFound, group)
+	}
+	if l.View().Rules() < 2 {
+		return plan{}, fmt.Errorf("%w: the database is under rules 1, where a volunteer's grant belongs in its group; have the founders raise the rules first", schema.ErrConstraint)
+	}
+	var renewed, leftOut []ledger.Grant
+	for _, g := range grantsOnlyIn(l.View(), group) {
+		may, err := r.mayRenewInRoot(g)
+		if err != nil {
+			return plan{}, err
+		}
+		if may {
+			renewed = append(renewed, g)
+		} else {
+			leftOut = append(leftOut, g)
+		}
+	}
+	var p plan
+	for batch := range slices.Chunk(renewed, limit.Grants) {
+		p.bodies = append(p.bodies, op.Grants(mapped(batch, grantAgain)))
+	}
+	p.renewed = mapped(listed(renewed), grantState)
+	for i := range p.renewed {
+		p.renewed[i].Status = statusRenewed
+	}
+	if len(leftOut) > 0 {
+		g := leftOut[0]
+		p.warning = fmt.Sprintf("this leaves out %d of the group's grants, such as %s to key %s. This device has no grant in the root above them, or they are not what "+
+			"their holders were enrolled with. Have a superior renew the group, or top each up with its role named (--role)", len(leftOut), g.Role, g.Key.Short())
+	}
+	if len(renewed) == 0 && len(leftOut) > 0 {
+		return plan{}, fmt.Errorf("%w: nothing was renewed: %s", schema.ErrForbidden, p.warning)
+	}
+	return p, nil
+}
+
+func grantAgain(g ledger.Grant) op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }
+
+// grantsOnlyIn lists the live grants that were made in a group, and whose holders have no live grant of that role
+// for it in the root. It has the earliest of those for each key and role.
+func grantsOnlyIn(v ledger.View, group string) (old []ledger.Grant) {
+	isMade := map[op.Grant]bool{}
+	for g := range v.Grants() {
+		switch {
+		case g.Scope != group || g.Status != authority.Live:
+		case g.Partition == schema.Root:
+			isMade[grantAgain(g)] = true
+		default:
+			old = append(old, g)
+		}
+	}
+	return slices.DeleteFunc(old, func(g ledger.Grant) bool {
+		isRepeat := isMade[grantAgain(g)]
+		isMade[grantAgain(g)] = true
+		return isRepeat
+	})
+}
+
+// mayRenewInRoot reports whether a top-up by this device would make a grant again, and in the root.
+func (r *Replica) mayRenewInRoot(g ledger.Grant) (bool, error) {
+	l, self := r.Ledger, r.Signer.Key()
+	renewal, err := l.PlanRenewal(self, ledger.RenewalRequest{Target: g.Key})
+	if errors.Is(err, schema.ErrForbidden) || errors.Is(err, schema.ErrConstraint) {
+		return false, nil
+	}
+	role, _ := l.Catalog().Role(g.Role)
+	isSound := slices.Contains(renewal.Roles, schema.Held{Role: role, Scope: g.Scope})
+	return isSound && l.PartitionOfGrant(self, grantAgain(g)) == schema.Root, err
+}
