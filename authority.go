@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -308,14 +307,6 @@ func ForceCosign(dir string, file []byte) (Proposal, error) {
 		return Proposal{}, wrap(err)
 	}
 	return proposalOf(replica.DescribeProposal(v)), nil
-}
-
-func readKey(dir string) (*op.Signer, error) {
-	folder, err := disk.Dir(dir)
-	if err != nil {
-		return nil, err
-	}
-	return replica.ReadKey(folder)
 }
 
 // ReviewProposal says what a proposal would do if it were submitted here now, and writes
