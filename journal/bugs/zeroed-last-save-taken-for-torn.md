@@ -6,6 +6,8 @@
 
 **Cause.** The disk then held exactly what it would if the power had failed during that save's fsync. Nothing that showed the fsync to have ended was itself durable when the write was answered.
 
+**Since then** the journal has replaced `ops.latest` and the second fsync: see [one-journal.md](../one-journal.md). The tests are `TestAZeroedSectorInALastSaveIsNotTakenForATornWrite` and `TestTheLossOfAWholeLastSyncIsNoticed`.
+
 **Fix.** `ops.latest` now has the length of the log too, so that it covers what is acknowledged as well as what is answered. Each save writes it after the fsync of the log, and fsyncs it before it returns. So does each start. An fsync of the receipt would not do: that usually shares its sector with the save, and the next save overwrites it.
 
 If the second fsync fails, the save still counts, since its operations are durable, and the next save or export tries again. Until then that save is as exposed as all were before. So it is if `ops.latest` decays together with the log.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"io"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -71,6 +70,7 @@ func (r *recent) load(after uint64) (commits []record, isFound bool, err error) 
 			}
 		}
 	}
+	_ = file.Uncache() // Reading ahead has filled the cache with large units: see writeTwice.
 	r.hasHeaders, r.isUnread = headers == len(lanes), lanes[0].hasFailed && lanes[1].hasFailed
 	r.zeroedTo = max(r.zeroedTo, size-r.half)
 	slices.SortStableFunc(commits, func(a, b record) int { return cmp.Compare(a.serial, b.serial) })
@@ -124,22 +124,26 @@ func (r *recent) add(serial uint64, payload []byte) error {
 
 // void makes sure that the commit which add has failed to save will never be read.
 func (r *recent) void() error {
-	if err := r.writeTwice(zeroPage[:recordHeader], r.next); err != nil {
+	if err := r.writeTwice(make([]byte, recordHeader), r.next); err != nil {
 		return err
 	}
 	return r.file.Sync()
 }
 
+// writeTwice writes a page at a time. Linux caches a larger write as one unit, and would write all of that again for each later commit there.
 func (r *recent) writeTwice(b []byte, at int64) error {
-	for _, start := range []int64{0, r.half} {
-		if _, err := r.file.WriteAt(b, start+at); err != nil {
-			return err
+	for _, start := range []int64{at, r.half + at} {
+		for done := 0; done < len(b); {
+			offset := start + int64(done)
+			n, err := r.file.WriteAt(b[done:min(len(b), done+int(pageBytes-offset%pageBytes))], offset)
+			if err != nil {
+				return err
+			}
+			done += n
 		}
 	}
 	return nil
 }
-
-var zeroPage [pageBytes]byte
 
 // zeroAhead fills some of each half with zeros, once the first lap has used up the last of those. An fsync that
 // gives a file new blocks must also commit the file system's own journal. A failure only makes later fsyncs slower.
@@ -148,20 +152,13 @@ func (r *recent) zeroAhead(end int64) {
 		return
 	}
 	const share = 16
-	until := min(end+r.half/share, r.half)
-	// Linux caches a larger write as one unit, and would write all of it again at each fsync.
-	for r.zeroedTo = end; r.zeroedTo < until; {
-		at := r.zeroedTo
-		r.zeroedTo = min(at-at%pageBytes+pageBytes, r.half)
-		if r.writeTwice(zeroPage[:r.zeroedTo-at], at) != nil {
-			return
-		}
-	}
+	r.zeroedTo = min(end+r.half/share, r.half)
+	_ = r.writeTwice(make([]byte, r.zeroedTo-end), end)
 }
 
 func (r *recent) close() error {
-	file := io.Closer(r.file)
-	if r.file == nil {
+	file := r.file
+	if file == nil {
 		return nil
 	}
 	r.file = nil

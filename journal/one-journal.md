@@ -1,0 +1,65 @@
+# One journal for a folder's own facts, and one fsync for a save
+
+## The problem
+
+A folder knows things that are no operation: the answers to request ids, when each operation was received, and how long the log is.
+They lived in the log, which a repair cuts and a drop rewrites. So each had grown a second file and a rescue of its own: ten kinds of file, and
+74 bugs by a review's count. Each file had to be durable before the answer, so a write with a request id made five fsyncs in a row, and a save of peers' operations two.
+
+One of the five was the cure for [zeroed-last-save-taken-for-torn](bugs/zeroed-last-save-taken-for-torn.md). One copy of a save, written over zeros, leaves the
+same bytes whether a crash tore it or a sector decayed later. Any design with one fsync has to keep those apart.
+
+## The options
+
+| option | fsyncs | verdict |
+| --- | --- | --- |
+| The log, and then a journal of facts | 2 | Simple, and not built. An answer must be durable no later than its operation, so the journal would come first, and could then no longer show that the log's fsync had ended |
+| Fill the log ahead with a pattern, so that a torn sector is known by it | 1 | Not built. It misses a disk that loses a write, and the answers stay in the log |
+| A redo file below `disk.FS`, with two copies of all that a save writes to the five files | 1 | A prototype was measured: a median of 2.1 ms against 3.2. It kept every file and rescue, and did not start on a full disk or with its own file unreadable |
+| **A journal whose record is the commit, and has the log's new bytes** | **1** | Built |
+
+The rule is short. *A save counts once its record is sound in either half of `journal`. What the log lacks of that record's length is damage, and what it has beyond is a torn write.*
+The answers and the times are in the same record, so they are durable exactly when the operations are. Nothing has to be rescued before a cut.
+
+## Decisions inside it
+
+- **The log is written first, and the record second.** The other order needs no rule for a whole save that the journal lacks. But a full disk would then refuse the log's bytes after the
+  commit, which would have to be taken back. Now such a save is dropped as torn, unless the log's own receipt follows it. That shows the journal to be the older file, and it says so.
+- **A start writes the log's bytes again, and reads them from memory until it can.** That is how a full disk hides no save, which the prototype got wrong.
+- **A failed commit is voided before the log is truncated.** Otherwise the record of a large save could turn up without its frames, and pass for damage.
+- **A save of over 128 KiB fsyncs the log** in place of being written three times, and so takes two fsyncs, as it did. A join is made of such saves.
+- **Records carry a secret salt.** The halves are reused, so what lies after the last record is old frames, with values that peers chose. With a public checksum alone, a value could imitate the next commit.
+- **Times have a file of their own,** since they only grow: 12 bytes an operation in each copy, where `ops.times` took 24 in one. Only the part before the last cut or drop is ever read.
+- **The loss of both copies is said, and survived.** The journal then calls itself incomplete, and the device waits as a restored one does. Its writes' request ids come back from their receipts in the log.
+- **The heads are the ledger's, and are saved as a difference.** The log's own heads include cancelled operations, which no peer need keep, and a repair would wait for those for ever.
+
+It made these needless: the guesses at decay from the log's bytes (one bad bit by the CRC's syndrome, sectors that look as before), the zeros ahead of the log, the hook before a cut, and the memos in new records.
+
+## What it gained
+
+Each row is 3,000 single inserts with request ids, over HTTP, taking turns between the builds on one ext4 disk. The machine was loaded several times over, so only the ratios carry.
+
+| build | median, ms | p99, ms | bytes written for each |
+| --- | --- | --- | --- |
+| 4376b9f1 | 3.79 | 22.4 | 21,236 |
+| the journal, as first written | 1.74 | 9.2 | **141,444** |
+| the same, with its file written a page at a time and uncached after a start | 1.78 | 9.5 | 10,302 |
+
+The second row was a wrong guess. The start read the file, reading ahead made Linux cache it in large units, and each commit then dirtied two whole units.
+
+`go test ./internal/node -bench CommitLatency -benchtime 200x`, whose disk only sleeps, and whose writes have no request id: with an fsync of 4 ms the median went from 10.8 to 8.2 ms, and with one of 16 ms from 59 to 26.
+
+**Costs.** The file `journal` takes up to 2 MiB, and up to 1 MiB of the log's bytes stay in memory. A save of peers' operations writes its bytes three times. Each MiB of records
+costs a checkpoint of five fsyncs, which the save that fills the lap waits for. The peak rate was not measured.
+
+## How it was tested
+
+- `go test ./internal/store/local -run RunOfFaults -stories 4000` passed: 100,000 kills and power cuts at random calls, amid failed calls and full disks, against an obvious model.
+- Seven lines were broken in turn, such as the second copy, each void and the fsync of the names. The package's tests failed for each.
+- Both runs of disasters in `internal/node` passed 250 seeds each, from 1000.
+- A test found one fault before it landed. A start truncated the log's receipt before it had recorded that the journal was the older file, so a kill just then lost the save.
+
+## Copies
+
+Only the command line told a copied folder from the original. The code moved into `Open` unchanged, with the same files, so that an app's restored folder waits too.
+`Options.Copied` remains for what leaves no sign, and now marks the folder itself, so an app need not repeat it. Each own save now pays for the pulse in an app too: about 0.1 ms.
