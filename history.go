@@ -73,6 +73,8 @@ type RowChange struct {
 	Verb  string  `json:"verb"` // insert, update or delete
 	Row   []Value `json:"row"`  // the primary key
 	Sets  []Set   `json:"sets"`
+	// Marker says that the change writes nothing: it is a copy of the one that its operation settles.
+	Marker bool `json:"marker,omitempty"`
 }
 
 // A Set is what a change did to one column.
@@ -84,7 +86,7 @@ type Set struct {
 
 func contentOf(c replica.Content) Content {
 	changes := mapped(c.Changes, func(c replica.RowChange) RowChange {
-		return RowChange{c.Table, c.Verb, c.Row, mapped(c.Sets, func(s replica.Set) Set { return Set(s) })}
+		return RowChange{c.Table, c.Verb, c.Row, mapped(c.Sets, func(s replica.Set) Set { return Set(s) }), c.Marker}
 	})
 	grants := mapped(c.Grants, func(g replica.Grant) Grant { return Grant(g) })
 	marks := mapped(c.Marks, func(m replica.Mark) Mark { return Mark(m) })

@@ -61,6 +61,10 @@ type Change struct {
 	// operation By has beaten some of what it wrote.
 	Overwritten bool `json:"overwritten,omitempty"`
 	By          ID   `json:"by,omitzero"`
+	// Conflict says that a change of Op, which is this device's, has come to be listed in
+	// tidewatch_conflicts, with this id and this Kind. See [DB.Settle].
+	Conflict string `json:"conflict,omitempty"`
+	Kind     string `json:"kind,omitempty"`
 	// Resume is what to give [DB.ChangesFrom] in order to go on after this change.
 	Resume Bookmark `json:"resume"`
 }
@@ -249,7 +253,7 @@ func (db *DB) ChangesFrom(ctx context.Context, after Bookmark) iter.Seq2[[]Chang
 		follow(ctx, db, watch.NewCursor(db.node.Load().Watched(), after).Next, func(found []watch.Change, err error) bool {
 			batch = batch[:0]
 			for _, c := range found {
-				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By, c.Resume})
+				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By, c.Conflict, c.Kind, c.Resume})
 			}
 			return yield(batch, err)
 		})

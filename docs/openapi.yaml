@@ -106,6 +106,17 @@ paths:
         "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/settlements:
+    post:
+      operationId: settle
+      summary: Apply or dismiss a conflict that tidewatch_conflicts lists.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SettleRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/top-ups:
     post:
       operationId: topUp
@@ -709,6 +720,16 @@ components:
           properties:
             stale: {type: boolean, description: "Write while catching up, once that cannot fork this device's chain."}
             statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
+    SettleRequest:
+      allOf:
+        - {$ref: "#/components/schemas/WriteOptions"}
+        - type: object
+          required: [conflict, decision]
+          properties:
+            conflict: {type: string, description: "Its id. The part before the dot may be a prefix."}
+            decision: {type: string, enum: [apply, dismiss]}
+            row: {$ref: "#/components/schemas/Row"}
+            set: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
     QueryRequest:
       allOf:
         - {$ref: "#/components/schemas/Statement"}
@@ -793,8 +814,8 @@ components:
       type: object
       required: [add]
       properties:
-        retire: {type: array, items: {$ref: "#/components/schemas/Key"}}
-        add: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        retire: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+        add: {type: array, items: {$ref: "#/components/schemas/Hex"}}
     FoundersRequest:
       allOf:
         - {$ref: "#/components/schemas/Succession"}
@@ -911,6 +932,8 @@ components:
       required: [position, op, author, status, resume]
       properties:
         resume: {$ref: "#/components/schemas/Bookmark"}
+        conflict: {type: string, description: "The id of a conflict that a change of this write of this device's has become."}
+        kind: {type: string, enum: [stranded, hidden, entered_again, saved_back]}
         overwritten: {type: boolean, description: "A concurrent write has beaten this one of this device's."}
         by: {$ref: "#/components/schemas/Hex"}
         position: {type: integer, format: int64}
@@ -984,8 +1007,8 @@ components:
           type: object
           required: [keys, retired, threshold]
           properties:
-            keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
-            retired: {type: array, items: {$ref: "#/components/schemas/Key"}}
+            keys: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+            retired: {type: array, items: {$ref: "#/components/schemas/Hex"}}
             threshold: {type: integer}
     Table:
       type: object
@@ -1138,6 +1161,7 @@ components:
         verb: {$ref: "#/components/schemas/Verb"}
         row: {$ref: "#/components/schemas/Row"}
         sets: {type: array, items: {$ref: "#/components/schemas/Set"}}
+        marker: {type: boolean, description: "It writes nothing, and is a copy of the change that its operation settles."}
     Set:
       type: object
       required: [column, value]

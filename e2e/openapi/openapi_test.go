@@ -98,7 +98,8 @@ func undescribed(s *openapi3.Schema, v any) (names []string) {
 		}
 	}
 	object, _ := v.(map[string]any)
-	isMap := slices.ContainsFunc(s.OneOf, func(s *openapi3.SchemaRef) bool { return s.Value.AdditionalProperties.Schema != nil })
+	isMap := s.AdditionalProperties.Schema != nil ||
+		slices.ContainsFunc(s.OneOf, func(s *openapi3.SchemaRef) bool { return s.Value.AdditionalProperties.Schema != nil })
 	for name, value := range object {
 		if field := fields(s)[name]; field != nil {
 			names = append(names, undescribed(field.Value, value)...)
@@ -223,6 +224,7 @@ func TestOpenAPIFitsRealCalls(t *testing.T) {
 	c.tourAuthority(a, b.Key, written)
 	c.tourHistory(a, b.Key)
 	c.tourGroups()
+	c.tourConflicts()
 	for _, what := range slices.Sorted(maps.Keys(c.untried)) {
 		if c.untried[what] {
 			t.Errorf("described, and never tried by this test: %s", what)

@@ -153,6 +153,7 @@ func (s *server) hranaRoutes() []route {
 func (s *server) writeRoutes() []route {
 	return []route{
 		{"POST /v1/execute", call(retrying(s, s.execute))},
+		{"POST /v1/settlements", call(retrying(s, s.settle))},
 
 		{"POST /v1/grants", call(retrying(s, s.grant))},
 		{"POST /v1/top-ups", call(retrying(s, s.topUp))},

@@ -180,6 +180,10 @@ func appendChange(b []byte, c *tidewatch.Change) []byte {
 	if c.Overwritten {
 		b = hex.AppendEncode(append(b, `","overwritten":true,"by":"`...), c.By[:])
 	}
+	if c.Conflict != "" {
+		b = append(append(b, `","conflict":"`...), c.Conflict...)
+		b = append(append(b, `","kind":"`...), c.Kind...)
+	}
 	b, _ = c.Resume.AppendText(append(b, `","resume":"`...))
 	return append(b, "\"}\n"...)
 }

@@ -109,7 +109,13 @@ func setRow(ctx context.Context, c *client.Client, query url.Values, words []str
 	if err != nil {
 		return err
 	}
-	types := keyTypes(catalog, query.Get("table"))
+	text, err := json.Marshal(parseKey(catalog, query.Get("table"), words))
+	query.Set("row", string(text))
+	return err
+}
+
+func parseKey(catalog tidewatch.Catalog, table string, words []string) []tidewatch.Value {
+	types := keyTypes(catalog, table)
 	key := make([]tidewatch.Value, len(words))
 	for i, word := range words {
 		key[i] = op.Text(word)
@@ -117,9 +123,7 @@ func setRow(ctx context.Context, c *client.Client, query url.Values, words []str
 			key[i] = parseValue(word, types[i])
 		}
 	}
-	text, err := json.Marshal(key)
-	query.Set("row", string(text))
-	return err
+	return key
 }
 
 func keyTypes(catalog tidewatch.Catalog, table string) (types []string) {
@@ -269,6 +273,9 @@ func printContent(w io.Writer, c tidewatch.Content) {
 		}
 		for _, s := range change.Sets {
 			sets = append(sets, " "+spellSet(s))
+		}
+		if change.Marker {
+			change.Verb = "settle the " + change.Verb + " of"
 		}
 		line("%s %s (%s)%s", change.Verb, change.Table, strings.Join(key, ", "), strings.Join(sets, ""))
 	}

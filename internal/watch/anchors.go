@@ -57,7 +57,9 @@ func (f *anchorFinder) writesOf(log *oplog.Reader, view *ledger.View, p oplog.Po
 	}
 	writes := make(map[signedWrite]bool, len(changes))
 	for _, c := range changes {
-		writes[signedWrite{catalog.TableByNumber(c.Table).ID, string(c.Key), timeMs + c.Lift}] = true
+		if c.Settles == 0 {
+			writes[signedWrite{catalog.TableByNumber(c.Table).ID, string(c.Key), timeMs + c.Lift}] = true
+		}
 	}
 	if f.writes == nil || f.size > limit.Changes {
 		f.writes, f.size = map[oplog.Pos]map[signedWrite]bool{}, 0

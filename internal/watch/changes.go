@@ -24,6 +24,9 @@ type Change struct {
 	// was concurrent with it and has beaten some of what it wrote.
 	Overwritten bool  `json:"overwritten,omitempty"`
 	By          op.ID `json:"by,omitzero"`
+	// Conflict is the id of a conflict of that Kind, which a change of Op, this device's, has become.
+	Conflict string `json:"conflict,omitempty"`
+	Kind     string `json:"kind,omitempty"`
 	// Resume is where a reader who has had this line goes on from.
 	Resume Bookmark `json:"resume"`
 }
@@ -45,6 +48,7 @@ type Cursor struct {
 	revivals   []revival
 	batch      []Change
 	watch      *overwriteWatch
+	conflicts  conflictWatch
 	cancelled  bitmap.Set // as the reader will have it, on reaching to
 	generation uint64     // of the verdicts, when turning points were last looked for
 }
@@ -58,7 +62,7 @@ type revival struct {
 
 // NewCursor makes a cursor that starts after a bookmark.
 func NewCursor(s Source, after Bookmark) *Cursor {
-	return &Cursor{source: s, after: after, watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertsIn(s))}
+	return &Cursor{source: s, after: after, conflicts: conflictWatch{source: s}, watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertsIn(s))}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid
@@ -82,6 +86,11 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 		if err := c.addOverwrites(from); err != nil {
 			return nil, err
 		}
+		lines, err := c.conflicts.advance(ctx, c.to, min(c.told, c.to.Position()))
+		if err != nil {
+			return nil, err
+		}
+		c.batch = append(c.batch, lines...)
 		return c.batch, c.addBookmarks()
 	})
 }
@@ -101,6 +110,9 @@ func (c *Cursor) begin(ctx context.Context) error {
 	rejudged, c.revivals, err = c.rejudgedSince(ctx)
 	c.noteFetched()
 	if err != nil || c.told == 0 {
+		return err
+	}
+	if err := c.conflicts.recall(c.to, c.ownTips(), c.told); err != nil {
 		return err
 	}
 	c.watch.earlierRevivals = c.revivalsUpTo(c.told)
@@ -152,6 +164,7 @@ func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 	points := turningPointsAfter(c.source, c.told)
 	c.newsAt = slices.Min(append(points, c.to.Position()))
 	c.rejudged = rejudged
+	c.conflicts.suspectAll()
 
 	rewound, found, err := c.watch.reconsider(c.to.Log(), c.to.View(), rejudged, c.ownTips, c.told)
 	c.watch = rewound

@@ -330,6 +330,9 @@ func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.
 	}
 	for place := range changes {
 		raw := &changes[place]
+		if raw.Settles != 0 {
+			continue // A marker is no write.
+		}
 		table := catalog.TableByNumber(raw.Table)
 		visit(table, raw, merge.Stamp{Time: w.timeOf(table, raw, timeMs), Depth: record.Depth, Pos: p, Place: place})
 	}
@@ -383,7 +386,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 	}
 	for place := range changes {
 		raw := &changes[place]
-		if !isOwn && len(w.byClaim) == 0 && len(w.byKey[string(raw.Key)]) == 0 {
+		if raw.Settles != 0 || !isOwn && len(w.byClaim) == 0 && len(w.byKey[string(raw.Key)]) == 0 {
 			continue
 		}
 		catalog, err := w.view.CatalogOf(w.log, p)

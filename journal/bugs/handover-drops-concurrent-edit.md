@@ -1,6 +1,6 @@
 # handover-drops-concurrent-edit: a replacement loses another member's concurrent edit to a row whose key it changes
 
-**Status:** open.
+**Status:** fixed, as a conflict that a person settles. The rows are as they were until then.
 
 **Found by.** A tester who attacked the fix of [replace-leaves-parents-behind](replace-leaves-parents-behind.md), on real processes.
 
@@ -33,4 +33,4 @@ An editor that follows the change stream is told: a change of key deletes the ro
 
 The fix of replace-leaves-parents-behind stays, since the old bug was worse: a new device was left for good without every row that another pointed at, with no concurrency needed.
 
-**Test.** `TestBugAHandoverDropsAConcurrentEditToARowWhoseKeyItChanges` in bug_handover_drops_edit_test.go is expected to fail.
+**As a conflict.** Every replica lists the edit as `stranded`, and its writer hears of that. One call applies it to the row under the new key. A person chooses that row, and the policies judge it, which is what forwarding could not do. `TestAnEditThatAHandoverStrandsIsAConflict` checks that. See [conflicts and settlements](../conflicts-and-settlements.md).

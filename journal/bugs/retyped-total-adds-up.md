@@ -1,6 +1,6 @@
 # retyped-total-adds-up: a total that is typed in again is added to the old count when the thief is revoked
 
-**Status:** open.
+**Status:** fixed, as a conflict that a person settles. The rows are as they were until then.
 
 **How it showed.** A shelter has 400 bottles, and a thief deletes it. The founder types in the shelter and its 400 bottles from memory. After the revocation it has 800. Nothing is lost, and a recount mends it.
 docs/guarantees.md had gained a sentence that excused this, which is taken out again.
@@ -16,4 +16,4 @@ and `TestConcurrentInsertsAfterADeleteAddUp`. The writer cannot know that a dele
 
 Whoever means a total can say so in a second transaction, after the insert: a recount, such as `SET quantity = 400`, replaces the old count too.
 
-**Test.** `TestBugATotalThatIsTypedInAgainIsAddedToTheOldOne` in bug_retyped_total_adds_up_test.go, which is expected to fail.
+**As a conflict.** Every replica lists the second insert as `entered_again` once the two counts meet, and its writer hears of that. To apply it recounts to 400, with any later additions. `TestATotalThatIsTypedInAgainIsAConflict` checks that. See [conflicts and settlements](../conflicts-and-settlements.md).

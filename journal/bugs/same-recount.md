@@ -1,6 +1,6 @@
 # same-recount: somebody counted 40, and every device showed 44
 
-**Status:** open. It is fixed for a count that is not sent together with the rest of its row. For one that is, two promises conflict.
+**Status:** fixed, as a conflict that a person settles. The rows are as they were until then.
 
 **How it showed.** A device held 40 cots, counted 40 and saved that. Another device's earlier addition of 4 survived. So did one that arrived while
 the recount's transaction was open, though the operation descended from it.
@@ -19,8 +19,8 @@ succeed, and now stops at its refusal. The outside check and the benchmarks no l
 
 **Cost.** An app that saves back less than half of a row, with a counter in it, now recounts that counter. Such a recount must pass the policies.
 
-**What is open.** On the flood schema's supplies, `SET quantity = 40, note = 'counted'` still shows 44 after an earlier addition of 4, and so does a
-`REPLACE`. `TestBugARecountThatLooksLikeASavedRowLosesToAnEarlierAddition` in bug_same_recount_test.go is expected to fail.
+**What was left.** On the flood schema's supplies, `SET quantity = 40, note = 'counted'` still shows 44 after an earlier addition of 4, and so does a
+`REPLACE`.
 
 It is no longer silent. The answer to such a write says that the counter was not recounted, and how to recount it, and a retry says the same. `TestAnAnswerSaysThatACounterWasNotRecounted` in intent_test.go
 fails without that. `database/sql` and libSQL's protocol have no place for a warning.
@@ -47,3 +47,5 @@ either show 44 after the transaction has set 40, or erase an addition that it ne
 Another reviewer ran twelve transactions against the warning, and read the argument. It holds, but its way out, a statement that sets the counter alone, did not work after a `REPLACE` in the same transaction: see [recount-after-replace-lost](recount-after-replace-lost.md).
 
 The engineer who replaced the netting looked again, and found no flaw in the argument. The two apps send the same bytes after the same reads, and the other device's addition has reached neither, so no field of an operation could differ between them.
+
+**As a conflict.** Under rules 2 the operation records the counter that it saved back, and at what value. If a count that it had not seen comes before it, every replica lists it as `saved_back`, and its writer hears of that. To apply it recounts. `TestACountThatLooksLikeASavedRowIsAConflict` runs both statements above, and both decisions. See [conflicts and settlements](../conflicts-and-settlements.md).

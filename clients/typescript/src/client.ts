@@ -80,7 +80,7 @@ export class Tidewatch {
 
   /**
    * Yields what becomes of this device's writes: each as it is saved, and again if it is
-   * overwritten, cancelled or revived. To hear of what happens while the app is closed, keep
+   * overwritten, cancelled or revived, or becomes a conflict. To hear of what happens while the app is closed, keep
    * the last `resume` and pass it next time. A change may then come twice. After a dropped
    * group, a repair or a restore, it begins again from the start of the log.
    */
@@ -119,11 +119,26 @@ export class Tidewatch {
         if (change.position !== position) seen.clear();
         position = change.position;
         after = change.resume;
-        const news = `${change.status} ${change.by}`;
+        const news = `${change.status} ${change.by} ${change.conflict}`;
         if (seen.get(change.op) !== news) yield change;
         seen.set(change.op, news);
       }
     });
+  }
+
+  /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
+  async conflicts(options?: Omit<T.QueryOptions, "arrays">): Promise<T.Conflict[]> {
+    const { rows } = await this.query<Record<keyof T.Conflict, Value>>("SELECT * FROM tidewatch_conflicts", [], options);
+    const columnsOfJSON = ["key", "written", "amounts", "recounts", "others"];
+    return rows.map((row) => {
+      const fields = Object.entries(row).map(([column, value]) => [column, columnsOfJSON.includes(column) ? decode(value as string) : value]);
+      return Object.fromEntries(fields) as T.Conflict;
+    });
+  }
+
+  /** Applies or dismisses a conflict. If several devices apply one stranded write, only one of them counts. */
+  settle(settlement: T.Settlement, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/settlements", body: { ...settlement, after, request_id } }));
   }
 
   #act(action: T.Action, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {

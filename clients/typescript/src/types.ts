@@ -104,8 +104,42 @@ export interface Change {
   /** This is a write of this device's, and the concurrent write `by` has beaten some of it. */
   overwritten?: true;
   by?: Id;
+  /** A change of this write of this device's has come to be listed among the conflicts, with this id and `kind`. */
+  conflict?: string;
+  kind?: ConflictKind;
   /** Where to go on from after this change. */
   resume: Bookmark;
+}
+
+export type ConflictKind = "stranded" | "hidden" | "entered_again" | "saved_back";
+
+/** A write that waits for a person's decision: a row of `tidewatch_conflicts`. */
+export interface Conflict {
+  id: string;
+  kind: ConflictKind;
+  table_name: string;
+  /** The row's primary key. */
+  key: Value[];
+  op: Id;
+  author: Key;
+  time: number | bigint;
+  reason: string;
+  /** What it wrote to columns that are no counters, and to counters. */
+  written: Record<string, Value>;
+  amounts: Record<string, Value>;
+  /** What the counters become if a count is applied. */
+  recounts: Record<string, Value>;
+  /** The writes that it clashed with. */
+  others: { op: Id; author: Key; verb: Verb; amounts: Record<string, Value> }[];
+}
+
+export interface Settlement {
+  conflict: string;
+  decision: "apply" | "dismiss";
+  /** The primary key of the row that a stranded write is applied to, if that is not its own. */
+  row?: Value[];
+  /** Values that replace those of a stranded write or of a hidden row. */
+  set?: Record<string, Value>;
 }
 
 /** A position with a digest of the log up to there, by which a replica can tell that its log is no longer the same. */
@@ -237,7 +271,7 @@ export interface ColumnSet {
 }
 
 export interface Explanation extends Op {
-  changes?: { table: string; verb: Verb; row: Value[]; sets: ColumnSet[] }[];
+  changes?: { table: string; verb: Verb; row: Value[]; sets: ColumnSet[]; marker?: true }[];
   grants?: Grant[];
   revokes?: Id[];
   cut?: Id[];

@@ -400,3 +400,23 @@ test("the schema, the log, invites and peers", async (t) => {
   await b.db.addPeer((await a.db.status()).addrs[0]!);
   await b.db.query("SELECT 1", [], { after: op! });
 });
+
+test("a stranded write is told to its writer, listed and applied", async (t) => {
+  const a = await Replica.found(t), b = await a.enrol();
+  const { op } = await a.db.execute(add, [1, "water"]);
+  await b.db.query("SELECT 1", [], { after: op! });
+  await b.db.setPaused(true);
+  const changes = b.db.changes((await b.db.status()).position);
+  const delivery = await b.db.execute(restock);
+  await a.db.transaction([{ sql: "DELETE FROM items" }, { sql: add, params: [2, "water"] }]);
+  await b.db.setPaused(false);
+  let change = await next(changes);
+  while (!change.conflict) change = await next(changes);
+  await changes.return();
+
+  const [conflict] = await a.db.conflicts({ after: delivery.op! });
+  assert.deepEqual([conflict?.id, conflict?.kind, conflict?.key, conflict?.amounts], [change.conflict, change.kind, ["north", 1], { stock: 1 }]);
+  await a.db.settle({ conflict: conflict!.id, decision: "apply", row: ["north", 2] });
+  assert.equal(await stock(a.db), 1);
+  assert.deepEqual(await a.db.conflicts(), []);
+});

@@ -9,7 +9,8 @@ export class Exact {
 
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/gi;
 
-function parse(json) {
+/** parse is JSON.parse, but reads as an Exact each number that JavaScript would change. */
+export function parse(json) {
   const marked = json.replace(stringOrNumber, (token) =>
     token[0] === '"' || /^-?\d{1,15}$/.test(token) ? token : `{"$exact":"${token}"}`);
   return JSON.parse(marked, (_, value) => value?.$exact ? new Exact(value.$exact) : value);

@@ -4,6 +4,7 @@ import { activity } from "./activity.js";
 import { othersAlerts, ownAlerts } from "./alerts.js";
 import { get, post, session, takeSecret } from "./api.js";
 import { recordHistory } from "./charts.js";
+import { conflicts } from "./conflicts.js";
 import { field, fill, form, h, painter, problem } from "./dom.js";
 import { badge, count, duration, plural, tag } from "./format.js";
 import { grants } from "./grants.js";
@@ -19,6 +20,7 @@ const sections = [
   { path: "sql", title: "SQL", view: sqlBox },
   { path: "schema", title: "Schema", view: schema },
   { path: "activity", title: "Activity", view: activity },
+  { path: "conflicts", title: "Conflicts", view: conflicts },
   { path: "grants", title: "Grants", view: grants },
   { path: "peers", title: "Peers", view: peers },
 ];

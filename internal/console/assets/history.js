@@ -14,7 +14,7 @@ export const opLink = (op, text = h("code", op.slice(0, 12))) =>
 
 export const keyLink = (key, digits) => h("a.key", { href: `#/grants/${key}`, "data-key": `key ${key}` }, tag(key, digits), nameOf(key));
 
-const rowName = (table, key) => [table, " (", joined(key.map((v) => value(v))), ")"];
+export const rowName = (table, key) => [table, " (", joined(key.map((v) => value(v))), ")"];
 
 function liveDialog(title, load, draw) {
   const content = h("div");
@@ -59,7 +59,7 @@ export const drawGrant = (g) => [h("strong", g.role), " in ", h("bdi", g.scope =
 
 function drawChange(c) {
   return h("li.card",
-    h("div.line", h("strong", c.verb), h("span", rowName(c.table, c.row)),
+    h("div.line", h("strong", c.marker ? `settle the ${c.verb} of` : c.verb), h("span", rowName(c.table, c.row)),
       h("button.link.push", { onclick: () => showRow(c.table, c.row) }, "History")),
     sets(c.sets));
 }

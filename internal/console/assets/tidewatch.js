@@ -469,7 +469,7 @@ var Tidewatch = class {
   }
   /**
    * Yields what becomes of this device's writes: each as it is saved, and again if it is
-   * overwritten, cancelled or revived. To hear of what happens while the app is closed, keep
+   * overwritten, cancelled or revived, or becomes a conflict. To hear of what happens while the app is closed, keep
    * the last `resume` and pass it next time. A change may then come twice. After a dropped
    * group, a repair or a restore, it begins again from the start of the log.
    */
@@ -504,11 +504,24 @@ var Tidewatch = class {
         if (change.position !== position) seen.clear();
         position = change.position;
         after = change.resume;
-        const news = `${change.status} ${change.by}`;
+        const news = `${change.status} ${change.by} ${change.conflict}`;
         if (seen.get(change.op) !== news) yield change;
         seen.set(change.op, news);
       }
     });
+  }
+  /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
+  async conflicts(options) {
+    const { rows } = await this.query("SELECT * FROM tidewatch_conflicts", [], options);
+    const columnsOfJSON = ["key", "written", "amounts", "recounts", "others"];
+    return rows.map((row) => {
+      const fields = Object.entries(row).map(([column, value]) => [column, columnsOfJSON.includes(column) ? decode(value) : value]);
+      return Object.fromEntries(fields);
+    });
+  }
+  /** Applies or dismisses a conflict. If several devices apply one stranded write, only one of them counts. */
+  settle(settlement, { after, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/settlements", body: { ...settlement, after, request_id } }));
   }
   #act(action, { after, ...options } = {}) {
     return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));

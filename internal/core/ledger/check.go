@@ -445,7 +445,7 @@ func validateRows(c *schema.Catalog, rows op.Rows) error {
 			return err
 		}
 	}
-	return nil
+	return c.ValidateSettlement(rows)
 }
 
 // partitionOf is the partition of a change that fits its table.

@@ -57,7 +57,7 @@ func (r *Row) place(e *entry, a Archive, log Log) (Stamp, error) {
 		if err != nil {
 			return Stamp{}, err
 		}
-		if named.Pos != 0 && log.Live(named.Pos) {
+		if named.Pos != 0 && log.IsJudgedLive(named.Pos) {
 			write.Time = anchor.To
 		}
 	}
@@ -98,7 +98,7 @@ func (r *Row) Moves(a Archive, log Log) (map[Stamp]Move, error) {
 			if err != nil {
 				return nil, err
 			}
-			if anchor.To > e.Time && named.Pos != 0 && log.Live(named.Pos) {
+			if anchor.To > e.Time && named.Pos != 0 && log.IsJudgedLive(named.Pos) {
 				placed.Time, move.Holds = max(placed.Time, anchor.To), append(move.Holds, Hold{named.Pos, anchor.To})
 			}
 		}
@@ -142,7 +142,7 @@ func (r *Row) findNamed(anchor op.Anchor, a Archive, log Log) (Stamp, error) {
 	x := r.index
 	for _, write := range x.byTime[anchor.Time] {
 		name := writeName{write.Time, log.ID(write.Pos)}
-		if x.byName[name].Pos == 0 || log.Live(write.Pos) {
+		if x.byName[name].Pos == 0 || log.IsJudgedLive(write.Pos) {
 			x.byName[name] = write
 		}
 	}

@@ -74,7 +74,7 @@ func (r *Row) arrivalOf(id op.ID, log Log) bitmap.Pos {
 }
 
 // IsTrue reports whether the operation's verdict is as the term says. One that has not come is not live.
-func (t Term) IsTrue(log Log) bool { return (t.Pos != 0 && log.Live(t.Pos)) != t.Cancelled }
+func (t Term) IsTrue(log Log) bool { return (t.Pos != 0 && log.IsJudgedLive(t.Pos)) != t.Cancelled }
 
 // holds reports whether every term of some one alternative is true.
 func (r *Row) holds(c Cause, log Log) bool {

@@ -113,9 +113,11 @@ const (
 // A Log answers questions about the operations that a Row's writes came from.
 type Log interface {
 	ID(bitmap.Pos) op.ID
-	// Live must agree with what the Row was told by Apply and Cancel. For an operation
-	// in a cause, it must not change without a call to Reconsider.
+	// Live must agree with what the Row was told by Apply and Cancel.
 	Live(bitmap.Pos) bool
+	// IsJudgedLive is Live, but is also true of a live settlement that does not count. Anchors and causes go by it, or they
+	// could make a settlement bear on itself. For an operation in a cause, it must not change without a call to Reconsider.
+	IsJudgedLive(bitmap.Pos) bool
 	Origin(bitmap.Pos) op.Origin
 	// Value is what a write set a slot to.
 	Value(write Stamp, slot int) (op.Value, error)

@@ -35,6 +35,8 @@ func (w *world) Origin(p bitmap.Pos) op.Origin { return op.OriginOf(op.Key{}, w.
 
 func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
+func (w *world) IsJudgedLive(p bitmap.Pos) bool { return w.Live(p) }
+
 func (w *world) Constrains(Stamp, int) bool { return false }
 
 // item sets a slot, or adds to it. The tests' slots from firstCounter on are counters.

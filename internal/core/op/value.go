@@ -167,3 +167,11 @@ func ReadValue(r *codec.Reader) Value {
 	}
 	return v
 }
+
+// ReadValues appends to a list the values that are encoded end to end in b, which must be well formed.
+func ReadValues(values []Value, b []byte) []Value {
+	for r := codec.NewReader(b); r.Len() > 0; {
+		values = append(values, ReadValue(&r))
+	}
+	return values
+}

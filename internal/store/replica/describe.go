@@ -76,6 +76,8 @@ type RowChange struct {
 	Verb  string     `json:"verb"`
 	Row   []op.Value `json:"row"` // the primary key
 	Sets  []Set      `json:"sets"`
+	// Marker says that the change writes nothing: it is a copy of the one that its operation settles.
+	Marker bool `json:"marker,omitempty"`
 }
 
 // A Set is what a change did to one column.
@@ -94,7 +96,7 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 		c.Changes = mapped(rows, func(change op.Change) RowChange {
 			t := catalog.TableByNumber(change.Table)
 			sets := mapped(change.Sets, func(s op.Set) Set { return Set{t.Columns[s.Column].Name, s.Value, s.Add} })
-			return RowChange{t.Name, change.Verb.String(), change.Key, sets}
+			return RowChange{t.Name, change.Verb.String(), change.Key, sets, change.Settles != 0}
 		})
 	}
 	switch body := body.(type) {
@@ -124,6 +126,9 @@ func (c Content) summary(grant Grant) string {
 	case len(c.Changes) > 0:
 		first := c.Changes[0]
 		key := strings.Join(mapped(first.Row, op.Value.String), ", ")
+		if first.Marker {
+			return fmt.Sprintf("settle a conflict in %s (%.160s)", first.Table, key)
+		}
 		return fmt.Sprintf("%s %s (%.160s)%s", first.Verb, first.Table, key, andMore(len(c.Changes)))
 	case len(c.Grants) > 0:
 		return fmt.Sprintf("grant %q in %q to %s%s", grant.Role, grant.Scope, grant.Key.Short(), andMore(len(c.Grants)))

@@ -73,8 +73,8 @@ func (r *Replica) visitConflicts(table schema.TableID, visit func(merge.Conflict
 	return tables.HiddenLives(context.Background(), state, r.Log.Snapshot(), table, visit)
 }
 
-// A conflict is a row that some constraints hide or clear, in a table that is about to lose some.
-type conflict struct {
+// A breach is a row that some constraints hide or clear, in a table that is about to lose some.
+type breach struct {
 	merge.Conflict
 	table   *schema.Table
 	dropped [][16]byte
@@ -82,7 +82,7 @@ type conflict struct {
 
 // purge gives the change that does for good what the dropped constraints do to the row. What the
 // others do is left to them, since a revocation may yet undo it.
-func (c conflict) purge() (_ op.Change, needed bool) {
+func (c breach) purge() (_ op.Change, needed bool) {
 	change := op.Change{Table: c.table.Number, Verb: op.Delete, Key: c.Key}
 	var hiddenCells, clearedCells, cleared []int
 	for _, e := range c.effects() {
@@ -120,7 +120,7 @@ type effect struct {
 	ends    bool  // The schema change would end it, or turn the NULLs into a hidden row.
 }
 
-func (c conflict) effects() (effects []effect) {
+func (c breach) effects() (effects []effect) {
 	isDropped := func(id [16]byte) bool { return slices.Contains(c.dropped, id) }
 	for _, fk := range c.table.ForeignKeys {
 		if slices.Contains(c.Broken, fk.ID) {
@@ -144,7 +144,7 @@ func (c conflict) effects() (effects []effect) {
 }
 
 // cellOf is the cell of a constraint's columns, or -1 if they are all in the key.
-func (c conflict) cellOf(columns []int) int {
+func (c breach) cellOf(columns []int) int {
 	cell := -1
 	for _, n := range columns {
 		cell = max(cell, c.table.Columns[n].Cell)

@@ -39,7 +39,7 @@ func (p *purge) visit(t *schema.Table, dropped [][16]byte, c merge.Conflict) {
 		}
 	}
 	row := merge.KeyOf(t.ID, c.Key)
-	change, isNeeded := conflict{c, t, dropped}.purge()
+	change, isNeeded := breach{c, t, dropped}.purge()
 	switch {
 	case !isNeeded || c.Life != "" && change.Verb != op.Delete:
 	case c.Shown == nil:

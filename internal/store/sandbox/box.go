@@ -21,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -84,6 +85,7 @@ type Device interface {
 	// These are called only by a query outside a transaction, which fails with their error.
 	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)
 	Conflicts(ctx context.Context, table schema.TableID, visit func(merge.Conflict) bool) error
+	Unsettled(ctx context.Context, table schema.TableID, visit func(conflict.Conflict) bool) error
 }
 
 // Reads is what a query's result depends on. The zero Reads is always stale.

@@ -45,11 +45,11 @@ type conn struct {
 
 	// These belong to the client's statement that is running.
 	tally        Tally
-	totalAtStart int64           // SQLite's count of changes when it began
-	inserted     bool            // it has inserted a row that has a rowid
-	raised       error           // why one of our functions has failed it
-	grants       *Result         // this device's, once has_role() has asked
-	cursors      []*hiddenCursor // those that are open
+	totalAtStart int64            // SQLite's count of changes when it began
+	inserted     bool             // it has inserted a row that has a rowid
+	raised       error            // why one of our functions has failed it
+	grants       *Result          // this device's, once has_role() has asked
+	cursors      []*listingCursor // those that are open
 }
 
 // A stopper is a context that can also be ended from inside SQLite's callbacks.
@@ -91,7 +91,7 @@ func dial(store *pages.Store, writes bool) (*conn, error) {
 	// Otherwise SQLite compiles a statement anew for each value of "LIMIT ?".
 	_, err = db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
 	_, distrust := db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true) // the authorizer judges views and triggers too
-	err = errors.Join(err, distrust, db.SetAuthorizer(c.authorize), c.defineFunctions(), c.defineHiddenTable())
+	err = errors.Join(err, distrust, db.SetAuthorizer(c.authorize), c.defineFunctions(), hiddenListing.define(c), conflictsListing.define(c))
 	if writes {
 		err = errors.Join(err, db.Enforce(true), db.Exec("PRAGMA journal_mode=DELETE"), c.defineSavepointTable())
 	}

@@ -320,7 +320,8 @@ const engineTables = `
 	CREATE TABLE tidewatch_revocations (op, grant_id, key, role, scope, revoked_by, time, keep_through, status);
 	CREATE TABLE tidewatch_forks (key, branches, suspended, partition);
 	CREATE TABLE tidewatch_names (key, role, scope, partition, name, asked);
-	CREATE TABLE tidewatch_hidden (table_name, key, hidden, reason, row)`
+	CREATE TABLE tidewatch_hidden (table_name, key, hidden, reason, row);
+	CREATE TABLE tidewatch_conflicts (table_name, key, id, kind, op, author, time, amounts, recounts, others, reason, written)`
 
 // withSide calls use with a database that has the definitions of one side of a trial, within a trial's bounds.
 func withSide(side schema.TrialSide, standIns standIns, use func(*sqlite3.Conn) error) (err error) {

@@ -60,6 +60,8 @@ type fold struct {
 
 	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
 
+	settlements settlements
+
 	provisional *provisionalOp // or nil
 	hasResting  bool           // _tw_resting may have entries
 	awaits      bool           // _tw_awaited is not empty
@@ -207,6 +209,9 @@ func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) wi
 func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	since := f.view
 	f.view = v
+	if v.Catalog != nil && f.catalog != nil && v.Catalog.Hash() != f.catalog.Hash() {
+		f.settlements.wake(f)
+	}
 	if v.Catalog != nil {
 		f.adopt(v.Catalog, forwards)
 	}
@@ -222,6 +227,9 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 func (f *fold) changeVerdicts(next bitmap.Set, cancelled, revived []Pos) {
 	positions := slices.Concat(cancelled, revived)
 	slices.Sort(positions)
+	if len(positions) > 0 {
+		f.settlements.wake(f)
+	}
 	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
 	causes := causeCursor{fold: f}
 	f.readEach(positions, func(o *rowsOp) bool {

@@ -188,7 +188,9 @@ func (m *merger) Author(p Pos) uint32 {
 
 func (m *merger) IsLeftover(p Pos) bool { return m.fold.view.Leftover.Has(p) }
 
-func (m *merger) Live(p Pos) bool {
+func (m *merger) Live(p Pos) bool { return m.IsJudgedLive(p) && !m.fold.settlements.idle.Has(p) }
+
+func (m *merger) IsJudgedLive(p Pos) bool {
 	isLive := m.isLive(p)
 	if m.sampler.isOn {
 		m.sampler.note(p, isLive)

@@ -17,7 +17,7 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 15
+const Format = 16
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
@@ -121,7 +121,7 @@ type savedSet struct {
 }
 
 func (f *fold) savedSets() []savedSet {
-	return []savedSet{{"cancelled", &f.cancelled}}
+	return []savedSet{{"cancelled", &f.cancelled}, {"idle", &f.settlements.idle}}
 }
 
 // errStale means that what is stored is sound, but of no use.
@@ -135,7 +135,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	if empty && f.db.err == nil {
 		rand.Read(f.rows.salt[:])
 		f.referenced.salt = f.rows.salt
-		f.db.script(createInternals + createAuthority)
+		f.db.script(createInternals + createAuthority + createConflictIndexes)
 		return f.db.err
 	}
 	meta := func(name string) []byte { return f.db.blob(nil, getMeta, op.Text(name)) }

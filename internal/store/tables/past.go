@@ -82,6 +82,7 @@ func Past(ctx context.Context, s *State, log *oplog.Reader, v ledger.View) (*Sta
 }
 
 func (f *fold) travel(ctx context.Context, v ledger.View) {
+	f.settlements.wake(f)
 	next := v.Cancelled
 	if v.Len < f.position {
 		next = next.With(span(v.Len, f.position), nil)
@@ -111,6 +112,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 		f.appendEach(live)
 	}
 	f.settle()
+	f.settlements.review(f)
 }
 
 // empty takes the fold back to nothing.
@@ -120,6 +122,7 @@ func (f *fold) empty() {
 	}
 	f.db.script(`DELETE FROM _tw_runs; DELETE FROM _tw_blocks; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
 	f.db.script(`DELETE FROM _tw_retyped; DELETE FROM _tw_causes; DELETE FROM _tw_awaited; DELETE FROM _tw_resting`)
+	f.db.script(`DELETE FROM _tw_markers; DELETE FROM _tw_saved`)
 	f.rows.open(lsm.Index{}, f.options)
 	f.clearHash()
 	f.position, f.cancelled, f.layouts, f.catalog = 0, bitmap.Set{}, nil, nil

@@ -73,6 +73,9 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	id := func() op.ID { return f.own.ID(o.pos) }
 	for place := range o.rows {
 		c := &o.rows[place]
+		if a&record != 0 {
+			f.settlements.record(f, o, c)
+		}
 		if c.Settles != 0 {
 			continue // The marker of a settlement is no write.
 		}
@@ -236,6 +239,7 @@ func (f *fold) commit(t *table, o *outcome) {
 		row := f.own.decode(o.state)
 		if o.links {
 			f.forgetStanding(o.key)
+			f.settlements.touch(o.key)
 			delete(f.seen, o.key)
 			if f.relink(t, o, row); len(o.wanted) > 0 {
 				return

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -51,10 +50,7 @@ const keyPrefix = 2
 func tableNumber(key []byte) uint16 { return binary.BigEndian.Uint16(key) }
 
 func decodeKey(values []op.Value, key []byte) []op.Value {
-	for r := codec.NewReader(key[keyPrefix:]); r.Len() > 0; {
-		values = append(values, op.ReadValue(&r))
-	}
-	return values
+	return op.ReadValues(values, key[keyPrefix:])
 }
 
 // values reuses dst for a row's values, by column. See also null.

@@ -280,6 +280,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		}
 		f.settle()
 		f.renumber(rowIDs)
+		f.settlements.review(f)
 	})
 	s, err := t.publish()
 	if err != nil {

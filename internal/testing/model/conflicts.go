@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -9,13 +10,12 @@ import (
 
 // A Conflict is a line of tidewatch_conflicts.
 type Conflict struct {
-	Name  op.Life
+	ID    string
 	Kind  string
 	Table string
 	Key   []op.Value
-	// Op and Change are the write that the conflict is about.
-	Op     *op.Op
-	Change *op.Change
+	// Recounts is what each counter, by name, would be had the write been a recount.
+	Recounts map[string]int64
 }
 
 // Conflicts lists the conflicts that are not settled: by table, by key, and in the order of writes.
@@ -24,8 +24,8 @@ func (v *View) Conflicts() (conflicts []Conflict) {
 	for _, t := range db.catalog.Tables {
 		for _, r := range db.sortedRows(t) {
 			for _, w := range r.writes {
-				if kind := db.kindOf(r, w); kind != "" && !db.isSettled(w) {
-					conflicts = append(conflicts, Conflict{w.name(), kind, t.Name, r.key, w.by.Op, w.Change})
+				if kind, recounts := db.kindOf(r, w); kind != "" && !db.isSettled(w) {
+					conflicts = append(conflicts, Conflict{fmt.Sprint(w.by.ID, ".", w.place), kind, t.Name, r.key, recounts})
 				}
 			}
 		}
@@ -33,19 +33,19 @@ func (v *View) Conflicts() (conflicts []Conflict) {
 	return conflicts
 }
 
-func (db *database) kindOf(r *row, w write) string {
+func (db *database) kindOf(r *row, w write) (kind string, recounts map[string]int64) {
 	switch {
 	case w.Verb == op.Delete || w.isApplication():
 	case db.isRestorable(r) && w == r.lastConstrainedWrite():
-		return "hidden"
+		return "hidden", nil
 	case db.isStranded(r, w):
-		return "stranded"
-	case r.mayBeTotal(w):
-		return "entered_again"
-	case r.mayBeRecount(w):
-		return "saved_back"
+		return "stranded", nil
+	case len(r.asTotals(w)) > 0:
+		return "entered_again", r.asTotals(w)
+	case len(r.asRecounts(w)) > 0:
+		return "saved_back", r.asRecounts(w)
 	}
-	return ""
+	return "", nil
 }
 
 // isSettled holds if the last settlement of a write dismisses it, or applies it and is not stranded in turn.
@@ -132,47 +132,70 @@ func (db *database) pointedAt(r *row, w write, fk schema.ForeignKey) *row {
 	return parent
 }
 
+// isKnownTo holds if a removal has seen a write of the row. No operation in the root can have seen one in a group.
+// It counts as having done so if it is later, unless an insert that is in the row has not seen the write.
+func (r *row) isKnownTo(removal, w write) bool {
+	if removal.by.Partition == w.by.Partition {
+		return removal.hasSeen(w)
+	}
+	isUnaware := func(insert write) bool { return insert.Verb == op.Insert && r.isInRow(insert) && !insert.hasSeen(w) }
+	return removal.time >= w.time && !slices.ContainsFunc(r.writes, isUnaware)
+}
+
 func (w write) hasSeen(other write) bool {
 	return w.by == other.by && w.place > other.place || closure(w.by.parents)[other.by.ID]
 }
 
-// countsBefore gives the counts that a counter totals and that precede a write. It reports false if a recount follows that write.
-func (r *row) countsBefore(w write, column int) (before []count, matters bool) {
+// countsAround divides a counter's writes into those that precede a write, from their last recount on, and the rest.
+// It reports false if the rest have a recount.
+func (r *row) countsAround(w write, column int) (before, rest []count, matters bool) {
 	for _, c := range r.counts(column) {
-		order := compareWrites(c.write, w)
 		switch {
-		case order >= 0 && !c.isAddition:
-			return nil, false
-		case order < 0 && c.isAddition:
+		case compareWrites(c.write, w) >= 0:
+			rest = append(rest, c)
+		case c.isAddition:
 			before = append(before, c)
-		case order < 0:
+		default:
 			before = []count{c}
 		}
 	}
-	return before, true
+	return before, rest, !slices.ContainsFunc(rest, func(c count) bool { return !c.isAddition })
 }
 
-// mayBeTotal holds for an insert that is no REPLACE, and adds an amount to a counter that is not 0.
-func (r *row) mayBeTotal(w write) bool {
-	return w.Verb == op.Insert && w.Entry != op.Replace && slices.ContainsFunc(w.Sets, func(set op.Set) bool {
+// asTotals is for an insert that is no REPLACE and follows another insert. It has each counter
+// to which the insert has added an amount, and which was not 0.
+func (r *row) asTotals(w write) map[string]int64 {
+	recounts := map[string]int64{}
+	isEarlierInsert := func(other write) bool { return other.Verb == op.Insert && compareWrites(other, w) < 0 }
+	if w.Verb != op.Insert || w.Entry == op.Replace || !slices.ContainsFunc(r.writes, isEarlierInsert) {
+		return nil
+	}
+	for _, set := range w.Sets {
 		column := r.columnOf(w, set)
 		if !set.Add || set.Value.Int() == 0 || column < 0 {
-			return false
+			continue
 		}
-		before, matters := r.countsBefore(w, column)
-		return matters && total(before) != 0 && slices.Contains(r.counts(column), count{w, true, set.Value.Int()})
-	})
+		before, rest, matters := r.countsAround(w, column)
+		if matters && total(before) != 0 && len(rest) > 0 && rest[0].write == w {
+			recounts[r.table.Columns[column].Name] = total(rest)
+		}
+	}
+	return recounts
 }
 
-// mayBeRecount holds for a write that saved a counter back, if a write that it had not seen has given the counter another value.
-func (r *row) mayBeRecount(w write) bool {
-	return r.isInRow(w) && slices.ContainsFunc(w.Saved, func(saved op.Set) bool {
+// asRecounts has each counter that a write has saved back, and to which a write that it had not seen has given another value.
+func (r *row) asRecounts(w write) map[string]int64 {
+	recounts := map[string]int64{}
+	for _, saved := range w.Saved {
 		column := r.columnOf(w, saved)
-		if column < 0 {
-			return false
+		if column < 0 || !r.isInRow(w) {
+			continue
 		}
-		before, matters := r.countsBefore(w, column)
+		before, rest, matters := r.countsAround(w, column)
 		isUnseen := func(c count) bool { return !w.hasSeen(c.write) }
-		return matters && total(before) != saved.Value.Int() && slices.ContainsFunc(before, isUnseen)
-	})
+		if matters && total(before) != saved.Value.Int() && slices.ContainsFunc(before, isUnseen) {
+			recounts[r.table.Columns[column].Name] = saved.Value.Int() + total(rest)
+		}
+	}
+	return recounts
 }

@@ -194,12 +194,13 @@ func (l *life) playCounters(db *database) {
 	l.counts, l.uncounted = make([][]count, len(t.Columns)), map[write]bool{}
 	startsAfresh := l.isReused() // The next opening sets the counters to 0, unless it is a REPLACE.
 	var sources []uint64         // of the openings since the counters last became 0
+	var counting []write         // the writes to counters so far
 	for _, s := range l.shares {
 		isEnded := db.isEnded(l, s.write)
 		isOpening := s.Verb == op.Insert && !isEnded
 		if isOpening && startsAfresh && s.Entry != op.Replace {
-			for _, c := range slices.Concat(l.counts...) {
-				l.uncounted[c.write] = true
+			for _, earlier := range counting {
+				l.uncounted[earlier] = true
 			}
 			clear(l.counts)
 			sources = nil
@@ -210,11 +211,12 @@ func (l *life) playCounters(db *database) {
 			sources = append(sources, s.Source)
 		}
 		for _, set := range s.Sets {
-			switch column := l.row.columnOf(s.write, set); {
-			case column < 0 || !t.Columns[column].Counter:
-			case isEnded:
-				l.uncounted[s.write] = true
-			case !set.Add || !isRepeat:
+			column := l.row.columnOf(s.write, set)
+			if column < 0 || !t.Columns[column].Counter {
+				continue
+			}
+			counting, l.uncounted[s.write] = append(counting, s.write), isEnded
+			if !isEnded && (!set.Add || !isRepeat) {
 				l.counts[column] = append(l.counts[column], count{s.write, set.Add, set.Value.Int()})
 			}
 		}

@@ -12,8 +12,8 @@ func validSettlement(n *node, rows op.Rows) error {
 	if !slices.ContainsFunc(rows, func(c op.Change) bool { return c.Settles != 0 }) {
 		return nil
 	}
-	if len(rows) > 2 || rows[0].Settles == 0 {
-		return errors.New("its settlement is not the whole operation")
+	if len(rows) > 2 || rows[0].Settles == 0 || rows[0].Table == n.catalog.Names.Number {
+		return errors.New("its settlement is not the whole operation, or is of a name")
 	}
 	for _, c := range rows[1:] {
 		canHide := func(set op.Set) bool { return isConstrained(n.catalog.TableByNumber(c.Table), set.Column) }
@@ -34,14 +34,15 @@ func (r *row) isInRow(w write) bool {
 	})
 }
 
-// settles holds if a marker names a write of its row, has its verb, and sets each of its columns that the marker's catalog has.
+// settles holds if a marker names a write of its row that it has seen, has its verb, and sets each of its columns that the marker's catalog has.
 func (marker write) settles(w write) bool {
 	isLeftOut := func(set op.Set) bool {
 		column := marker.table().ColumnByID(w.table().Columns[set.Column].ID)
 		return column >= 0 && !slices.ContainsFunc(marker.Sets, func(own op.Set) bool { return own.Column == column })
 	}
 	isSameRow := marker.table().ID == w.table().ID && spell(marker.Key) == spell(w.Key)
-	return isSameRow && marker.Settles == w.name() && marker.Verb == w.Verb && !w.isApplication() && !slices.ContainsFunc(w.Sets, isLeftOut)
+	return isSameRow && marker.Settles == w.name() && marker.Verb == w.Verb && marker.hasSeen(w) &&
+		!w.isApplication() && !slices.ContainsFunc(w.Sets, isLeftOut)
 }
 
 // settlementOf is the operation of the last live marker that settles a write, or nil.

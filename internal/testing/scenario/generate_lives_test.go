@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -29,6 +30,7 @@ func generateCrowded(rng *rand.Rand, schemaText string, size int) *generator {
 	g.mix = slices.Concat(
 		slices.Repeat([]kind{(*turn).rows}, 16),
 		slices.Repeat([]kind{(*turn).revocation, (*turn).withdrawal}, pick(rng, 0, 1, 3)),
+		slices.Repeat([]kind{(*turn).settlement}, pick(rng, 0, 3, 8)),
 		slices.Repeat([]kind{(*turn).migration}, pick(rng, 0, 0, 6)))
 	for range rng.IntN(size / 2) {
 		g.step()
@@ -53,6 +55,7 @@ func (g *generator) foundersWrite(body kind) {
 type signedChange struct {
 	op.Change
 	name  op.Life
+	id    string        // as a conflict's
 	table *schema.Table // in that operation's catalog
 }
 
@@ -61,7 +64,7 @@ func (g *generator) changesIn(ops []*op.Op) (changes []signedChange) {
 	for _, o := range ops {
 		rows, _ := o.Body.(op.Rows)
 		for place, c := range rows {
-			changes = append(changes, signedChange{c, op.LifeOf(o.ID, place), g.history.Catalog(o.Parents).TableByNumber(c.Table)})
+			changes = append(changes, signedChange{c, op.LifeOf(o.ID, place), fmt.Sprint(o.ID, ".", place), g.history.Catalog(o.Parents).TableByNumber(c.Table)})
 		}
 	}
 	return changes

@@ -42,7 +42,10 @@ func deliverQuickly(t *testing.T, rng *rand.Rand, g *generator, seed uint64) {
 		d.show(must(d.Commit(time.Time{})))
 		d.noteSaved()
 		if d.given.Len() > 0 {
-			d.referee.current(d.device, &d.given)
+			view := d.referee.current(d.device, &d.given)
+			if d.given.Len() == g.history.Len() || rng.IntN(8) == 0 {
+				compareConflicts(d.device, view)
+			}
 		}
 		if rng.IntN(40) == 0 {
 			check(d.Checkpoint()())

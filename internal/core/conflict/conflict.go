@@ -1,0 +1,102 @@
+package conflict
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Kind says why a write is a conflict.
+type Kind string
+
+const (
+	// Stranded is a write that is in no row, and that whoever removed its row had not seen.
+	Stranded Kind = "stranded"
+	// Hidden is the last write to the constrained cells of a row that has lost a UNIQUE value or fails a filter.
+	Hidden Kind = "hidden"
+	// EnteredAgain is an insert that added to a count which its row already had. It may have been meant as a total.
+	EnteredAgain Kind = "entered_again"
+	// SavedBack is a write that saved a counter back, while another changed that counter. It may have been meant as a recount.
+	SavedBack Kind = "saved_back"
+)
+
+// A Conflict is a write whose meaning only a person can decide.
+type Conflict struct {
+	Kind  Kind
+	Row   *Row
+	Write *Write
+	// Others are the writes that it clashed with: removals, claims to its UNIQUE values, or earlier counts.
+	Others []*Write
+	// Recounts are what the counters would be now, by their present columns, had the write been a recount.
+	Recounts []op.Set
+}
+
+// In lists the conflicts of a row that are not settled, in the order of writes.
+func In(source Source, r *Row) (conflicts []Conflict) {
+	f := finder{source: source, row: r}
+	for place, w := range r.Writes {
+		if w.Verb == op.Delete || w.IsApplication {
+			continue
+		}
+		if c, found := f.conflictAt(place); found && !f.isSettled(w) {
+			conflicts = append(conflicts, c)
+		}
+	}
+	return conflicts
+}
+
+// A finder finds the conflicts of one row.
+type finder struct {
+	source Source
+	row    *Row
+	// These are nil until they are needed.
+	above    []keyAbove
+	counters map[int]*counter // by present column
+}
+
+func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
+	w := f.row.Writes[place]
+	c := Conflict{Row: f.row, Write: w}
+	switch {
+	case f.row.IsRestorable:
+		c.Kind, c.Others = Hidden, f.row.Takers
+		found = w.setsConstrainedCell() && !slices.ContainsFunc(f.row.Writes[place+1:], (*Write).setsConstrainedCell)
+	case w.Fate == InNoRow:
+		c.Kind = Stranded
+		c.Others, found = f.strandedBy(w)
+	case w.Verb == op.Insert && w.Entry != op.Replace:
+		c.Kind = EnteredAgain
+		f.addTotals(&c, place)
+	default:
+		c.Kind = SavedBack
+		f.addSavedCounts(&c, place)
+	}
+	return c, found || len(c.Recounts) > 0
+}
+
+func (w *Write) setsConstrainedCell() bool {
+	return w.Verb == op.Insert || slices.ContainsFunc(w.Sets, func(set op.Set) bool { return w.Own.IsConstrained(set.Column) })
+}
+
+// isSettled reports whether the last settlement of a write dismisses it, or applies it and is not stranded in turn.
+func (f *finder) isSettled(w *Write) bool {
+	s := f.row.settlementOf(f.source, w)
+	if s == nil || s.Application == nil {
+		return s != nil
+	}
+	target := finder{source: f.source, row: f.source.Row(f.row.Table.ID, s.Application.Key)}
+	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
+		if applied.Pos != s.Marker.Pos {
+			return false
+		}
+		_, isStranded := target.strandedBy(applied)
+		return !isStranded
+	})
+}
+
+func (f *finder) hasSeen(later, earlier *Write) bool {
+	if later.Pos == earlier.Pos {
+		return later.ID.Place > earlier.ID.Place
+	}
+	return f.source.HasSeen(later.Pos, earlier.Pos)
+}

@@ -1,0 +1,109 @@
+package conflict
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A counter has the writes that make up one counter of a row that shows: its last recount, and the additions after that.
+type counter struct {
+	places []int   // in Row.Writes, ascending
+	totals []int64 // after each of those writes
+	// recounted is the place of the recount, or -1 if there is none.
+	recounted int
+}
+
+// counterOf is the counter in a present column.
+func (f *finder) counterOf(column int) *counter {
+	if c := f.counters[column]; c != nil {
+		return c
+	}
+	c := &counter{recounted: -1}
+	for place, w := range f.row.Writes {
+		for _, set := range w.Sets {
+			if w.Fate == InNoRow || w.Fate == Repeated && set.Add || f.row.ColumnOf(&w.Change, set) != column {
+				continue
+			}
+			if !set.Add {
+				c = &counter{recounted: place}
+			}
+			c.totals = append(c.totals, c.totalOf(len(c.places))+set.Value.Int())
+			c.places = append(c.places, place)
+		}
+	}
+	if f.counters == nil {
+		f.counters = map[int]*counter{}
+	}
+	f.counters[column] = c
+	return c
+}
+
+// totalOf is the total after the first few writes.
+func (c *counter) totalOf(few int) int64 {
+	if few == 0 {
+		return 0
+	}
+	return c.totals[few-1]
+}
+
+// A doubt is a counter whose value would differ, had a write been a recount.
+type doubt struct {
+	earlier []*Write // the counter's writes that the recount would have replaced
+	recount op.Set   // what the counter would be now
+}
+
+// doubtAt compares a counter with what the write at a place took it to be just before.
+func (f *finder) doubtAt(place int, set op.Set, assumed int64) (_ doubt, differs bool) {
+	column := f.row.ColumnOf(&f.row.Writes[place].Change, set)
+	if column < 0 {
+		return doubt{}, false
+	}
+	c := f.counterOf(column)
+	before, _ := slices.BinarySearch(c.places, place)
+	excess := c.totalOf(before) - assumed
+	if c.recounted >= place || excess == 0 {
+		return doubt{}, false
+	}
+	d := doubt{recount: op.Set{Column: column, Value: op.Int(c.totalOf(len(c.places)) - excess)}}
+	for _, earlier := range c.places[:before] {
+		d.earlier = append(d.earlier, f.row.Writes[earlier])
+	}
+	return d, true
+}
+
+func (c *Conflict) add(d doubt) {
+	c.Recounts = append(c.Recounts, d.recount)
+	isListed := map[*Write]bool{}
+	for _, w := range c.Others {
+		isListed[w] = true
+	}
+	c.Others = append(c.Others, slices.DeleteFunc(d.earlier, func(w *Write) bool { return isListed[w] })...)
+}
+
+// addTotals notes each counter to which the insert at a place has added, and that another insert's row had counted already.
+func (f *finder) addTotals(c *Conflict, place int) {
+	isInsert := func(w *Write) bool { return w.Verb == op.Insert }
+	if c.Write.Fate == Repeated || !slices.ContainsFunc(f.row.Writes[:place], isInsert) {
+		return
+	}
+	for _, set := range c.Write.Sets {
+		if !set.Add || set.Value.Int() == 0 {
+			continue
+		}
+		if d, differs := f.doubtAt(place, set, 0); differs {
+			c.add(d)
+		}
+	}
+}
+
+// addSavedCounts notes each counter that the write at a place has saved back, and that a write which it had not seen has changed.
+func (f *finder) addSavedCounts(c *Conflict, place int) {
+	for _, saved := range c.Write.Saved {
+		d, _ := f.doubtAt(place, saved, saved.Value.Int())
+		d.earlier = slices.DeleteFunc(d.earlier, func(w *Write) bool { return f.hasSeen(c.Write, w) })
+		if len(d.earlier) > 0 {
+			c.add(d)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+// Package conflict finds the writes whose meaning only a person can decide, and says which settlements count.
+//
+// The rules are in docs/protocol.md, under "Conflicts". They read what the fold has made of each write, and
+// never decide that. A conflict is a function of the live operations, so every replica lists the same ones.
+package conflict
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A Source is the folded database.
+type Source interface {
+	// Row is all that is live under a key. Two calls for one key give the same pointer.
+	Row(table schema.TableID, key []op.Value) *Row
+	// HasSeen reports whether one operation has another in its past.
+	HasSeen(later, earlier bitmap.Pos) bool
+}
+
+// A Row is one key of a table, whether or not it shows.
+type Row struct {
+	Table  *schema.Table // as the present catalog has it
+	Key    []op.Value
+	Writes []*Write // the live ones, in the order of writes
+	// Settlements are the live ones whose markers are on this key.
+	Settlements []*Settlement
+	// IsRestorable says that the key does not show, and has a life that only a lost UNIQUE value or a filter hides.
+	IsRestorable bool
+	// Takers are the other keys' writes that have the UNIQUE values of those lives.
+	Takers []*Write
+}
+
+// An ID names a change, and so the conflict that is about that change.
+type ID struct {
+	Op    op.ID
+	Place int
+}
+
+// Name is how a marker names the change.
+func (id ID) Name() op.Life { return op.LifeOf(id.Op, id.Place) }
+
+// A Change is a change of a live operation.
+type Change struct {
+	op.Change
+	ID        ID
+	Pos       bitmap.Pos
+	Author    op.Key
+	Partition string
+	Depth     uint32
+	TimeMs    int64         // its operation's, by its author's clock
+	Own       *schema.Table // its table, as its own catalog has it
+}
+
+// A Write is a change, and what the fold has made of it.
+type Write struct {
+	Change
+	OrderMs int64 // its time in the order of writes
+	Fate    Fate
+	// IsApplication says that the write is the update of a settlement.
+	IsApplication bool
+}
+
+// A Fate says whether a write is in a row that shows. A write that a later one has replaced is still in its row.
+type Fate uint8
+
+const (
+	InNoRow Fate = iota
+	InRow
+	// Repeated is InRow for an insert of rules 1 that adds nothing, since another has made the same change of key.
+	Repeated
+)
+
+// A Settlement is an operation that applies or dismisses a change.
+type Settlement struct {
+	Marker Change
+	// Application is the update of the target row, or nil in a dismissal.
+	Application *op.Change
+}
+
+// ColumnOf is the present number of a column that a change names, or -1 if that has been dropped.
+func (r *Row) ColumnOf(c *Change, set op.Set) int {
+	return r.Table.ColumnByID(c.Own.Columns[set.Column].ID)
+}
+
+// settles reports whether a marker on the write's row names the write, has seen it, and claims the right to have made it.
+func (s *Settlement) settles(source Source, w *Write) bool {
+	marker := &s.Marker
+	isLeftOut := func(set op.Set) bool {
+		column := marker.Own.ColumnByID(w.Own.Columns[set.Column].ID)
+		return column >= 0 && !slices.ContainsFunc(marker.Sets, func(own op.Set) bool { return own.Column == column })
+	}
+	isCopy := marker.Verb == w.Verb && marker.Settles == w.ID.Name() && !slices.ContainsFunc(w.Sets, isLeftOut)
+	return isCopy && !w.IsApplication && source.HasSeen(marker.Pos, w.Pos)
+}
+
+// settlementOf is the last that settles a write, by depth and id, or nil.
+func (r *Row) settlementOf(source Source, w *Write) (last *Settlement) {
+	for _, s := range r.Settlements {
+		isLater := last == nil || cmp.Or(cmp.Compare(s.Marker.Depth, last.Marker.Depth), s.Marker.ID.Op.Compare(last.Marker.ID.Op)) > 0
+		if isLater && s.settles(source, w) {
+			last = s
+		}
+	}
+	return last
+}
+
+// Counting lists the operations of the row's settlements whose applications count.
+func (r *Row) Counting(source Source) (counting []bitmap.Pos) {
+	for _, w := range r.Writes {
+		if w.Fate != InNoRow {
+			continue
+		}
+		if s := r.settlementOf(source, w); s != nil && s.Application != nil && !r.canHide(s) {
+			counting = append(counting, s.Marker.Pos)
+		}
+	}
+	return counting
+}
+
+// canHide reports whether a schema change has constrained a cell that a settlement's application sets.
+// Such an application could bear on whether it counts itself.
+func (r *Row) canHide(s *Settlement) bool {
+	return slices.ContainsFunc(s.Application.Sets, func(set op.Set) bool {
+		column := r.ColumnOf(&s.Marker, set)
+		return column >= 0 && r.Table.IsConstrained(column)
+	})
+}

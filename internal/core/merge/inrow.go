@@ -1,0 +1,31 @@
+package merge
+
+import "tidewatch.example/tidewatch/internal/core/op"
+
+// HasPlainPast reports whether the key has had one insert, which was its first use, and no delete.
+// Every live write of such a row is in it, if it shows.
+func (r *Row) HasPlainPast(a Archive, log Log) (bool, error) {
+	if r.divided || r.reused {
+		return false, nil
+	}
+	inserts, err := r.Inserts(a, log)
+	return len(inserts) == 1, err
+}
+
+// IsInRow reports whether an insert or an update belongs to a life that shows.
+// If it writes a counter, that life must not have started afresh since, or ended the write.
+func (c *Census) IsInRow(w Write, writesCounter bool) bool {
+	if !c.row.Shown {
+		return false
+	}
+	for life := range c.hostsOf(w.Stamp, w.lives, Item{Effect: Recount}) {
+		isOwn := w.Verb != op.Insert || w.lives.Has(life.Name)
+		if isOwn && c.row.IsMember(life.Name) && (!writesCounter || c.counts(life, w.Stamp, Item{Effect: Recount})) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsRepeat reports whether an insert adds nothing, since an earlier insert has made the same change of key.
+func (c *Census) IsRepeat(w Write) bool { return c.repeats[w.Stamp] }

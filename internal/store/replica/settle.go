@@ -1,0 +1,288 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A Settlement is a person's decision on a conflict.
+type Settlement struct {
+	Conflict conflict.ID
+	// Dismisses leaves the rows as they are. Otherwise the conflict's write is applied.
+	Dismisses bool
+	// Row is the primary key of the row that a stranded write is applied to. Nil is the write's own key.
+	Row []op.Value
+	// Set has values, by column, that replace those of a stranded write or of a hidden row.
+	Set map[string]op.Value
+
+	After     []op.ID
+	RequestID string
+}
+
+// StageSettlement stages the operations that settle a conflict. Nothing may be staged, and latest must show the whole log.
+func (r *Replica) StageSettlement(ctx context.Context, latest *Snapshot, now time.Time, s Settlement) (Result, error) {
+	if result, ok := r.answered(s.RequestID); ok {
+		return result, nil
+	}
+	found, isListed, err := r.tables.FindConflict(s.Conflict)
+	if err != nil {
+		return Result{}, err
+	}
+	if !isListed {
+		return Result{}, fmt.Errorf("%w: there is no conflict %s here; it may have been settled", ErrNotFound, s.Conflict)
+	}
+	group, err := r.NewGroup(latest)
+	if err != nil {
+		return Result{}, err
+	}
+	defer group.Close()
+	settler := settler{Settlement: s, replica: r, group: group, now: now, found: found, table: found.Row.Table}
+	if err := settler.stage(ctx); err != nil {
+		r.Ledger.Abort()
+		return Result{}, err
+	}
+	return r.answer(s.RequestID, r.Log.Len(), 0, nil, ""), nil
+}
+
+// A settler stages one settlement.
+type settler struct {
+	Settlement
+	replica *Replica
+	group   *Group
+	now     time.Time
+	found   tables.FoundConflict
+	table   *schema.Table
+}
+
+func (s *settler) stage(ctx context.Context) error {
+	kind := s.found.Kind
+	isStranded, isHidden := kind == conflict.Stranded && !s.Dismisses, kind == conflict.Hidden && !s.Dismisses
+	switch {
+	case s.Row != nil && !isStranded:
+		return fmt.Errorf("%w: only a stranded write that is applied takes a row", ErrBadRequest)
+	case len(s.Set) > 0 && !isStranded && !isHidden:
+		return fmt.Errorf("%w: only a stranded write that is applied, or a hidden row that is restored, takes values", ErrBadRequest)
+	case (s.Dismisses || isStranded) && !s.replica.Ledger.Catalog().HasLives():
+		return fmt.Errorf("%w: this needs rules 2, and the founders have not raised the database's rules yet", schema.ErrConstraint)
+	}
+	given, err := s.givenValues()
+	switch {
+	case err != nil:
+		return err
+	case s.Dismisses:
+		return s.stageEdits(s.marker(), nil)
+	case isStranded:
+		return s.apply(ctx, given)
+	case isHidden:
+		return s.restore(ctx, given)
+	}
+	recount := op.Change{Table: s.table.Number, Verb: op.Update, Key: s.found.Row.Key, Sets: byColumn(s.found.Recounts)}
+	return s.stageEdits(nil, &recount)
+}
+
+func byColumn(sets []op.Set) []op.Set {
+	return slices.SortedFunc(slices.Values(sets), func(a, b op.Set) int { return a.Column - b.Column })
+}
+
+// givenValues is Settlement.Set, by column number.
+func (s *settler) givenValues() (map[int]op.Value, error) {
+	given := map[int]op.Value{}
+	for _, name := range slices.Sorted(maps.Keys(s.Set)) {
+		column := slices.IndexFunc(s.table.Columns, func(c *schema.Column) bool { return strings.EqualFold(c.Name, name) })
+		if column < 0 || s.table.Columns[column].Cell < 0 || s.table.Columns[column].Counter {
+			return nil, fmt.Errorf("%w: %q is no column of %s that is outside its key and is no counter", ErrBadRequest, name, s.table.Name)
+		}
+		given[column] = s.Set[name]
+	}
+	return given, nil
+}
+
+// written is what the conflict's write sets, in the present catalog.
+func (s *settler) written() (sets []op.Set) {
+	w := s.found.Write
+	for _, set := range w.Sets {
+		if set.Column = s.found.Row.ColumnOf(&w.Change, set); set.Column >= 0 {
+			sets = append(sets, set)
+		}
+	}
+	return byColumn(sets)
+}
+
+// marker is a copy of the conflict's write, so that the policies judge the settler as they would its writer.
+// Columns that the present catalog adds to the write's cells, or to an insert, have their defaults.
+func (s *settler) marker() *op.Change {
+	w, sets := s.found.Write, s.written()
+	for number, column := range s.table.Columns {
+		isSet := slices.ContainsFunc(sets, func(set op.Set) bool { return set.Column == number })
+		isNeeded := w.Verb == op.Insert || slices.ContainsFunc(sets, func(set op.Set) bool { return s.table.Columns[set.Column].Cell == column.Cell })
+		if column.Cell >= 0 && isNeeded && !isSet {
+			sets = append(sets, op.Set{Column: number, Value: column.Default})
+		}
+	}
+	return &op.Change{Table: s.table.Number, Verb: w.Verb, Key: w.Key, Sets: byColumn(sets), Settles: w.ID.Name()}
+}
+
+// stageEdits stages the operation that answers the request: a marker, an edit, or both.
+func (s *settler) stageEdits(marker, edit *op.Change) error {
+	r := s.replica
+	step := sandbox.Step{Catalog: r.Ledger.Catalog()}
+	if edit != nil {
+		step.Edits = []merge.Edit{{Change: *edit}}
+	}
+	stamped, err := r.stamp(s.now, s.group.draft.Position(), step)
+	if err != nil {
+		return err
+	}
+	if marker != nil {
+		stamped.Rows = append(op.Rows{*marker}, stamped.Rows...)
+	}
+	_, err = r.stageStamped(s.now, stamped, r.receiptFor(s.RequestID, 0))
+	return err
+}
+
+// apply writes a stranded change to a row. Its counters and free cells go in the settlement, and count only while that does.
+// What could hide a row, and the values that were given, are an ordinary write before it, which SQL checks.
+func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
+	key, shows, err := s.findTarget(ctx)
+	if err != nil {
+		return err
+	}
+	if !shows && s.found.Write.Verb != op.Insert {
+		return fmt.Errorf("%w: %s has no row %s; name the row to apply the write to, or insert that row first", ErrNotFound, s.table.Name, key)
+	}
+	isGivenCell := map[int]bool{}
+	for column := range plain {
+		isGivenCell[s.table.Columns[column].Cell] = true
+	}
+	application := &op.Change{Table: s.table.Number, Verb: op.Update}
+	for _, set := range s.written() {
+		column := s.table.Columns[set.Column]
+		isPlain := !column.Counter && (!shows || isGivenCell[column.Cell] || s.table.IsConstrained(set.Column))
+		if _, isGiven := plain[set.Column]; isPlain && !isGiven {
+			plain[set.Column] = set.Value
+		} else if !isPlain {
+			application.Sets = append(application.Sets, set)
+		}
+	}
+	if application.Key, err = s.writePlainly(ctx, key, shows, plain); err != nil {
+		return err
+	}
+	if len(application.Sets) == 0 {
+		application = nil
+	}
+	return s.stageEdits(s.marker(), application)
+}
+
+// findTarget gives the key of the row that a stranded write is to be applied to, as that row has it if it shows.
+func (s *settler) findTarget(ctx context.Context) (key []op.Value, shows bool, err error) {
+	key = s.Row
+	if key == nil {
+		key = s.found.Row.Key
+	}
+	if len(key) != len(s.table.Key) {
+		return nil, false, fmt.Errorf("%w: the primary key of %s has %d columns, not %d", ErrBadRequest, s.table.Name, len(s.table.Key), len(key))
+	}
+	result, err := s.try(ctx, sandbox.SelectKey(s.table, key))
+	if err != nil || len(result.Rows) == 0 {
+		return key, false, err
+	}
+	return result.Rows[0], true, nil
+}
+
+// writePlainly stages an update of some values of a row, or its insert with counts of 0, and gives the row's key.
+func (s *settler) writePlainly(ctx context.Context, key []op.Value, shows bool, values map[int]op.Value) ([]op.Value, error) {
+	if shows && len(values) == 0 {
+		return key, nil
+	}
+	if shows {
+		_, err := s.group.Stage(ctx, s.now, []sandbox.Statement{sandbox.UpdateRow(s.table, key, values)}, "")
+		return key, err
+	}
+	for number, column := range s.table.Columns {
+		if column.Counter {
+			values[number] = op.Int(0)
+		}
+	}
+	result, err := s.group.Stage(ctx, s.now, []sandbox.Statement{sandbox.InsertRow(s.table, key, values)}, "")
+	if err != nil {
+		return nil, err
+	}
+	row, err := s.insertedRow(result.Results[0])
+	if err != nil {
+		return nil, err
+	}
+	return mapped(s.table.Key, func(column int) op.Value { return row[column] }), nil
+}
+
+func (s *settler) insertedRow(result sandbox.Result) ([]op.Value, error) {
+	if len(result.Rows) == 0 {
+		return nil, fmt.Errorf("%w: a trigger keeps the row out of %s", schema.ErrConstraint, s.table.Name)
+	}
+	return result.Rows[0], nil
+}
+
+// try runs a statement, and undoes it.
+func (s *settler) try(ctx context.Context, statement sandbox.Statement) (result sandbox.Result, err error) {
+	draft := s.group.draft
+	defer draft.next()
+	s.replica.Aside(func() {
+		if result, err = draft.Run(ctx, statement); err == nil {
+			err = draft.CheckDeferred()
+		}
+	})
+	return result, err
+}
+
+// restore has a hidden row claim its values again, or take others. The row keeps its life, so its children come back with it.
+// An insert of the row is tried first, since a claim would otherwise hide whichever row has the value now.
+func (s *settler) restore(ctx context.Context, given map[int]op.Value) error {
+	hidden := s.found.Hidden
+	values := map[int]op.Value{}
+	for number, column := range s.table.Columns {
+		if column.Cell >= 0 {
+			values[number] = hidden.Values[number]
+		}
+	}
+	maps.Copy(values, given)
+	result, err := s.try(ctx, sandbox.InsertRow(s.table, s.found.Row.Key, values))
+	if err != nil {
+		return fmt.Errorf("the row cannot be restored as it is; give it other values, or change the row that is in its way: %w", err)
+	}
+	row, err := s.insertedRow(result)
+	if err != nil {
+		return err
+	}
+	change := op.Change{Table: s.table.Number, Verb: op.Update, Key: s.found.Row.Key, Lives: hidden.Lives}
+	isRewritten := map[int]bool{} // by cell
+	for column := range given {
+		isRewritten[s.table.Columns[column].Cell] = true
+	}
+	for _, columns := range hidden.Faults {
+		cell := slices.Max(mapped(columns, func(column int) int { return s.table.Columns[column].Cell }))
+		isRewritten[cell] = true
+		if cell < 0 { // Only an insert claims a value that is all in the key.
+			change.Verb, change.Entry = op.Insert, op.Replace
+		}
+	}
+	for number, column := range s.table.Columns {
+		switch {
+		case column.Cell < 0 || change.Verb == op.Update && !isRewritten[column.Cell]:
+		case column.Counter:
+			change.Sets = append(change.Sets, op.Set{Column: number, Add: true, Value: op.Int(0)})
+		default:
+			change.Sets = append(change.Sets, op.Set{Column: number, Value: row[number]})
+		}
+	}
+	return s.stageEdits(nil, &change)
+}

@@ -1,0 +1,74 @@
+package sandbox
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// conflictsListing is tidewatch_conflicts, the writes whose meaning only a person can decide. docs/schema.md describes its columns.
+var conflictsListing = listing{
+	name: "tidewatch_conflicts",
+	columns: "table_name TEXT, key TEXT, id TEXT, kind TEXT, op TEXT, author TEXT, time INTEGER, " +
+		"amounts TEXT, recounts TEXT, others TEXT, reason TEXT, written TEXT, PRIMARY KEY (id)",
+	scan: func(ctx context.Context, device Device, _ *schema.Catalog, t *schema.Table, visit func(*listedRow) bool) error {
+		return device.Unsettled(ctx, t.ID, func(c conflict.Conflict) bool { return visit(describeUnsettled(c)) })
+	},
+}
+
+var conflictReasons = map[conflict.Kind]string{
+	conflict.Stranded:     "its row was removed or given another key by someone who had not seen it",
+	conflict.Hidden:       "its row has lost a UNIQUE value to another, or fails a CHECK",
+	conflict.EnteredAgain: "its amounts were added to a count that its writer did not see, and may have been meant as totals",
+	conflict.SavedBack:    "it saved a counter back while another device changed it, and may have been meant as a recount",
+}
+
+// mostOthers bounds the writes that one conflict lists beside its own.
+const mostOthers = 16
+
+// An otherWrite is an element of the column "others".
+type otherWrite struct {
+	Op      op.ID               `json:"op"`
+	Author  op.Key              `json:"author"`
+	Verb    string              `json:"verb"`
+	Amounts map[string]op.Value `json:"amounts"`
+}
+
+func describeUnsettled(c conflict.Conflict) *listedRow {
+	w, t := c.Write, c.Row.Table
+	amounts, written := valuesByName(c.Row, w, w.Sets)
+	if c.Kind == conflict.SavedBack {
+		amounts, _ = valuesByName(c.Row, w, w.Saved)
+	}
+	recounts := map[string]op.Value{}
+	for _, recount := range c.Recounts {
+		recounts[t.Columns[recount.Column].Name] = recount.Value
+	}
+	others := []otherWrite{}
+	for _, other := range c.Others[max(0, len(c.Others)-mostOthers):] {
+		theirs, _ := valuesByName(c.Row, other, other.Sets)
+		others = append(others, otherWrite{other.ID.Op, other.Author, other.Verb.String(), theirs})
+	}
+	return &listedRow{values: written, leading: []op.Value{
+		op.Text(t.Name), jsonOf(c.Row.Key), op.Text(w.ID.String()), op.Text(string(c.Kind)),
+		op.Text(w.ID.Op.String()), op.Text(w.Author.String()), op.Int(w.TimeMs),
+		jsonOf(amounts), jsonOf(recounts), jsonOf(others), op.Text(conflictReasons[c.Kind]),
+	}}
+}
+
+// valuesByName sorts what a write sets in a row's table into counters' amounts and other columns' values.
+func valuesByName(r *conflict.Row, w *conflict.Write, sets []op.Set) (amounts, written map[string]op.Value) {
+	amounts, written = map[string]op.Value{}, map[string]op.Value{}
+	for _, set := range sets {
+		switch column := r.ColumnOf(&w.Change, set); {
+		case column < 0:
+		case r.Table.Columns[column].Counter:
+			amounts[r.Table.Columns[column].Name] = set.Value
+		default:
+			written[r.Table.Columns[column].Name] = set.Value
+		}
+	}
+	return amounts, written
+}

@@ -1,0 +1,46 @@
+package sandbox
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// These make statements about one row of a table. Values are by column number.
+
+// SelectKey gives the row's primary key as it is stored, or no row.
+func SelectKey(t *schema.Table, key []op.Value) Statement {
+	sql := "SELECT " + joinColumns(t, t.Key, "", ", ") + " FROM " + Quote(t.Name) + " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
+	return Statement{SQL: sql, Params: key}
+}
+
+// UpdateRow sets some values, and fails on any clash.
+func UpdateRow(t *schema.Table, key []op.Value, values map[int]op.Value) Statement {
+	columns, params := inColumnOrder(values)
+	sql := "UPDATE OR ABORT " + Quote(t.Name) + " SET " + joinColumns(t, columns, " = ?", ", ") + " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
+	return Statement{SQL: sql, Params: append(params, key...)}
+}
+
+// InsertRow fails on any clash, and returns every stored column.
+func InsertRow(t *schema.Table, key []op.Value, values map[int]op.Value) Statement {
+	columns, params := inColumnOrder(values)
+	columns = append(columns, t.Key...)
+	all := make([]int, len(t.Columns))
+	for column := range all {
+		all[column] = column
+	}
+	marks := strings.Repeat(", ?", len(columns))[2:]
+	sql := "INSERT OR ABORT INTO " + Quote(t.Name) + " (" + joinColumns(t, columns, "", ", ") + ") VALUES (" + marks + ") RETURNING " + joinColumns(t, all, "", ", ")
+	return Statement{SQL: sql, Params: append(params, key...)}
+}
+
+func inColumnOrder(values map[int]op.Value) (columns []int, params []op.Value) {
+	columns = slices.Sorted(maps.Keys(values))
+	for _, column := range columns {
+		params = append(params, values[column])
+	}
+	return columns, params
+}

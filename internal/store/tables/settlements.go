@@ -1,0 +1,142 @@
+package tables
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// _tw_markers lists the settlements under the keys of their markers, whether or not they are live.
+// _tw_saved lists the keys in which a change has saved a counter back.
+const (
+	createConflictIndexes = `
+	CREATE TABLE _tw_markers (key BLOB, position INTEGER, PRIMARY KEY (key, position)) WITHOUT ROWID;
+	CREATE TABLE _tw_saved (key BLOB PRIMARY KEY) WITHOUT ROWID;`
+
+	addMarker     literal = `INSERT OR IGNORE INTO _tw_markers VALUES (?, ?)`
+	getMarkers    literal = `SELECT position FROM _tw_markers WHERE key = ? ORDER BY position`
+	getMarkedKeys literal = `SELECT DISTINCT key FROM _tw_markers`
+	addSaved      literal = `INSERT OR IGNORE INTO _tw_saved VALUES (?)`
+	getSaved      literal = `SELECT 1 FROM _tw_saved WHERE key = ?`
+)
+
+// settlements keeps out of the rows the applications that must not count.
+//
+// An application is folded like any write. At the end of an advance, the settlements of each key whose lives
+// may have changed are reviewed. One that does not count is made idle, and the rows then take it for cancelled.
+// No application bears on which lives show, so the outcome does not depend on the order of arrival.
+type settlements struct {
+	// idle has the live settlements whose applications do not count. A checkpoint saves it.
+	idle bitmap.Set
+	// marked has the keys in _tw_markers. It is nil if every one of those is to be reviewed.
+	marked map[string]bool
+	// unreviewed has the marked keys that have changed since the last review.
+	unreviewed map[string]bool
+}
+
+// touch is for a row whose lives may have changed.
+func (s *settlements) touch(key string) {
+	if s.marked[key] {
+		s.unreviewed[key] = true
+	}
+}
+
+// record indexes a change that is new to the history, if it is a marker or has saved a counter back.
+func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
+	if c.Settles == 0 && len(c.Saved) == 0 || o.pos >= firstProvisional {
+		return
+	}
+	layout := f.binding(o.catalog.TableByNumber(c.Table)).table.layout
+	key := string(append(layout.appendKey(nil, nil), c.Key...))
+	if c.Settles == 0 {
+		f.db.exec(addSaved, blobOf(key))
+		return
+	}
+	f.db.exec(addMarker, blobOf(key), op.Int(int64(o.pos)))
+	if s.marked != nil {
+		s.marked[key], s.unreviewed[key] = true, true
+	}
+}
+
+// wake folds every idle settlement again, and leaves all to the next review. It precedes any change of verdicts or of the schema.
+func (s *settlements) wake(f *fold) {
+	s.setIdle(f, slices.Collect(s.idle.All()), false)
+	s.marked, s.unreviewed = nil, nil
+}
+
+// setIdle takes some settlements, at ascending positions, out of the rows or puts them back.
+func (s *settlements) setIdle(f *fold, positions []Pos, isIdle bool) {
+	f.readEach(positions, func(o *rowsOp) bool {
+		if isIdle {
+			s.idle = s.idle.With([]Pos{o.pos}, nil)
+			f.enqueue(o, cancel)
+		} else {
+			s.idle = s.idle.With(nil, []Pos{o.pos})
+			f.enqueue(o, apply)
+		}
+		if f.stepFull() {
+			f.settle()
+		}
+		return true
+	})
+	if len(positions) > 0 {
+		f.settle()
+	}
+}
+
+// review decides which applications count. No step may be open.
+//
+// It takes a second round only if a schema change has let an application hide rows. The first makes that one idle for good.
+func (s *settlements) review(f *fold) {
+	if s.marked == nil {
+		s.marked = map[string]bool{}
+		f.db.each(getMarkedKeys, func(row *sqlite3.Stmt) { s.marked[string(row.ColumnRawBlob(0))] = true })
+		s.unreviewed = maps.Clone(s.marked)
+	}
+	for len(s.unreviewed) > 0 && f.db.err == nil {
+		var idled, woken []Pos
+		for key := range s.unreviewed {
+			for p, counts := range s.verdictsAt(f, key) {
+				if counts && s.idle.Has(p) {
+					woken = append(woken, p)
+				} else if !counts && !s.idle.Has(p) {
+					idled = append(idled, p)
+				}
+			}
+		}
+		clear(s.unreviewed)
+		slices.Sort(idled)
+		slices.Sort(woken)
+		s.setIdle(f, idled, true)
+		s.setIdle(f, woken, false)
+	}
+}
+
+// verdictsAt says of each live settlement of a key that has an application whether that counts.
+func (s *settlements) verdictsAt(f *fold, key string) map[Pos]bool {
+	t := f.numbered[tableNumber([]byte(key))]
+	if t == nil || t.dropped {
+		return nil
+	}
+	source := newConflictSource(f)
+	row := &conflict.Row{Table: t.Table, Settlements: source.settlementsAt(key)}
+	verdicts, named := map[Pos]bool{}, map[op.Life]bool{}
+	for _, settlement := range row.Settlements {
+		if settlement.Application != nil {
+			verdicts[settlement.Marker.Pos], named[settlement.Marker.Settles] = false, true
+		}
+	}
+	if len(verdicts) == 0 {
+		return nil
+	}
+	row.Writes = source.writesAt(t, key, func(id conflict.ID) bool { return named[id.Name()] })
+	for _, p := range row.Counting(source) {
+		verdicts[p] = true
+	}
+	return verdicts
+}
