@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -148,7 +148,7 @@ func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (
 
 func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
 	n := db.node.Load()
-	grants, leftOut, err := n.Renewals(ctx, ledger.RenewalRequest{Target: r.Key, Role: r.Role, Scope: r.Scope})
+	grants, leftOut, err := n.Renewals(ctx, author.RenewalRequest{Target: r.Key, Role: r.Role, Scope: r.Scope})
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}

@@ -78,7 +78,7 @@ func (h *History) HasMarkOf(o *op.Op) bool { return h.ledger.HasMarkOf(o) }
 
 // CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
 func (h *History) CanRevoke(key op.Key, uses []op.GrantRef) bool {
-	return h.ledger.CanRevoke(key, uses)
+	return h.ledger.Roster().CanRevoke(key, uses)
 }
 
 // Live reports whether the operation at i is not cancelled, as of the last save.

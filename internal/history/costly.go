@@ -56,7 +56,7 @@ func (h *History) visits(v ledger.Valid, t turn, how Arrival) int {
 }
 
 func (h *History) keepBack(w *waiting) {
-	c := &costly{waiting: w, sponsor: h.ledger.SponsorOf(w.op.Op())}
+	c := &costly{waiting: w, sponsor: h.ledger.Roster().SponsorOf(w.op.Op())}
 	h.window.costly = append(h.window.costly, c)
 }
 

@@ -132,7 +132,7 @@ func (h *History) turnOf(now time.Time, o *op.Op, how Arrival) turn {
 	if !t.live && !h.shares.isContended(now, op.Key{}) {
 		return t // A join need not look up any sponsor.
 	}
-	t.sponsor = h.ledger.SponsorOf(o)
+	t.sponsor = h.ledger.Roster().SponsorOf(o)
 	t.counts = countsAgainst(t.sponsor, o)
 	t.spent = t.counts && h.shares.isSpent(now, accountOf(t.sponsor, t.work))
 	return t
@@ -174,7 +174,7 @@ func (h *History) ChargeReread(now time.Time, by, samples []Pos) {
 		if err != nil {
 			return // The log keeps the error.
 		}
-		sponsor := h.ledger.SponsorOf(o)
+		sponsor := h.ledger.Roster().SponsorOf(o)
 		a := accountOf(sponsor, workOf(o))
 		if !sponsor.Limited || charged[a] {
 			continue
@@ -182,7 +182,7 @@ func (h *History) ChargeReread(now time.Time, by, samples []Pos) {
 		charged[a] = true
 		writes := 0
 		for author, count := range counts {
-			if !h.ledger.IsIndependent(author, sponsor) {
+			if !h.ledger.Roster().IsIndependent(author, sponsor) {
 				writes += count * limit.RereadSample
 			}
 		}
@@ -193,5 +193,5 @@ func (h *History) ChargeReread(now time.Time, by, samples []Pos) {
 
 // isVouchedFor reports whether a member who is independent of a sponsor has listed an operation.
 func (h *History) isVouchedFor(how Arrival, sponsor ledger.Sponsor) bool {
-	return how.Listers == nil || how.Listers.Any(func(k op.Key) bool { return h.ledger.IsIndependent(k, sponsor) })
+	return how.Listers == nil || how.Listers.Any(func(k op.Key) bool { return h.ledger.Roster().IsIndependent(k, sponsor) })
 }

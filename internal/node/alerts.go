@@ -78,7 +78,7 @@ func (n *Node) refreshAlerts(wanted replica.Pos) <-chan struct{} {
 		var catalog *schema.Catalog
 		report, _ := locked(n, func() (alert.Report, error) {
 			began, catalog = time.Now(), n.replica.Ledger.Catalog()
-			report := c.watch.Look(n.replica.Ledger, n.key, began)
+			report := c.watch.Look(n.replica.Ledger, n.key, n.replica.Author.Unaccepted(n.key), began)
 			for _, d := range n.replica.OpenDisputes() {
 				report.Add(alert.Disputed(d.Key, d.SinceMs, len(d.Ops)))
 			}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -98,9 +99,9 @@ func (n *Node) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error)
 func (n *Node) retract(ctx context.Context, group string) error {
 	const patience = time.Second
 	var heads []ledger.DroppedHead
-	last, err := locked(n, func() (*ledger.LastWrite, error) {
+	last, err := locked(n, func() (*author.LastWrite, error) {
 		heads = n.replica.Ledger.HeadsToDrop(group)
-		return n.replica.Ledger.LastWriteOf(n.key), nil
+		return n.replica.Author.LastWriteOf(n.key), nil
 	})
 	if err != nil {
 		return err

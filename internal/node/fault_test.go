@@ -338,7 +338,7 @@ func TestStatusIsOfOneMoment(t *testing.T) {
 		for range 6 {
 			must(0, a.stepWith(func(now time.Time) error {
 				for range limit.InlineShowOps + 1 {
-					must(a.replica.Ledger.Write(a.replica.Signer, now.UnixMilli(), op.Merge{}))
+					must(a.replica.Author.Write(a.replica.Signer, now.UnixMilli(), op.Merge{}))
 				}
 				return nil
 			}))

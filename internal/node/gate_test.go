@@ -253,7 +253,7 @@ func TestLiveTrafficIsNoBacklog(t *testing.T) {
 // mergeAt makes an operation, and saves nothing. The caller holds the step's lock.
 func (h *host) mergeAt(t time.Time) *op.Op {
 	defer h.replica.Abort()
-	return must(h.replica.Log.Op(must(h.replica.Ledger.Write(h.replica.Signer, t.UnixMilli(), op.Merge{}))))
+	return must(h.replica.Log.Op(must(h.replica.Author.Write(h.replica.Signer, t.UnixMilli(), op.Merge{}))))
 }
 
 func TestTheOwnChainIsKnownOnceEveryAwaitedPeerHasSpoken(t *testing.T) {

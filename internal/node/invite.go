@@ -37,7 +37,7 @@ func (n *Node) Invite(ctx context.Context, offer invite.Offer, life time.Duratio
 			return invite.Ticket{}, err
 		}
 		granted, _ := locked(n, func() (dates []int64, _ error) {
-			for _, g := range n.replica.Ledger.GrantsBy(n.key) {
+			for _, g := range n.replica.Ledger.Roster().GrantsBy(n.key) {
 				dates = append(dates, g.Time)
 			}
 			return dates, nil
@@ -77,7 +77,7 @@ func checkOffer(o invite.Offer, life time.Duration) error {
 func (n *Node) Tickets() ([]invite.Listing, error) {
 	return call(context.Background(), n, func(context.Context) ([]invite.Listing, error) {
 		granted, err := locked(n, func() (granted []invite.Granted, _ error) {
-			for _, g := range n.replica.Ledger.GrantsBy(n.key) {
+			for _, g := range n.replica.Ledger.Roster().GrantsBy(n.key) {
 				granted = append(granted, invite.Granted{Date: g.Time, To: g.Key})
 			}
 			return granted, n.replica.Log.Err()
@@ -171,7 +171,7 @@ func (n *Node) wasRevoked(k op.Key) bool {
 func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	isLive := true
 	err = n.save(func(time.Time) error {
-		for _, g := range n.replica.Ledger.GrantsBy(n.key) {
+		for _, g := range n.replica.Ledger.Roster().GrantsBy(n.key) {
 			if c.SettledBy(g.Time, g.Key) && to != c.Key { // the claimant's own grant counts before another's
 				made, to, isLive = g.Ref.Op, g.Key, g.Status == authority.Live
 			}
@@ -221,7 +221,7 @@ func (n *Node) holdsEarlierGrants(offer invite.Offer, key op.Key) bool {
 		return s.whole()
 	}
 	for _, right := range offer.Rights {
-		partition := n.replica.Ledger.PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
+		partition := n.replica.Ledger.Desk().PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
 		if partition != schema.Root && !n.groups.everSynced[partition] {
 			return false
 		}
@@ -313,7 +313,7 @@ func (n *Node) accept(enrolments ...invite.Enrolment) {
 }
 
 // home is the scope that the device's owner meant it to work in, or empty if that is not known. It needs n.mu.
-func (n *Node) home() string { return cmp.Or(n.ticketScope, n.replica.Ledger.Home(n.key)) }
+func (n *Node) home() string { return cmp.Or(n.ticketScope, n.replica.Author.Home(n.key)) }
 
 // noteJoin remembers what a ticket came to, and dials its inviter.
 func (n *Node) noteJoin(t invite.Ticket, e invite.Enrolment) error {

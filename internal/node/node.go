@@ -182,7 +182,7 @@ func Start(c Config) (*Node, error) {
 		return nil, err
 	}
 	if c.GiveUpLostWork {
-		r.Ledger.WaiveMarks()
+		r.Author.WaiveMarks()
 	}
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -46,7 +47,7 @@ type savedPeers struct {
 	OwnDropped map[string]uint32               `json:"own_dropped,omitempty"`   // see peerWatch
 	Unfetched  []string                        `json:"unfetched,omitempty"`     // see peerWatch
 	DroppedAt  map[string][]ledger.DroppedHead `json:"dropped_heads,omitempty"` // see peerWatch
-	LastWrite  *ledger.LastWrite               `json:"last_write,omitempty"`    // see peerWatch
+	LastWrite  *author.LastWrite               `json:"last_write,omitempty"`    // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
@@ -91,7 +92,7 @@ type peerWatch struct {
 	// droppedAt has the heads that each of those had when it was dropped. It is not synced while one is owed: see isOwed.
 	droppedAt map[string][]ledger.DroppedHead
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
-	lastWrite *ledger.LastWrite
+	lastWrite *author.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.
 	writing *sync.Mutex
 
@@ -194,7 +195,7 @@ func (n *Node) watchPeers(damaged bool) {
 		n.peers.unsaid = true // A new database has no such file yet, and must have one before it has groups.
 	}
 	n.peers.lastWrite = saved.LastWrite
-	n.replica.Ledger.RecallLastWrite(saved.LastWrite)
+	n.replica.Author.RecallLastWrite(saved.LastWrite)
 	if n.config.Copied && n.peers.restored { // The owner stops saying so once this run has caught up.
 		if err := n.savePeers(true); err != nil {
 			n.peers.unsaid = true

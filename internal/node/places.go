@@ -14,7 +14,7 @@ import (
 func (n *Node) Affords(ctx context.Context, right invite.Right) (int, error) {
 	return ready(ctx, n, nil, func(context.Context) (int, error) {
 		return locked(n, func() (int, error) {
-			return n.replica.Ledger.TimesAffordable(n.key, op.Grants{{Key: op.GenerateSigner().Key(), Role: right.Role, Scope: right.Scope}})
+			return n.replica.Author.TimesAffordable(n.key, op.Grants{{Key: op.GenerateSigner().Key(), Role: right.Role, Scope: right.Scope}})
 		})
 	})
 }

@@ -96,7 +96,7 @@ func (n *Node) newRepair() (*repair, error) {
 	r := &repair{Node: n, trimmed: -1, patience: limit.CatchUpPatience}
 	if n.replica.Log.Damage() == nil || n.replica.Log.Damage().Needs == 0 {
 		r.loss, r.knowsLoss = oplog.ReadLoss(n.folder)
-		n.replica.Ledger.Recall(r.loss.Branch)
+		n.replica.Ledger.Desk().Own().Recall(r.loss.Branch)
 	}
 	if r.loss.IsPutOff && n.following.Load().All {
 		r.loss.Mended, r.loss.IsPutOff = false, false

@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // Renewals is the replica's, once that has caught up.
-func (n *Node) Renewals(ctx context.Context, request ledger.RenewalRequest) (grants []replica.Grant, warning string, err error) {
+func (n *Node) Renewals(ctx context.Context, request author.RenewalRequest) (grants []replica.Grant, warning string, err error) {
 	grants, err = ready(ctx, n, nil, func(context.Context) ([]replica.Grant, error) {
 		return locked(n, func() (grants []replica.Grant, err error) {
 			grants, warning, err = n.replica.Renewals(request)

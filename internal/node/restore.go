@@ -326,5 +326,5 @@ func (n *Node) hasFellows() bool {
 	founders, _ := l.Founders()
 	isOther := func(k op.Key) bool { return k != n.key }
 	isToOther := func(g ledger.Grant) bool { return isOther(g.Key) }
-	return slices.ContainsFunc(founders, isOther) || slices.ContainsFunc(l.GrantsBy(n.key), isToOther)
+	return slices.ContainsFunc(founders, isOther) || slices.ContainsFunc(l.Roster().GrantsBy(n.key), isToOther)
 }

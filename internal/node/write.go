@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -473,7 +474,7 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 		}
 		proposal, err := locked(n, draft)
 		// A device with no grant of its own cannot merge, and gets the refusal, which says who can.
-		if errors.Is(err, ledger.ErrTooManyHeads) && n.save(n.replica.StageMerge) == nil {
+		if errors.Is(err, author.ErrTooManyHeads) && n.save(n.replica.StageMerge) == nil {
 			return locked(n, draft)
 		}
 		return proposal, err

@@ -46,7 +46,8 @@ func (l *Ledger) allowanceOf(c *schema.Catalog, g authority.Grant, partition str
 }
 
 // AllowanceIn is what a grant may now spend in a partition.
-func (l *Ledger) AllowanceIn(g Grant, partition string) uint64 {
+func (r Roster) AllowanceIn(g Grant, partition string) uint64 {
+	l := r.l
 	made, _ := l.grant(g.Local)
 	return l.allowanceOf(l.catalog(), made, partition)
 }

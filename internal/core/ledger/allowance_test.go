@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -83,7 +84,7 @@ func TestARaiseReachesTheGrantsThatExistOrPayForIt(t *testing.T) {
 			if strings.Contains(name, "old price") {
 				want = 256_000
 			}
-			if shown := r.SpendingOf(observer.Key())[0]; spent > want || spent < want-1000 || shown.Allowance != want || shown.Grant.Allowance != want {
+			if shown := r.Roster().SpendingOf(observer.Key())[0]; spent > want || spent < want-1000 || shown.Allowance != want || shown.Grant.Allowance != want {
 				t.Errorf("in %q, a grant made %s has spent %d, and shows %d; want %d", partition, name, spent, shown.Allowance, want)
 			}
 		}
@@ -126,7 +127,7 @@ func TestAnAllowancePaysForEachTermAndEachDotThatEnds(t *testing.T) {
 		sets := []op.Set{{Column: 4, Add: true, Value: op.Int(1)}, {Column: 5, Value: op.Text("")}}
 		v := volunteer.Next(op.Rows{{Table: 1, Verb: op.Insert, Key: key, Sets: sets, Entry: op.Again, Ends: ends, Cause: cause}})
 		r.Add(made, v)
-		return r.SpendingOf(volunteer.Key())[0].Spent - uint64(v.Op().BodySize())
+		return r.Roster().SpendingOf(volunteer.Key())[0].Spent - uint64(v.Op().BodySize())
 	}
 	plain := spentOn("plain", "", nil)
 	ending := spentOn("ending", op.MakeSeen(op.Dot{Tag: 1, Depth: 1}, op.Dot{Tag: 2, Depth: 1}), op.Cause{make([]op.Term, 3), make([]op.Term, 5)})
@@ -135,7 +136,9 @@ func TestAnAllowancePaysForEachTermAndEachDotThatEnds(t *testing.T) {
 	}
 }
 
-func allowanceOfKey(r *ledgertest.Replica, k op.Key) uint64 { return r.SpendingOf(k)[0].Allowance }
+func allowanceOfKey(r *ledgertest.Replica, k op.Key) uint64 {
+	return r.Roster().SpendingOf(k)[0].Allowance
+}
 
 // A thief has cancelled a coordinator's work at the time of the raise, and is revoked afterwards.
 func TestARaiseReachesAGrantThatComesBack(t *testing.T) {
@@ -144,7 +147,7 @@ func TestARaiseReachesAGrantThatComesBack(t *testing.T) {
 	g.add(thief.Revoke(g.coordinator))
 	r := g.replica(t)
 	r.Do(g.founder.Signer, op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB"})
-	revoke(t, r, g.founder.Signer, thief.Key(), ledger.Keep{None: true})
+	revoke(t, r, g.founder.Signer, thief.Key(), author.Keep{None: true})
 	if allowance := allowanceOfKey(r, g.volunteer.Key()); allowance != 8e6 {
 		t.Errorf("the volunteer's allowance is %d", allowance)
 	}

@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
@@ -17,7 +17,7 @@ func TestBugRetiringAMemberCarriesTheWorkOfAThiefWhoPlantedAGrantOnIt(t *testing
 	g.add(g.lead.Revoke(thief))
 	r := g.replica(t)
 	wasLeftover := r.IsLeftover(r.Pos(rubbish))
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{})
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{})
 	if wasLeftover && !r.IsLeftover(r.Pos(rubbish)) {
 		t.Error("the thief's cancelled write is now offered to every peer")
 	}

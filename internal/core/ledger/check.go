@@ -349,7 +349,7 @@ func (l *Ledger) appendUsed(grants []authority.Grant, v *Valid) ([]authority.Gra
 		case g.ID != authority.Founders && g.Key != o.Author:
 			return nil, fmt.Errorf("%w: grant %s belongs to key %s, not to the author", schema.ErrForbidden, ref.ID().Short(), g.Key.Short())
 		case !g.WorksIn(o.Partition):
-			return nil, fmt.Errorf("%w: grant %s does not work in %s", schema.ErrForbidden, ref.ID().Short(), describePartition(o.Partition))
+			return nil, fmt.Errorf("%w: grant %s does not work in %s", schema.ErrForbidden, ref.ID().Short(), DescribePartition(o.Partition))
 		}
 		grants = append(grants, g)
 	}
@@ -360,7 +360,8 @@ func (l *Ledger) appendUsed(grants []authority.Grant, v *Valid) ([]authority.Gra
 	return grants, nil
 }
 
-func describePartition(partition string) string {
+// DescribePartition names a partition in a message.
+func DescribePartition(partition string) string {
 	if partition == schema.Root {
 		return "the root"
 	}
@@ -375,8 +376,8 @@ func grantIDs(grants []authority.Grant) []authority.GrantID {
 	return ids
 }
 
-// appendHeld appends the grants as policies see them.
-func appendHeld(held []schema.Held, grants []authority.Grant) []schema.Held {
+// AppendHeld appends the grants as policies see them.
+func AppendHeld(held []schema.Held, grants []authority.Grant) []schema.Held {
 	for i := range grants {
 		held = append(held, grants[i].Held)
 	}
@@ -385,7 +386,7 @@ func appendHeld(held []schema.Held, grants []authority.Grant) []schema.Held {
 
 func (l *Ledger) checkBody(v *Valid, grants []authority.Grant) (err error) {
 	o := v.Op()
-	l.held = appendHeld(l.held[:0], grants)
+	l.held = AppendHeld(l.held[:0], grants)
 	switch body := o.Body.(type) {
 	case op.Merge:
 		return nil
@@ -467,7 +468,7 @@ func checkPlacement(c *schema.Catalog, rows op.Rows, own string) error {
 		}
 		if partition != own {
 			return fmt.Errorf("%w: it changes %s, and a row of %s in %s; use a transaction for each", ErrCrossPartition,
-				describePartition(own), c.TableByNumber(rows[i].Table).Name, describePartition(partition))
+				DescribePartition(own), c.TableByNumber(rows[i].Table).Name, DescribePartition(partition))
 		}
 	}
 	return nil
@@ -500,10 +501,10 @@ func (l *Ledger) resolveAct(a *act, c *schema.Catalog) (managed []schema.Held, e
 		a.Makes, err = grantsMade(c, body, 0, a.Partition)
 		for _, g := range a.Makes {
 			if a.Partition != schema.Root && g.Scope != a.Partition {
-				err = fmt.Errorf("%w: a grant made in %s cannot have the scope %q", ErrCrossPartition, describePartition(a.Partition), g.Scope)
+				err = fmt.Errorf("%w: a grant made in %s cannot have the scope %q", ErrCrossPartition, DescribePartition(a.Partition), g.Scope)
 			}
 		}
-		managed = appendHeld(nil, a.Makes)
+		managed = AppendHeld(nil, a.Makes)
 	case op.Revocation:
 		managed, err = l.resolveRevocation(a, body)
 	case op.Withdrawal:
@@ -533,7 +534,7 @@ func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.He
 			return nil, fmt.Errorf("%w: operation %s made no grant at place %d", ErrNotFound, ref.Op.Short(), ref.Index)
 		}
 		if g.Partition != a.Partition {
-			return nil, fmt.Errorf("%w: grant %s must be revoked in %s", ErrCrossPartition, ref.ID().Short(), describePartition(g.Partition))
+			return nil, fmt.Errorf("%w: grant %s must be revoked in %s", ErrCrossPartition, ref.ID().Short(), DescribePartition(g.Partition))
 		}
 		if _, seen := byKey[g.Key]; !seen {
 			byKey[g.Key] = len(a.Revokes)
@@ -563,7 +564,7 @@ func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.He
 		}
 		m := l.markAt(p)
 		if m.Partition != a.Partition {
-			return nil, fmt.Errorf("%w: operation %s, in the cut, is in %s", ErrCrossPartition, id.Short(), describePartition(m.Partition))
+			return nil, fmt.Errorf("%w: operation %s, in the cut, is in %s", ErrCrossPartition, id.Short(), DescribePartition(m.Partition))
 		}
 		if err := keep(m); err != nil {
 			return nil, err
@@ -577,7 +578,7 @@ func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.He
 		}
 		if !scopes.cover(m) {
 			return nil, fmt.Errorf("%w: it marks an operation in %s, where none of the grants that it ends could be used by that key",
-				schema.ErrForbidden, describePartition(m.Partition))
+				schema.ErrForbidden, DescribePartition(m.Partition))
 		}
 	}
 	return managed, nil
@@ -610,7 +611,7 @@ func (l *Ledger) resolveWithdrawal(a *act, w op.Withdrawal) (managed []schema.He
 	}
 	revocation := l.acts.act(&l.source, a.Withdraws)
 	if revocation.Partition != a.Partition {
-		return nil, fmt.Errorf("%w: the revocation must be withdrawn in %s", ErrCrossPartition, describePartition(revocation.Partition))
+		return nil, fmt.Errorf("%w: the revocation must be withdrawn in %s", ErrCrossPartition, DescribePartition(revocation.Partition))
 	}
 	for _, id := range revokedBy(revocation) {
 		g, _ := l.grant(id)

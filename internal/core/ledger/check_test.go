@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -173,7 +174,7 @@ func TestFoundersTwoOfThree(t *testing.T) {
 	r := ledgertest.New(t, ledgertest.Genesis(examples.Flood, 2, a, b, c))
 	body := grant("lead", "lead", "a")
 	_, err := r.Write(a, 1, body)
-	wantErr(t, err, ledger.ErrQuorum, schema.ErrForbidden)
+	wantErr(t, err, author.ErrQuorum, schema.ErrForbidden)
 	_, err = r.Propose(signer("once"), 1, grant("lead", "founder", "*"))
 	wantErr(t, err, schema.ErrForbidden)
 
@@ -208,7 +209,7 @@ func TestFoundersTwoOfThree(t *testing.T) {
 	// A founder writes alone under an ordinary grant, and plans for them all.
 	r.Accept(r.Do(lead.Signer, grant("a", "volunteer", "a")))
 	work := r.Do(a, report("a", "s", 1))
-	plan := must(r.PlanRevocation(a.Key(), lead.Key(), ledger.Keep{None: true})).Revocations
+	plan := must(r.PlanRevocation(a.Key(), lead.Key(), author.Keep{None: true})).Revocations
 	r.Add(must(a.Cosign(must(b.Cosign(must(r.Propose(signer("twice"), 1, plan[0])))))))
 	wantCancelled(t, r, r.Get(r.Pos(work)-1), work)
 }

@@ -66,7 +66,7 @@ func handedOn(c *schema.Catalog, g authority.Terms) uint64 {
 // checkAllowance checks that an operation overspends none of its grants. Prev is its prev
 // if that is in the log, and ahead is its prev if that is not.
 func (l *Ledger) checkAllowance(v *Valid, grants []authority.Grant, prev Pos, ahead *Valid) error {
-	paying := account{v.partition, v.counter}
+	paying := Account{v.partition, v.counter}
 	for _, g := range grants {
 		allowance := l.allowanceOf(v.catalog, g, paying.limitedAs())
 		if allowance == schema.Unlimited {
@@ -148,11 +148,11 @@ type Spender struct {
 
 // liveSpending yields what the live operations under a grant have spent on each account that it has used,
 // by the partition whose allowance limits that account.
-func (l *Ledger) liveSpending(g authority.GrantID) iter.Seq2[string, uint64] {
+func (r Roster) liveSpending(g authority.GrantID) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
-		for chain, sums := range l.authority.Accounts(g) {
+		for chain, sums := range r.l.authority.Accounts(g) {
 			for counter, total := range sums.Total {
-				used := account{l.source.Partition(chain), authority.Counter(counter)}
+				used := Account{r.l.source.Partition(chain), authority.Counter(counter)}
 				if total > 0 && !yield(used.limitedAs(), sums.Live[counter]) {
 					return
 				}
@@ -163,14 +163,15 @@ func (l *Ledger) liveSpending(g authority.GrantID) iter.Seq2[string, uint64] {
 
 // Spending lists up to most of the live grants that have been used, for which keep returns
 // true, by what they have spent, greatest first. Nothing may be staged.
-func (l *Ledger) Spending(most int, keep func(key op.Key, spent, allowance uint64) bool) []Spender {
+func (r Roster) Spending(most int, keep func(key op.Key, spent, allowance uint64) bool) []Spender {
+	l := r.l
 	var all []Spender
 	for id := range l.authority.UsedGrants() {
 		g, made := l.authority.Grant(id)
 		if !made || l.view.verdicts.IsRevoked(id) {
 			continue
 		}
-		for partition, spent := range l.liveSpending(id) {
+		for partition, spent := range r.liveSpending(id) {
 			allowance := l.allowanceOf(l.catalog(), g, partition)
 			if keep(g.Key, spent, allowance) {
 				all = append(all, Spender{Grant{Local: id}, partition, spent, allowance})
@@ -190,11 +191,12 @@ func (l *Ledger) Spending(most int, keep func(key op.Key, spent, allowance uint6
 // SpendingOf lists a key's live grants, earliest first and at most limit.Listed of them. Each
 // comes once for every partition in which it has been used, or else once, with nothing spent.
 // Nothing may be staged.
-func (l *Ledger) SpendingOf(k op.Key) (all []Spender) {
-	grants := l.liveGrants(k)
+func (r Roster) SpendingOf(k op.Key) (all []Spender) {
+	l := r.l
+	grants := r.LiveGrants(k)
 	for _, g := range grants[:min(len(grants), limit.Listed)] {
 		described, used := l.view.grantAt(g.ID, &l.acts), false
-		for partition, spent := range l.liveSpending(g.ID) {
+		for partition, spent := range r.liveSpending(g.ID) {
 			all = append(all, Spender{described, partition, spent, l.allowanceOf(l.catalog(), g, partition)})
 			used = true
 		}
@@ -207,8 +209,9 @@ func (l *Ledger) SpendingOf(k op.Key) (all []Spender) {
 
 // ActivitySince is what a key's live operations after a position have done: the cost of those that
 // make no grants, and how many grants the others make. It stops counting once either has reached its most.
-func (l *Ledger) ActivitySince(k op.Key, after Pos, mostBytes uint64, mostGrants int) (bytes uint64, grants int) {
-	for _, chain := range l.chainsOfKey(k) {
+func (r Roster) ActivitySince(k op.Key, after Pos, mostBytes uint64, mostGrants int) (bytes uint64, grants int) {
+	l := r.l
+	for _, chain := range r.ChainsOf(k) {
 		for o := range l.walkBack(l.log.Tips(chain)) {
 			if o.Pos <= after || bytes >= mostBytes || grants >= mostGrants {
 				break
@@ -233,10 +236,10 @@ type Carrier struct {
 
 // Carriers lists those since the ledger was opened, the greatest first. An honest device
 // carries a few, which it had seen before it learned of a revocation.
-func (l *Ledger) Carriers() []Carrier {
+func (r Roster) Carriers() []Carrier {
 	byKey := map[op.Key]int{}
-	for chain, ops := range l.carried {
-		byKey[l.log.KeyOf(chain)] += ops
+	for chain, ops := range r.l.carried {
+		byKey[r.l.log.KeyOf(chain)] += ops
 	}
 	var all []Carrier
 	for key, ops := range byKey {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -128,7 +128,7 @@ func TestSomeoneWhoLeavesKeepsTheWorkThatHerPromotionPermits(t *testing.T) {
 		Table: reports.Number, Verb: op.Update, Key: []op.Value{op.Text("north"), op.Text("hall")},
 		Sets: []op.Set{{Column: 2, Add: true, Value: op.Int(1)}},
 	}})
-	revoke(t, r, g.lead.Signer, volunteer.Key(), ledger.Keep{})
+	revoke(t, r, g.lead.Signer, volunteer.Key(), author.Keep{})
 
 	text := "CREATE POLICY strict ON reports USING (has_role('coordinator', org));"
 	for _, policy := range reports.Policies {
@@ -216,18 +216,18 @@ func TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows(t *testing.
 	write := g.add(g.volunteer.Next(report("a", "1", 1)))
 	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
 	r := g.replica(t)
-	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
 	wantErr(t, err, schema.ErrConstraint)
 	if text := err.Error(); !strings.Contains(text, "policy change") || strings.Contains(text, "earlier revocation") {
 		t.Errorf("the refusal gives the wrong reason: %v", err)
 	}
 
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{SinceMs: new(int64(math.MaxInt64))})
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{SinceMs: new(int64(math.MaxInt64))})
 	r.Add(promotion)
 	wantCancelled(t, r)
 
 	r = g.replica(t)
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{Live: true})
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{Live: true})
 	if r.Access(g.volunteer.Key()).Member || !r.View().Leftover.Has(r.Pos(write)) {
 		t.Error("keep_live leaves the key a member, or builds on the barred write")
 	}
@@ -240,12 +240,12 @@ func TestAKeyWithTwoScopesAndABarredWriteIsRefusedOnlyForThePolicyChange(t *test
 	g.add(g.volunteer.Next(report("a", "1", 1)))
 	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
 	r := g.replica(t)
-	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
 	wantErr(t, err, schema.ErrConstraint)
 	if text := err.Error(); !strings.Contains(text, "policy change") || strings.Contains(text, "earlier revocation") {
 		t.Errorf("the refusal gives the wrong reason: %v", err)
 	}
-	plan, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{Live: true})
+	plan, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{Live: true})
 	if err != nil || plan.Warning == "" {
 		t.Errorf("with keep_live, the plan gives %v, and warns %q", err, plan.Warning)
 	}
@@ -254,7 +254,7 @@ func TestAKeyWithTwoScopesAndABarredWriteIsRefusedOnlyForThePolicyChange(t *test
 func TestTheDefaultCutIsRefusedForABarredWriteThatAWithdrawalCouldBringBack(t *testing.T) {
 	p := newPromotion()
 	p.demote()
-	_, err := p.replica(t).PlanRevocation(p.founder.Key(), p.volunteer.Key(), ledger.Keep{})
+	_, err := p.replica(t).PlanRevocation(p.founder.Key(), p.volunteer.Key(), author.Keep{})
 	wantErr(t, err, schema.ErrConstraint)
 }
 
@@ -269,10 +269,10 @@ func TestTheDefaultCutOfAStandbyGrantIsRefusedIfItLeavesOutALeftover(t *testing.
 	first := g.founder.Revoke(member)
 	r.Add(first)
 	wantCancelled(t, r, write)
-	_, err := r.PlanRevocation(g.lead.Key(), member.Key(), ledger.Keep{})
+	_, err := r.PlanRevocation(g.lead.Key(), member.Key(), author.Keep{})
 	wantErr(t, err, schema.ErrConstraint)
 
-	revoke(t, r, g.lead.Signer, member.Key(), ledger.Keep{SinceMs: new(int64(math.MaxInt64))})
+	revoke(t, r, g.lead.Signer, member.Key(), author.Keep{SinceMs: new(int64(math.MaxInt64))})
 	r.Add(g.founder.Next(withdraw(first)))
 	wantCancelled(t, r)
 }

@@ -34,14 +34,14 @@ func (l *Ledger) Explain(p Pos) Explanation {
 	if o.Kind == op.KindProof {
 		o = l.source.Op(l.source.act(p).Suspends.Pos())
 	} else {
-		e.Chains = l.chainsOf(o.Uses)
+		e.Chains = l.Roster().chainsOf(o.Uses)
 	}
 	if cause := l.authority.Blame(o); cause.By != 0 {
-		e.By, e.Reason = l.log.ID(cause.By), l.describe(cause)
+		e.By, e.Reason = l.log.ID(cause.By), l.Roster().Describe(cause)
 	} else if !e.Live {
-		e.By, e.Reason = l.describeBar(p)
+		e.By, e.Reason = l.Roster().describeBar(p)
 	} else if o.Kind == op.KindRevocation && l.now.Lapsed.Has(p) {
-		w := l.withdrawalOf(p)
+		w := l.Roster().withdrawalOf(p)
 		e.By, e.Reason = w.ID, fmt.Sprintf("key %s withdrew it in operation %s", w.author.Short(), w.ID)
 	} else if by := l.authority.WaitingFor(o); by != 0 {
 		e.By, e.Waiting = l.log.ID(by), true
@@ -51,9 +51,10 @@ func (l *Ledger) Explain(p Pos) Explanation {
 }
 
 // StrandedOps counts the operations at the ends of a key's chains that the end of their grants has cancelled.
-func (l *Ledger) StrandedOps(k op.Key) (count int) {
-	for _, chain := range l.chainsOfKey(k) {
-		l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
+func (r Roster) StrandedOps(k op.Key) (count int) {
+	l := r.l
+	for _, chain := range r.ChainsOf(k) {
+		r.TipsBefore(l.log.Tips(chain), func(at Pos) bool {
 			if !l.now.Cancelled.Has(at) {
 				return false
 			}
@@ -66,10 +67,11 @@ func (l *Ledger) StrandedOps(k op.Key) (count int) {
 	return count
 }
 
-func (l *Ledger) chainsOf(uses []authority.GrantID) (chains [][]Grant) {
+func (r Roster) chainsOf(uses []authority.GrantID) (chains [][]Grant) {
+	l := r.l
 	for _, id := range uses {
 		var chain []Grant
-		for g, ok := l.grant(id); ok; g, ok = l.madeUnder(g) {
+		for g, ok := l.grant(id); ok; g, ok = r.madeUnder(g) {
 			chain = append(chain, l.view.grantAt(g.ID, &l.acts))
 		}
 		chains = append(chains, chain)
@@ -78,7 +80,8 @@ func (l *Ledger) chainsOf(uses []authority.GrantID) (chains [][]Grant) {
 }
 
 // withdrawalOf is the first live withdrawal of the revocation at p.
-func (l *Ledger) withdrawalOf(p Pos) *act {
+func (r Roster) withdrawalOf(p Pos) *act {
+	l := r.l
 	later := l.now.controlOps[len(through(l.now.controlOps, p)):]
 	for w := range l.now.acts(later, func(q Pos) bool { return !l.now.Cancelled.Has(q) }, op.KindWithdrawal) {
 		if w.Withdraws == p {
@@ -88,8 +91,8 @@ func (l *Ledger) withdrawalOf(p Pos) *act {
 	return new(act)
 }
 
-func (l *Ledger) describeBar(p Pos) (by op.ID, reason string) {
-	objectors := l.objectorsTo(p)
+func (r Roster) describeBar(p Pos) (by op.ID, reason string) {
+	objectors := r.l.objectorsTo(p)
 	var ids []string
 	for _, change := range objectors {
 		by = change.version.Op
@@ -101,7 +104,9 @@ func (l *Ledger) describeBar(p Pos) (by op.ID, reason string) {
 	return by, fmt.Sprintf("it was written concurrently with schema changes %s, whose policies together do not allow it", strings.Join(ids, " and "))
 }
 
-func (l *Ledger) describe(c authority.Cause) string {
+// Describe says in words why a grant has ended.
+func (r Roster) Describe(c authority.Cause) string {
+	l := r.l
 	name := func(id authority.GrantID) string {
 		g, _ := l.grant(id)
 		return fmt.Sprintf("key %s's grant of %s in %q", g.Key.Short(), l.catalog().RoleName(g.Role), g.Scope)

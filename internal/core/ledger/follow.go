@@ -255,7 +255,7 @@ func (l *Ledger) OpenedByOthers(groups []string) []string {
 
 // hasSigned reports whether a key has written the operation at p, or approved it as a founder.
 func (l *Ledger) hasSigned(k op.Key, p Pos) bool {
-	if l.authorAt(p) == k {
+	if l.Roster().AuthorAt(p) == k {
 		return true
 	}
 	if !l.isFounder(k) || !slices.Contains(l.source.Op(p).Uses, authority.Founders) {

@@ -35,7 +35,8 @@ func (l *Ledger) Groups() []string {
 }
 
 // hasPartition reports whether an honest device may write rows in a partition.
-func (l *Ledger) hasPartition(name string) bool {
+func (desk Desk) hasPartition(name string) bool {
+	l := desk.l
 	return name == schema.Root || l.HasGroup(name) || l.anyIsWorkIn(name, l.Heads())
 }
 
@@ -83,19 +84,6 @@ func (l *Ledger) opens(p Pos, group string) bool {
 			return ok
 		}
 	}
-}
-
-// openerFor is the parent that checkOpened asks of the first operation of a chain, beside those that
-// it has, or zero if it needs none.
-func (l *Ledger) openerFor(d *op.Draft, parents []Pos) Pos {
-	usesRoving := slices.ContainsFunc(d.Uses, func(ref op.GrantRef) bool {
-		g, ok := l.grantByRef(ref)
-		return ok && isRoving(l.catalog(), g)
-	})
-	if d.Partition == schema.Root || !usesRoving || l.anyIsWorkIn(d.Partition, parents) {
-		return 0
-	}
-	return l.authority.Openers()[d.Partition]
 }
 
 // IsStrayProof reports whether an operation is a proof in a group of which nothing else is known

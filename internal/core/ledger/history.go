@@ -60,27 +60,6 @@ func (l *Ledger) HeadsIn(partitions ...string) []Pos {
 	return slices.DeleteFunc(l.Heads(), func(p Pos) bool { return !slices.Contains(partitions, l.source.partitionAt(p)) })
 }
 
-// partitionedHeads is Heads at one moment, by partition.
-type partitionedHeads map[string][]Pos
-
-func (l *Ledger) headsByPartition() partitionedHeads {
-	heads := partitionedHeads{}
-	for _, p := range l.Heads() {
-		partition := l.source.partitionAt(p)
-		heads[partition] = append(heads[partition], p)
-	}
-	return heads
-}
-
-// in is HeadsIn at that moment, for distinct partitions.
-func (h partitionedHeads) in(partitions ...string) (heads []Pos) {
-	for _, partition := range partitions {
-		heads = append(heads, h[partition]...)
-	}
-	slices.Sort(heads)
-	return heads
-}
-
 func (l *Ledger) headsOf(isLeftover func(Pos) bool, extra bitmap.Set) []Pos {
 	heads := slices.DeleteFunc(l.logHeads(), isLeftover)
 	if extra.Len() > 0 {

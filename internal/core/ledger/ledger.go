@@ -37,9 +37,6 @@ type Ledger struct {
 	log      *oplog.Log
 	wanted   op.ID     // the database, if it was named before its genesis arrived
 	follower *follower // nil unless SetFollower has been called
-	consent  Consent   // see SetConsent
-
-	waivedVersions int // see WaiveMarks
 
 	// These include what is staged.
 	source    source
@@ -72,13 +69,9 @@ type Ledger struct {
 	spending  branchSpending
 	searches  searches
 	cachedOps map[Pos]authority.Op
-	ancestry  map[[2]Pos]bool // see precedes
 
 	keyChains keyChains
-	receipts  fetchedReceipts
-	openedAt  Pos            // the log's length when the ledger was opened
-	dropped   *LastWrite     // see RecallLastWrite
-	cutOwn    map[op.ID]bool // see Recall
+	own       Own
 
 	offered   *Speculation     // see Offer
 	replaced  *authority.State // whose place a Speculation has taken since the last Commit, or nil
@@ -320,7 +313,7 @@ func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
 	if v.local {
 		f |= flagLocal
 	}
-	if v.recalled || l.recalls(v.Op()) {
+	if v.recalled || l.own.recalls(v.Op()) {
 		f |= flagRecalled
 	}
 	if v.presumed {
@@ -506,7 +499,7 @@ func (l *Ledger) Abort() {
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
-	l.cachedOps, l.ancestry, l.lastLocalAct, l.lastLocalOp = nil, nil, 0, 0
+	l.cachedOps, l.lastLocalAct, l.lastLocalOp = nil, 0, 0
 }
 
 // Undoings counts the Aborts that forgot what would have begun a new Generation. A Roster heeds

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -298,7 +299,7 @@ func TestARevocationEndsGrantsOnFiveBranchesOfAnEqual(t *testing.T) {
 		g.enrol(with(forker), "volunteer", "volunteer", "a")
 	}
 	r := g.replica(t)
-	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), ledger.Keep{})
+	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), author.Keep{})
 	r.Add(g.lead.Revoke(forker, g.last()))
 	if r.Access(g.volunteer.Key()).Member {
 		t.Error("the key is a member again")

@@ -93,54 +93,27 @@ func weighed(counter authority.Counter, bytes uint64) uint64 {
 	return bytes
 }
 
-// An account is one of a grant's counters in one partition.
-type account struct {
-	partition string
-	counter   authority.Counter
+// An Account is one of a grant's counters in one partition.
+type Account struct {
+	Partition string
+	Counter   authority.Counter
 }
 
 // limitedAs is the partition whose allowance limits the account.
-func (a account) limitedAs() string {
-	if a.counter == authority.Membership {
+func (a Account) limitedAs() string {
+	if a.Counter == authority.Membership {
 		return schema.AnyGroup
 	}
-	return a.partition
+	return a.Partition
 }
 
 // accountFor is the account from which an honest writer with an allowance pays for an operation. The act is nil for row changes and merges.
-func (l *Ledger) accountFor(partition string, a *act) account {
-	opensGroup := func(g authority.Grant) bool { return !l.HasGroup(g.Scope) }
+func (desk Desk) accountFor(partition string, a *act) Account {
+	opensGroup := func(g authority.Grant) bool { return !desk.l.HasGroup(g.Scope) }
 	if a != nil && a.managesGroups && !slices.ContainsFunc(a.Makes, opensGroup) {
-		return account{partition, authority.Membership}
+		return Account{partition, authority.Membership}
 	}
-	return account{partition, authority.Ordinary}
-}
-
-// openersOfScopes is the parents that show the groups of a draft's new grants to be open, so that the membership counter pays.
-// Only a granter for every group needs any.
-func (l *Ledger) openersOfScopes(d *op.Draft) (parents []Pos) {
-	c := l.catalog()
-	grants, _ := d.Body.(op.Grants)
-	if len(grants) == 0 || d.Partition != schema.Root || !hasMembershipInRoot(c) {
-		return nil
-	}
-	var used []authority.Grant
-	for _, ref := range d.Uses {
-		g, _ := l.grantByRef(ref)
-		used = append(used, g)
-	}
-	made, _ := grantsMade(c, grants, 0, d.Partition) // The draft has been checked.
-	scopes := scopesBeyond(used, made)
-	if len(scopes) == 0 || !anyHasAllowance(c, used) {
-		return nil
-	}
-	for scope, opener := range l.authority.Openers() {
-		if scopes[scope] {
-			parents = append(parents, opener)
-		}
-	}
-	slices.Sort(parents)
-	return slices.Compact(parents)
+	return Account{partition, authority.Ordinary}
 }
 
 // IsGroupRole reports whether a grant is for one group, and for a role that may not spend in the root.
@@ -151,7 +124,8 @@ func IsGroupRole(c *schema.Catalog, g op.Grant) bool {
 }
 
 // PartitionOfGrant is where a key would now make a grant. The zero key stands for the founders.
-func (l *Ledger) PartitionOfGrant(by op.Key, g op.Grant) string {
+func (desk Desk) PartitionOfGrant(by op.Key, g op.Grant) string {
+	l := desk.l
 	c := l.catalog()
 	if !IsGroupRole(c, g) || !l.HasGroup(g.Scope) {
 		return schema.Root

@@ -49,7 +49,7 @@ func TestMembershipVectors(t *testing.T) {
 	var slow model.History
 	r := ledgertest.New(t)
 	spent := func(o *op.Op) (total uint64) {
-		for _, use := range r.SpendingOf(o.Author) {
+		for _, use := range r.Roster().SpendingOf(o.Author) {
 			total += use.Spent
 		}
 		return total

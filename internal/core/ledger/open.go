@@ -21,7 +21,8 @@ func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	if log.Len() > 0 && db != (op.ID{}) && log.DB() != db {
 		return nil, fmt.Errorf("this folder holds database %s, not %s; use another folder", log.DB(), db)
 	}
-	l := &Ledger{log: log, wanted: db, openedAt: log.Len(), carried: map[oplog.Author]int{}, replayHeads: map[Pos]struct{}{}}
+	l := &Ledger{log: log, wanted: db, carried: map[oplog.Author]int{}, replayHeads: map[Pos]struct{}{}}
+	l.own.l = l
 	l.source = source{log: &log.Reader, chains: log, schemas: schemas{cache: new(catalogs)}, damage: new(atomic.Pointer[error])}
 	l.authority = authority.New(&l.source)
 	l.now.source = l.source

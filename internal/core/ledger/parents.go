@@ -98,7 +98,7 @@ func (l *Ledger) errBranches(d doubt) error {
 		relation = "rests on a grant by"
 	}
 	return fmt.Errorf("%w: its parent %s %s key %s, which has more than %d branches in its past",
-		schema.ErrForbidden, l.log.ID(d.parent).Short(), relation, l.authorAt(d.suspect).Short(), limit.KeyBranches)
+		schema.ErrForbidden, l.log.ID(d.parent).Short(), relation, l.Roster().AuthorAt(d.suspect).Short(), limit.KeyBranches)
 }
 
 // breaksRule reports whether a doubt makes the operation invalid.

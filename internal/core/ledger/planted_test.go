@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -107,7 +108,7 @@ func attackWithPlantedGrants(t *testing.T, text string, thiefs, victims post) {
 			t.Errorf("a %v revokes a %v", thiefs, victims)
 		}
 	}
-	revoke(t, r, founder, thief.Key(), ledger.Keep{None: true})
+	revoke(t, r, founder, thief.Key(), author.Keep{None: true})
 	for p := before + 1; p <= after; p++ {
 		if r.Cancelled().Has(p) {
 			t.Errorf("a %v has cost a %v its work", thiefs, victims)
@@ -144,7 +145,7 @@ func TestEachRevocationOfAPlanMarksOnlyItsOwnGroups(t *testing.T) {
 	g.add(in("north", north).Next(op.Merge{}))
 	g.add(in("south", south).Next(op.Merge{}))
 	r := g.replica(t)
-	revoke(t, r, g.lead.Signer, north.Key(), ledger.Keep{})
+	revoke(t, r, g.lead.Signer, north.Key(), author.Keep{})
 	wantCancelled(t, r)
 	if r.Access(north.Key()).Member {
 		t.Error("the key is still a member")
@@ -223,7 +224,7 @@ func TestAGrantThatReplacesARevokedOneMustBeAccepted(t *testing.T) {
 	planted, r := g.last(), g.replica(t)
 	_, err := r.Write(g.volunteer.Signer, r.Now, report("a", "1", 1))
 	wantErr(t, err, schema.ErrForbidden)
-	r.SetConsent(ledger.Consent{Held: []op.ID{planted.Op().ID}})
+	r.SetConsent(author.Consent{Held: []op.ID{planted.Op().ID}})
 	wantUses(t, r.Do(g.volunteer.Signer, report("a", "1", 1)), planted)
 }
 
@@ -233,7 +234,7 @@ func TestTheFirstGrantToArriveDoesNotDisplaceATickets(t *testing.T) {
 	g.enrol(g.enrol(g.founder, "thief", "lead", "a"), "newcomer", "coordinator", "a")
 	newcomer := g.enrol(g.coordinator, "newcomer", "volunteer", "a")
 	own, r := g.last(), g.replica(t)
-	r.SetConsent(ledger.Consent{Tickets: []op.ID{own.Op().ID}})
+	r.SetConsent(author.Consent{Tickets: []op.ID{own.Op().ID}})
 	_, err := r.Write(newcomer.Signer, r.Now, grant("recruit", "volunteer", "a"))
 	wantErr(t, err, schema.ErrForbidden)
 	wantUses(t, r.Do(newcomer.Signer, report("a", "1", 1)), own)
@@ -252,7 +253,7 @@ func TestARenewalThatCouldMeanEitherOfTwoRolesIsRefusedUntilOneIsNamed(t *testin
 				}
 				g.enrol(granter, "device", role, scope)
 			}
-			r, request := g.replica(t), ledger.RenewalRequest{Target: signer("device").Key(), Limited: true}
+			r, request := g.replica(t), author.RenewalRequest{Target: signer("device").Key(), Limited: true}
 			_, err := r.PlanRenewal(renewer.Key(), request)
 			wantErr(t, err, schema.ErrConstraint)
 			for _, request.Role = range roles {
@@ -278,7 +279,7 @@ func TestALaterGrantDoesNotLowerARenewal(t *testing.T) {
 			parents, renewer = append(parents, enrolment), g.enrol(g.founder, "renewer", "lead", "a")
 		}
 		g.add(thief.Next(grant("coordinator", "volunteer", "a"), parents...))
-		if got := renewedRoles(g.replica(t), renewer.Key(), ledger.RenewalRequest{Target: g.coordinator.Key(), Limited: true}); got != "coordinator" {
+		if got := renewedRoles(g.replica(t), renewer.Key(), author.RenewalRequest{Target: g.coordinator.Key(), Limited: true}); got != "coordinator" {
 			t.Errorf("with a planted grant that descends from the enrolment (%v), a top-up renews %q", descends, got)
 		}
 	}
@@ -296,7 +297,7 @@ func TestATicketsGrantIsUsedBeforeAPlantedOne(t *testing.T) {
 		g.enrol(thief, "volunteer", "volunteer", "a")
 		g.enrol(g.enrol(g.lead, "colleague", "coordinator", "a"), "volunteer", "volunteer", "a")
 		topUp, r := g.last(), g.replica(t)
-		r.SetConsent(ledger.Consent{Tickets: []op.ID{topUp.Op().ID}})
+		r.SetConsent(author.Consent{Tickets: []op.ID{topUp.Op().ID}})
 		wantUses(t, r.Do(g.volunteer.Signer, report("a", "1", 1)), enrolment)
 		wantUses(t, spendOneAllowance(r, g.volunteer.Signer), topUp)
 	}
@@ -321,7 +322,7 @@ func TestAHomeIsNotAThiefsChoice(t *testing.T) {
 }
 
 // renewedRoles is the names of the roles that a top-up would grant.
-func renewedRoles(r *ledgertest.Replica, by op.Key, request ledger.RenewalRequest) string {
+func renewedRoles(r *ledgertest.Replica, by op.Key, request author.RenewalRequest) string {
 	var names []string
 	for _, held := range must(r.PlanRenewal(by, request)).Roles {
 		names = append(names, r.Catalog().RoleName(held.Role))

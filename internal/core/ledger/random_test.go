@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -429,10 +430,10 @@ func (t *trial) actHonestly() {
 		t.reached.when(true, "an honest write")
 	}
 	founder, target := t.signers[0], pick(t.rng, t.signers[1:]).Key()
-	plan, err := t.r.PlanRevocation(founder.Key(), target, ledger.Keep{None: t.chance(0.3)})
+	plan, err := t.r.PlanRevocation(founder.Key(), target, author.Keep{None: t.chance(0.3)})
 	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
 		// The refusal gives two ways on. The choice draws nothing, so the rest of the history is the same.
-		choices := []ledger.Keep{{Live: true}, {SinceMs: new(t.r.Now)}}
+		choices := []author.Keep{{Live: true}, {SinceMs: new(t.r.Now)}}
 		plan, err = t.r.PlanRevocation(founder.Key(), target, choices[t.r.Log().Len()%2])
 	}
 	if errors.Is(err, ledger.ErrNotFound) {

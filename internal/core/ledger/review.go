@@ -85,7 +85,7 @@ func (l *Ledger) doubtsAbout(a *act, before *View) (doubts []string) {
 			effect = fmt.Sprintf("key %s can go on writing there, up to its operation number %d", absent[0].Author.Short(), absent[0].Seq)
 		}
 		doubts = append(doubts, fmt.Sprintf("this replica lacks %d of the operations that it marks, such as %s in %s, and until that comes %s",
-			len(absent), absent[0].ID.Short(), describePartition(absent[0].Partition), effect))
+			len(absent), absent[0].ID.Short(), DescribePartition(absent[0].Partition), effect))
 	}
 	if a.Kind != op.KindSchema {
 		return doubts

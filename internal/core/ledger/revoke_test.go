@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -45,7 +45,7 @@ func branches(a *ledgertest.Author, count int) (ops []op.Verified) {
 // plan is to be refused without that, and checks that it is.
 func revokeThrough(t *testing.T, r *ledgertest.Replica, by, target *ledgertest.Author, last op.Verified, isRefused bool) {
 	t.Helper()
-	keep := ledger.Keep{Through: positions(r, last)}
+	keep := author.Keep{Through: positions(r, last)}
 	if isRefused {
 		_, err := r.PlanRevocation(by.Key(), target.Key(), keep)
 		wantErr(t, err, schema.ErrConstraint)
@@ -73,7 +73,7 @@ func TestASuspendedGrantSparesNoOtherAndCancelsNoOthersWork(t *testing.T) {
 	g.add(must(op.Verify(must(op.NewProof(spare.Uses[0], made.Op().Header(), evidence)))))
 
 	r := g.replica(t)
-	revoke(t, r, g.founder.Signer, thief.Key(), ledger.Keep{})
+	revoke(t, r, g.founder.Signer, thief.Key(), author.Keep{})
 	if r.Access(thief.Key()).Member {
 		t.Error("the key is still a member")
 	}
@@ -91,7 +91,7 @@ func TestARevocationEndsAGrantThatItRevives(t *testing.T) {
 	g.add(decoy.Next(slices.Repeat(grant("lead", "observer", "a"), limit.Grants)))
 	g.add(g.founder.Revoke(decoy))
 	r := g.replica(t)
-	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, g.ops[2])})
+	revoke(t, r, g.founder.Signer, g.lead.Key(), author.Keep{Through: positions(r, g.ops[2])})
 	if !r.Cancelled().Has(r.Pos(spite)) || r.Access(g.lead.Key()).Member {
 		t.Fatalf("the revocation has left %+v", r.Access(g.lead.Key()))
 	}
@@ -108,7 +108,7 @@ func TestARevocationEndsACancelledGrantHoweverManyFollowIt(t *testing.T) {
 	g.add(decoy.Next(slices.Repeat(grant("thief", "observer", "a"), limit.Grants)))
 	g.add(g.founder.Revoke(decoy))
 	r := g.replica(t)
-	revoke(t, r, g.founder.Signer, thief.Key(), ledger.Keep{None: true})
+	revoke(t, r, g.founder.Signer, thief.Key(), author.Keep{None: true})
 	r.Do(g.founder.Signer, withdraw(mistake))
 	if r.Access(thief.Key()).Member {
 		t.Error("the revoked key is a member again")
@@ -125,7 +125,7 @@ func TestRevocationsThatAreWrittenOneAtATimeReachEveryCancelledGrant(t *testing.
 	mistake := g.add(g.founder.Revoke(decoy))
 	r := g.replica(t)
 	for _, want := range []int{limit.Grants + 1, 1, 0} {
-		plan := must(r.PlanFoundersRevocation(g.volunteer.Key(), ledger.Keep{}))
+		plan := must(r.PlanFoundersRevocation(g.volunteer.Key(), author.Keep{}))
 		if plan.Remaining != want {
 			t.Fatalf("the first revocation leaves %d grants, want %d", plan.Remaining, want)
 		}
@@ -147,7 +147,7 @@ func TestAKeyCanBeRevokedWhoseGrantsLieOnManyBranches(t *testing.T) {
 	}
 	accomplice := g.enrol(g.lead, "accomplice", "volunteer", "a")
 	r := g.replica(t)
-	revoke(t, r, g.lead.Signer, accomplice.Key(), ledger.Keep{})
+	revoke(t, r, g.lead.Signer, accomplice.Key(), author.Keep{})
 	if r.Access(accomplice.Key()).Member {
 		t.Error("the revoked key is still a member")
 	}
@@ -170,7 +170,7 @@ func TestKeepingThroughOneOperationKeepsWhatCameBeforeInEveryPartition(t *testin
 			writeEverywhere()
 			last := writeIn(lastIn)
 			stolen := writeEverywhere()
-			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+			revoke(t, r, g.founder.Signer, steward.Key(), author.Keep{Through: positions(r, last)})
 			wantCancelled(t, r, stolen...)
 		})
 	}
@@ -205,7 +205,7 @@ func TestKeepingThroughAnOperationGoesByTheOrderOfWritingAndNotOfArrival(t *test
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := ledgertest.New(t, slices.Concat(g.ops, c.arrivals)...)
-			keep := ledger.Keep{Through: positions(r, last), CancelUnordered: c.warning != ""}
+			keep := author.Keep{Through: positions(r, last), CancelUnordered: c.warning != ""}
 			warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), keep)).Warning
 			revoke(t, r, g.founder.Signer, steward.Key(), keep)
 			wantCancelled(t, r, c.cancelled...)
@@ -219,7 +219,7 @@ func TestKeepingThroughAnOperationGoesByTheOrderOfWritingAndNotOfArrival(t *test
 		r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{last, south, north})...)
 		r.Now = device.Now + 1
 		next := r.Do(steward.Signer, grant("latecomer", "volunteer", "north"))
-		revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, next)})
+		revoke(t, r, g.founder.Signer, steward.Key(), author.Keep{Through: positions(r, next)})
 		wantCancelled(t, r)
 	})
 }
@@ -244,7 +244,7 @@ func TestARevocationByTimeReadsEachOperationOnce(t *testing.T) {
 		g.ops = append(g.ops, branches(g.volunteer, count)...)
 		l, _ := coldLedger(t, g.replica(t))
 		return testing.AllocsPerRun(1, func() {
-			must(l.PlanRevocation(g.lead.Key(), g.volunteer.Key(), ledger.Keep{SinceMs: new(int64)}))
+			must(author.New(l.Desk()).PlanRevocation(g.lead.Key(), g.volunteer.Key(), author.Keep{SinceMs: new(int64)}))
 		})
 	}
 	if few, many := allocations(5), allocations(100); many > 3*few {
@@ -268,7 +268,7 @@ func TestAThiefCannotMakeItsRevocationTooLarge(t *testing.T) {
 				g.ops = append(g.ops, branches(in(opened.Scope, thief), 4)...)
 			}
 			r := g.replica(t)
-			for _, keep := range []ledger.Keep{{}, {SinceMs: new(r.Now)}} {
+			for _, keep := range []author.Keep{{}, {SinceMs: new(r.Now)}} {
 				plan := must(r.PlanRevocation(g.founder.Key(), thief.Key(), keep))
 				for _, body := range plan.Revocations {
 					must(r.Write(g.founder.Signer, r.Now, body))
@@ -361,7 +361,7 @@ func TestADeviceThatIsRestoredFromAnOldCopyTracesItsLaterWork(t *testing.T) {
 	restored.Restart()
 	restored.Add(north)
 	last := restored.Do(steward.Signer, op.Merge{})
-	revoke(t, restored, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(restored, last)})
+	revoke(t, restored, g.founder.Signer, steward.Key(), author.Keep{Through: positions(restored, last)})
 	wantCancelled(t, restored)
 }
 
@@ -380,8 +380,8 @@ func newBuried() (g *group, thiefsRevocation op.Verified) {
 func TestCancelledGrantsDoNotKeepASuperiorFromEndingTheLiveOnes(t *testing.T) {
 	g, _ := newBuried()
 	r := g.replica(t)
-	warning := must(r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), ledger.Keep{Partial: true})).Warning
-	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), ledger.Keep{Partial: true})
+	warning := must(r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), author.Keep{Partial: true})).Warning
+	revoke(t, r, g.coordinator.Signer, g.volunteer.Key(), author.Keep{Partial: true})
 	if r.Access(g.volunteer.Key()).Member || !strings.Contains(warning, "cancelled grants") {
 		t.Errorf("the plan, which warns %q, leaves %+v", warning, r.Access(g.volunteer.Key()))
 	}
@@ -391,11 +391,11 @@ func TestCancelledGrantsDoNotKeepASuperiorFromEndingTheLiveOnes(t *testing.T) {
 func TestARevocationThatCannotPayForEveryCancelledGrantIsRefused(t *testing.T) {
 	g, thiefsRevocation := newBuried()
 	r := g.replica(t)
-	for _, keep := range []ledger.Keep{{}, {None: true}} {
+	for _, keep := range []author.Keep{{}, {None: true}} {
 		_, err := r.PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), keep)
 		wantErr(t, err, schema.ErrForbidden)
 	}
-	revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{})
+	revoke(t, r, g.lead.Signer, g.volunteer.Key(), author.Keep{})
 	r.Do(g.founder.Signer, withdraw(thiefsRevocation))
 	if r.Access(g.volunteer.Key()).Member {
 		t.Error("the revoked key is a member again")
@@ -422,7 +422,7 @@ func TestKeepingThroughAnOperationNeverCancelsEarlierWorkWithoutAWarning(t *test
 		"all that is cancelled is shown later": {traced, []op.Verified{north, later}, ""},
 	} {
 		r := ledgertest.New(t, slices.Concat(g.ops, []op.Verified{c.last}, c.others)...)
-		keep := ledger.Keep{Through: positions(r, c.last), CancelUnordered: c.warning != ""}
+		keep := author.Keep{Through: positions(r, c.last), CancelUnordered: c.warning != ""}
 		warning := must(r.PlanRevocation(g.founder.Key(), steward.Key(), keep)).Warning
 		if !strings.Contains(warning, c.warning) || c.warning == "" && warning != "" {
 			t.Errorf("%s: it warns %q", name, warning)
@@ -454,13 +454,13 @@ func TestKeepingThroughAnOperationIsRefusedWhereItMayCancelEarlierWork(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := ledgertest.New(t, slices.Concat(g.ops, c.earlier, ops{c.last})...)
-			_, err := r.PlanRevocation(g.founder.Key(), steward.Key(), ledger.Keep{Through: positions(r, c.last)})
+			_, err := r.PlanRevocation(g.founder.Key(), steward.Key(), author.Keep{Through: positions(r, c.last)})
 			wantErr(t, err, schema.ErrConstraint)
 			if !strings.Contains(err.Error(), c.advice) {
 				t.Errorf("the refusal does not say %q: %v", c.advice, err)
 			}
 			r.Add(c.fetched...)
-			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, append(c.alsoNamed, c.last)...)})
+			revoke(t, r, g.founder.Signer, steward.Key(), author.Keep{Through: positions(r, append(c.alsoNamed, c.last)...)})
 			wantCancelled(t, r)
 		})
 	}
@@ -473,14 +473,14 @@ func TestAThiefWhoBreaksTheTraceCanBeRevokedWithEveryCut(t *testing.T) {
 	honest := g.add(steward.Next(op.Merge{}))
 	stolen := in("north", steward).Next(op.Merge{})
 	for name, c := range map[string]struct {
-		keep      func(r *ledgertest.Replica) ledger.Keep
+		keep      func(r *ledgertest.Replica) author.Keep
 		cancelled []op.Verified
 	}{
-		"through": {func(r *ledgertest.Replica) ledger.Keep {
-			return ledger.Keep{Through: positions(r, honest), CancelUnordered: true}
+		"through": {func(r *ledgertest.Replica) author.Keep {
+			return author.Keep{Through: positions(r, honest), CancelUnordered: true}
 		}, []op.Verified{stolen}},
-		"since": {func(r *ledgertest.Replica) ledger.Keep { return ledger.Keep{SinceMs: new(r.Now - 30_000)} }, []op.Verified{stolen}},
-		"none":  {func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{None: true} }, []op.Verified{honest, stolen}},
+		"since": {func(r *ledgertest.Replica) author.Keep { return author.Keep{SinceMs: new(r.Now - 30_000)} }, []op.Verified{stolen}},
+		"none":  {func(*ledgertest.Replica) author.Keep { return author.Keep{None: true} }, []op.Verified{honest, stolen}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := g.replica(t)
@@ -504,12 +504,12 @@ func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelle
 		tight := g.add(g.coordinator.Revoke(g.volunteer, live))
 		reports := []op.Verified{g.add(g.volunteer.Next(report("a", "1", 1))), g.add(g.volunteer.Next(report("a", "1", 2)))}
 		r := g.replica(t)
-		_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+		_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
 		wantErr(t, err, schema.ErrConstraint)
 
-		keep, lost := ledger.Keep{Live: true}, reports
+		keep, lost := author.Keep{Live: true}, reports
 		if c.keeps {
-			keep, lost = ledger.Keep{SinceMs: new(ledger.EndOfTime)}, nil
+			keep, lost = author.Keep{SinceMs: new(author.EndOfTime)}, nil
 		}
 		warning := must(r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), keep)).Warning
 		revoke(t, r, g.founder.Signer, g.volunteer.Key(), keep)
@@ -523,7 +523,7 @@ func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelle
 			r.Do(g.founder.Signer, withdraw(tight))
 			wantCancelled(t, r, append(lost, later)...)
 		} else {
-			revoke(t, r, g.founder.Signer, g.coordinator.Key(), ledger.Keep{Through: positions(r, g.ops[3])})
+			revoke(t, r, g.founder.Signer, g.coordinator.Key(), author.Keep{Through: positions(r, g.ops[3])})
 			wantCancelled(t, r, append(lost, tight, later)...)
 		}
 	}
@@ -536,9 +536,9 @@ func TestKeepingLiveWorkLeavesOutABarredWrite(t *testing.T) {
 	r.Do(g.founder.Signer, op.Schema{Text: tighten(5)})
 	barred := g.volunteer.Next(report("a", "1", 9))
 	r.Add(barred)
-	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), ledger.Keep{})
+	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
 	wantErr(t, err, schema.ErrConstraint)
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{Live: true})
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{Live: true})
 	wantCancelled(t, r, barred)
 	if !r.IsLeftover(r.Pos(barred)) {
 		t.Error("the barred write is offered to peers")
@@ -558,7 +558,7 @@ func TestAMissingWriteThatIsCancelledDoesNotHoldUpACutThatNamesEveryOtherGroup(t
 	east, _, north, stolen := writeIn("east"), writeIn("south"), writeIn("north"), writeIn("north")
 
 	r := ledgertest.New(t, append(g.ops, east, north, stolen)...)
-	keep := ledger.Keep{Through: positions(r, east, north)}
+	keep := author.Keep{Through: positions(r, east, north)}
 	_, err := r.PlanRevocation(g.founder.Key(), target.Key(), keep)
 	wantErr(t, err, schema.ErrConstraint) // The write may yet come.
 	r.Add(g.founder.Revoke(inSouth))
@@ -581,7 +581,7 @@ func TestARevocationByTimeGoesByFirstReceiptOnEachBranch(t *testing.T) {
 	r.Replace(kept...)
 	r.Now = theft + 60_000
 	r.Add(stolen, honest)
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), ledger.Keep{SinceMs: &theft})
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{SinceMs: &theft})
 	wantCancelled(t, r, stolen)
 }
 
@@ -605,11 +605,11 @@ func TestARevokerWhoCannotSeeSomeGrantsMustAcceptAPartialRevocation(t *testing.T
 		r := g.replica(t)
 		r.SetFollower(revoker.Key(), c.follow)
 		r.SetUnfetched(c.unfetched)
-		_, err := r.PlanRevocation(revoker.Key(), volunteer.Key(), ledger.Keep{None: true})
+		_, err := r.PlanRevocation(revoker.Key(), volunteer.Key(), author.Keep{None: true})
 		if errors.Is(err, schema.ErrForbidden) != c.isWarned {
 			t.Errorf("%s: a whole revocation gives %v", name, err)
 		}
-		plan := must(r.PlanRevocation(revoker.Key(), volunteer.Key(), ledger.Keep{None: true, Partial: true}))
+		plan := must(r.PlanRevocation(revoker.Key(), volunteer.Key(), author.Keep{None: true, Partial: true}))
 		if strings.Contains(plan.Warning, `"south"`) != c.isWarned || len(plan.Revocations) != 1 {
 			t.Errorf("%s: the plan has %d revocations, and warns %q", name, len(plan.Revocations), plan.Warning)
 		}
@@ -625,12 +625,12 @@ func TestAPartialRevocationPassesOverTheGrantsInGroupsThatAreLeftOut(t *testing.
 	r := g.replica(t)
 	_, northern := in("north", g.lead).Enrol(signer("volunteer"), "volunteer", "north")
 	r.SetFollower(revoker.Key(), []string{"north"})
-	target, partial := signer("volunteer").Key(), ledger.Keep{None: true, Partial: true}
+	target, partial := signer("volunteer").Key(), author.Keep{None: true, Partial: true}
 	_, err := r.PlanRevocation(revoker.Key(), target, partial)
 	wantErr(t, err, schema.ErrForbidden)
 
 	r.Add(northern)
-	_, err = r.PlanRevocation(revoker.Key(), target, ledger.Keep{None: true})
+	_, err = r.PlanRevocation(revoker.Key(), target, author.Keep{None: true})
 	wantErr(t, err, schema.ErrForbidden)
 	if plan := must(r.PlanRevocation(revoker.Key(), target, partial)); !strings.Contains(plan.Warning, `"south"`) {
 		t.Errorf("the plan warns %q", plan.Warning)
@@ -652,7 +652,7 @@ func TestAHeldGroupIsTakenOnlyByADeviceThatWasGrantedIt(t *testing.T) {
 		r := g.replica(t)
 		r.SetFollower(device.Key(), nil)
 		r.Add(moversGrant)
-		plan := must(r.PlanRevocation(g.founder.Key(), coordinator.Key(), ledger.Keep{None: true}))
+		plan := must(r.PlanRevocation(g.founder.Key(), coordinator.Key(), author.Keep{None: true}))
 		must(r.Write(g.founder.Signer, 1, plan.Revocations[0]))
 		must(r.Commit(1))
 		if r.Takes(next.Op()) != takes {

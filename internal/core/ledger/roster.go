@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -57,12 +58,6 @@ func (r Roster) Find(id op.ID) Pos { return r.l.find(id) }
 // Grant finds a grant, which may be cancelled, and reports whether there is such a grant.
 func (r Roster) Grant(id authority.GrantID) (authority.Grant, bool) { return r.l.grant(id) }
 
-// Makers is the operation that made a grant, and those that made the grants on which it rests, ascending.
-func (r Roster) Makers(id authority.GrantID) []Pos { return r.l.credentialsOf(id) }
-
-// Describe says in words why a grant has ended.
-func (r Roster) Describe(c authority.Cause) string { return r.l.describe(c) }
-
 // IsFounder reports whether a key is a founder's.
 func (r Roster) IsFounder(k op.Key) bool { return r.l.isFounder(k) }
 
@@ -116,7 +111,7 @@ func (r Roster) CheckShown(o *op.Op, uses []authority.Grant) (*authority.Act, er
 	if err != nil {
 		return nil, err
 	}
-	return &a.Act, allowAct(l.catalog(), kind, managed, appendHeld(nil, uses))
+	return &a.Act, allowAct(l.catalog(), kind, managed, AppendHeld(nil, uses))
 }
 
 // A Membership is the partitions that a key may follow.
@@ -172,7 +167,7 @@ func (r Roster) EndedGrants(k op.Key) []authority.GrantID {
 
 // CancelledGrants yields a key's cancelled grants, ascending. It reads every cancelled operation that makes grants.
 func (r Roster) CancelledGrants(k op.Key) iter.Seq[authority.Grant] {
-	return r.l.cancelledGrants(k, func(Pos) bool { return false })
+	return r.CancelledGrantsBut(k, func(Pos) bool { return false })
 }
 
 // lastEnd is the latest cause among a key's EndedGrants, or the zero Cause.
@@ -222,4 +217,39 @@ func (r Roster) Scope(k op.Key) string {
 	}
 	g, _ := r.l.authority.Grant(earliest)
 	return g.Scope
+}
+
+// LiveGrants is k's live grants, in order of arrival, without the founders'.
+func (r Roster) LiveGrants(k op.Key) []authority.Grant {
+	ids := slices.Sorted(r.l.authority.LiveGrants(k))
+	grants := make([]authority.Grant, len(ids))
+	for i, id := range ids {
+		grants[i], _ = r.l.authority.Grant(id)
+	}
+	return grants
+}
+
+// CancelledGrantsBut is CancelledGrants without those of some operations. It reads every cancelled
+// operation that makes grants, since a thief would hide one beyond any bound.
+func (r Roster) CancelledGrantsBut(k op.Key, omits func(maker Pos) bool) iter.Seq[authority.Grant] {
+	l := r.l
+	makers := func(yield func(Pos) bool) {
+		for _, p := range l.log.ControlOps() {
+			if l.now.Cancelled.Has(p) && l.log.Entry(p).Kind == op.KindGrants && !yield(p) {
+				return
+			}
+		}
+	}
+	return func(yield func(authority.Grant) bool) {
+		for p, record := range l.source.records(makers) {
+			if !bytes.Contains(record.Rest, k[:]) || omits(p) {
+				continue
+			}
+			for _, g := range l.source.decodeAct(p, &record).Makes {
+				if g.Key == k && !yield(g) {
+					return
+				}
+			}
+		}
+	}
 }

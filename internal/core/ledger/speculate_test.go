@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -39,7 +40,7 @@ func TestSavingARevocationTakesNoMoreForMoreGrants(t *testing.T) {
 		parents, _ := r.Resolve(revocation.Op())
 		var forecast *ledger.Forecast
 		bytes += allocatedBy(func() {
-			must(r.PlanRevocation(g.founder.Key(), g.lead.Key(), ledger.Keep{None: true}))
+			must(r.PlanRevocation(g.founder.Key(), g.lead.Key(), author.Keep{None: true}))
 			_, forecast = r.ForeseeWithin(limit.Grants, must(r.Check(revocation, parents)))
 		})
 		speculation := r.Speculate(forecast)

@@ -23,22 +23,22 @@ type Sponsor struct {
 
 // SponsorOf finds an operation's sponsor, by the first grant that it uses. The operation
 // need not have been checked.
-func (l *Ledger) SponsorOf(o *op.Op) Sponsor {
+func (r Roster) SponsorOf(o *op.Op) Sponsor {
 	if len(o.Uses) > 0 {
-		if g, made := l.madeGrant(o.Uses[0]); made && g.Key == o.Author {
-			return l.sponsorOf(g)
+		if g, made := r.l.madeGrant(o.Uses[0]); made && g.Key == o.Author {
+			return r.sponsorOf(g)
 		}
 	}
 	return Sponsor{Key: o.Author}
 }
 
-func (l *Ledger) sponsorOf(g authority.Grant) Sponsor {
-	c, rank := l.catalog(), g.Rank
+func (r Roster) sponsorOf(g authority.Grant) Sponsor {
+	c, rank := r.l.catalog(), g.Rank
 	if !c.HasAllowance(g.Role) {
 		return Sponsor{Key: g.Key, Rank: rank}
 	}
 	for slices.ContainsFunc(c.GrantedBy(g.Role), c.HasAllowance) {
-		above, paid := l.payerOf(g)
+		above, paid := r.payerOf(g)
 		if !paid {
 			break
 		}
@@ -48,7 +48,8 @@ func (l *Ledger) sponsorOf(g authority.Grant) Sponsor {
 }
 
 // payerOf is the first grant with an allowance that was used to make g, which must be made.
-func (l *Ledger) payerOf(g authority.Grant) (payer authority.Grant, found bool) {
+func (r Roster) payerOf(g authority.Grant) (payer authority.Grant, found bool) {
+	l := r.l
 	for _, id := range l.source.Op(g.ID.Pos()).Uses {
 		above, made := l.authority.Grant(id)
 		if made && l.catalog().HasAllowance(above.Role) {
@@ -59,7 +60,8 @@ func (l *Ledger) payerOf(g authority.Grant) (payer authority.Grant, found bool) 
 }
 
 // IsIndependent reports whether a key is a member's that owes none of its grants to a sponsor.
-func (l *Ledger) IsIndependent(k op.Key, of Sponsor) bool {
+func (r Roster) IsIndependent(k op.Key, of Sponsor) bool {
+	l := r.l
 	if k == of.Key {
 		return false
 	}
@@ -67,7 +69,7 @@ func (l *Ledger) IsIndependent(k op.Key, of Sponsor) bool {
 	for id := range l.authority.LiveGrants(k) {
 		g, _ := l.authority.Grant(id)
 		grants++
-		if grants > limit.SponsoredGrants || l.sponsorOf(g).Key == of.Key {
+		if grants > limit.SponsoredGrants || r.sponsorOf(g).Key == of.Key {
 			return false
 		}
 	}

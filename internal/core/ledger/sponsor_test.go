@@ -13,12 +13,12 @@ func TestAPromotedCoordinatorSponsorsItsPuppets(t *testing.T) {
 	r.Do(g.lead.Signer, grant("thief", "coordinator", "a"))
 	r.Do(thief, slices.Concat(grant("writer", "volunteer", "a"), grant("relay", "observer", "a")))
 
-	own := r.SponsorOf(r.Do(thief, shelter("a", "bogus")).Op())
-	puppets := r.SponsorOf(r.Do(signer("writer"), report("a", "gym", 1)).Op())
+	own := r.Roster().SponsorOf(r.Do(thief, shelter("a", "bogus")).Op())
+	puppets := r.Roster().SponsorOf(r.Do(signer("writer"), report("a", "gym", 1)).Op())
 	if own.Key != thief.Key() || puppets.Key != thief.Key() {
 		t.Errorf("the thief is %s; its own write has the sponsor %s, and its puppet's %s", thief.Key().Short(), own.Key.Short(), puppets.Key.Short())
 	}
-	if r.IsIndependent(signer("relay").Key(), own) {
+	if r.Roster().IsIndependent(signer("relay").Key(), own) {
 		t.Error("the thief's own puppet counts as an independent member")
 	}
 }

@@ -58,11 +58,11 @@ func (l *Ledger) HasMarkOf(o *op.Op) bool {
 }
 
 // CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
-func (l *Ledger) CanRevoke(k op.Key, uses []op.GrantRef) bool {
+func (r Roster) CanRevoke(k op.Key, uses []op.GrantRef) bool {
 	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {
-		g, made := l.grantByRef(ref)
+		g, made := r.l.grantByRef(ref)
 		isAbove := func(r *schema.Role) bool { return slices.Contains(r.GrantedBy, g.Role) }
-		return made && g.Key == k && slices.ContainsFunc(l.catalog().Roles, isAbove)
+		return made && g.Key == k && slices.ContainsFunc(r.l.catalog().Roles, isAbove)
 	})
 }
 
@@ -92,7 +92,8 @@ func (l *Ledger) isFounder(k op.Key) bool {
 }
 
 // GrantsBy lists the saved grants that a key has made, cancelled ones included.
-func (l *Ledger) GrantsBy(k op.Key) (grants []Grant) {
+func (r Roster) GrantsBy(k op.Key) (grants []Grant) {
+	l := r.l
 	for chain := range oplog.Author(l.log.Authors()) {
 		if l.log.KeyOf(chain) != k {
 			continue
@@ -112,7 +113,8 @@ func (l *Ledger) GrantsBy(k op.Key) (grants []Grant) {
 }
 
 // madeUnder is the first grant used to make g that covers its scope. The founders' has none.
-func (l *Ledger) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
+func (r Roster) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
+	l := r.l
 	for _, id := range slices.Sorted(slices.Values(l.source.Op(g.ID.Pos()).Uses)) {
 		if above, ok := l.grant(id); ok && l.catalog().Covers(above.Scope, g.Scope) {
 			return above, true
@@ -121,14 +123,14 @@ func (l *Ledger) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
 	return authority.Grant{}, false
 }
 
-// credentialsOf is the operation that made a grant, and those that made the grants on which it rests, ascending.
-func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {
+// Makers is the operation that made a grant, and those that made the grants on which it rests, ascending.
+func (r Roster) Makers(grant authority.GrantID) []Pos {
 	var chain []Pos
 	var add func(authority.GrantID)
 	add = func(g authority.GrantID) {
 		if g != authority.Founders && !slices.Contains(chain, g.Pos()) {
 			chain = append(chain, g.Pos())
-			for _, above := range l.source.Op(g.Pos()).Uses {
+			for _, above := range r.l.source.Op(g.Pos()).Uses {
 				add(above)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -109,7 +110,7 @@ func TestWriteChangesTheSchemaTwice(t *testing.T) {
 	wantCancelled(t, r)
 }
 
-func revoke(t *testing.T, r *ledgertest.Replica, by *op.Signer, target op.Key, keep ledger.Keep) (ops []op.Verified) {
+func revoke(t *testing.T, r *ledgertest.Replica, by *op.Signer, target op.Key, keep author.Keep) (ops []op.Verified) {
 	t.Helper()
 	for _, body := range must(r.PlanRevocation(by.Key(), target, keep)).Revocations {
 		ops = append(ops, r.Do(by, body))
@@ -124,17 +125,17 @@ func TestPlanRevocationKeeps(t *testing.T) {
 	fork.Time, g.volunteer.Time = -1, 1<<40 // claimed times count for nothing
 	a2, b2 := g.volunteer.Next(report("a", "1", 3)), fork.Next(report("a", "1", 4))
 	a3 := g.volunteer.Next(report("a", "1", 5))
-	since := func(ms int64) func(*ledgertest.Replica) ledger.Keep {
-		return func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{SinceMs: &ms} }
+	since := func(ms int64) func(*ledgertest.Replica) author.Keep {
+		return func(*ledgertest.Replica) author.Keep { return author.Keep{SinceMs: &ms} }
 	}
 	for name, c := range map[string]struct {
-		keep      func(*ledgertest.Replica) ledger.Keep
+		keep      func(*ledgertest.Replica) author.Keep
 		cancelled []op.Verified
 	}{
-		"what is here": {func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{} }, nil},
-		"none":         {func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{None: true} }, []op.Verified{a1, a2, b1, b2}},
-		"through one":  {func(r *ledgertest.Replica) ledger.Keep { return ledger.Keep{Through: positions(r, a2)} }, []op.Verified{b1, b2}},
-		"through two":  {func(r *ledgertest.Replica) ledger.Keep { return ledger.Keep{Through: positions(r, a1, b2)} }, []op.Verified{a2}},
+		"what is here": {func(*ledgertest.Replica) author.Keep { return author.Keep{} }, nil},
+		"none":         {func(*ledgertest.Replica) author.Keep { return author.Keep{None: true} }, []op.Verified{a1, a2, b1, b2}},
+		"through one":  {func(r *ledgertest.Replica) author.Keep { return author.Keep{Through: positions(r, a2)} }, []op.Verified{b1, b2}},
+		"through two":  {func(r *ledgertest.Replica) author.Keep { return author.Keep{Through: positions(r, a1, b2)} }, []op.Verified{a2}},
 		"since before": {since(99), []op.Verified{a1, a2, b1, b2}},
 		"since midway": {since(100), []op.Verified{b2}},
 		"since after":  {since(200), nil},
@@ -157,16 +158,16 @@ func TestPlanRevocationRefusals(t *testing.T) {
 	r := g.replica(t)
 	for _, c := range []struct {
 		by, target op.Key
-		keep       ledger.Keep
+		keep       author.Keep
 		want       error
 	}{
-		{g.coordinator.Key(), g.lead.Key(), ledger.Keep{}, schema.ErrForbidden},
-		{g.lead.Key(), g.lead.Key(), ledger.Keep{}, schema.ErrForbidden},
-		{g.lead.Key(), g.founder.Key(), ledger.Keep{}, schema.ErrForbidden},
-		{g.lead.Key(), signer("stranger").Key(), ledger.Keep{}, ledger.ErrNotFound},
-		{g.lead.Key(), g.volunteer.Key(), ledger.Keep{Through: []ledger.Pos{2}}, schema.ErrConstraint},
-		{g.lead.Key(), g.volunteer.Key(), ledger.Keep{Through: []ledger.Pos{99}}, ledger.ErrNotFound},
-		{g.lead.Key(), g.volunteer.Key(), ledger.Keep{None: true, SinceMs: new(int64)}, schema.ErrConstraint},
+		{g.coordinator.Key(), g.lead.Key(), author.Keep{}, schema.ErrForbidden},
+		{g.lead.Key(), g.lead.Key(), author.Keep{}, schema.ErrForbidden},
+		{g.lead.Key(), g.founder.Key(), author.Keep{}, schema.ErrForbidden},
+		{g.lead.Key(), signer("stranger").Key(), author.Keep{}, ledger.ErrNotFound},
+		{g.lead.Key(), g.volunteer.Key(), author.Keep{Through: []ledger.Pos{2}}, schema.ErrConstraint},
+		{g.lead.Key(), g.volunteer.Key(), author.Keep{Through: []ledger.Pos{99}}, ledger.ErrNotFound},
+		{g.lead.Key(), g.volunteer.Key(), author.Keep{None: true, SinceMs: new(int64)}, schema.ErrConstraint},
 	} {
 		_, err := r.PlanRevocation(c.by, c.target, c.keep)
 		wantErr(t, err, c.want)
@@ -182,14 +183,14 @@ func TestPlanRevocationEndsEveryGrant(t *testing.T) {
 	}
 	g.add(g.lead.Next(slices.Repeat(grant("lead", "observer", "a"), limit.Grants)))
 	r := g.replica(t)
-	if ops := revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{}); len(ops) != 3 || r.Access(g.lead.Key()).Member {
+	if ops := revoke(t, r, g.founder.Signer, g.lead.Key(), author.Keep{}); len(ops) != 3 || r.Access(g.lead.Key()).Member {
 		t.Fatalf("%d revocations left %+v", len(ops), r.Access(g.lead.Key()))
 	}
 	wantCancelled(t, r)
 
 	// A cut that comes before those grants cancels them, and need not name them.
 	r = g.replica(t)
-	ops := revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, kept)})
+	ops := revoke(t, r, g.founder.Signer, g.lead.Key(), author.Keep{Through: positions(r, kept)})
 	if named := ops[0].Op().Body.(op.Revocation).Grants; len(ops) != 1 || len(named) != 1 || r.Access(g.lead.Key()).Member {
 		t.Fatalf("%d revocations, of which the first names %d grants, left %+v", len(ops), len(named), r.Access(g.lead.Key()))
 	}
@@ -199,11 +200,11 @@ func TestPlanRevocationAcrossRanks(t *testing.T) {
 	g := newGroup()
 	r := g.replica(t)
 	r.Do(g.founder.Signer, slices.Concat(grant("lead", "coordinator", "b"), grant("volunteer", "volunteer", "b"), grant("coordinator", "volunteer", "b"), grant("coordinator", "lead", "c")))
-	if ops := revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{}); len(ops) != 1 || r.Access(g.volunteer.Key()).Member {
+	if ops := revoke(t, r, g.lead.Signer, g.volunteer.Key(), author.Keep{}); len(ops) != 1 || r.Access(g.volunteer.Key()).Member {
 		t.Fatalf("%d revocations", len(ops))
 	}
 	// The lead's grant in b is not above a coordinator, and it has none in c.
-	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), ledger.Keep{}); len(ops) != 2 || r.Roster().Scope(g.coordinator.Key()) != "c" {
+	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), author.Keep{}); len(ops) != 2 || r.Roster().Scope(g.coordinator.Key()) != "c" {
 		t.Fatalf("%d revocations", len(ops))
 	}
 }
@@ -214,7 +215,7 @@ func TestPreviewAndExplain(t *testing.T) {
 	work := g.add(g.volunteer.Next(report("a", "1", 1)))
 	spite := g.add(g.coordinator.Revoke(g.volunteer))
 	r := g.replica(t)
-	plan := must(r.PlanRevocation(g.lead.Key(), g.coordinator.Key(), ledger.Keep{Through: positions(r, enrolment)})).Revocations
+	plan := must(r.PlanRevocation(g.lead.Key(), g.coordinator.Key(), author.Keep{Through: positions(r, enrolment)})).Revocations
 	e := must(r.Preview(plan[0]))
 	if len(e.Revocations) != 1 || e.Revocations[0].Op != spite.Op().ID || e.Revocations[0].Status != authority.Cancelled ||
 		len(e.Grants) != 2 || !slices.Equal(e.Cancelled, positions(r, spite)) || !slices.Equal(e.Revived, positions(r, work)) {
@@ -297,12 +298,12 @@ func TestRevokingMoreBranchesThanACutHolds(t *testing.T) {
 	owner, later := g.volunteer.Next(report("a", "1", 2)), g.volunteer.Next(report("a", "1", 3))
 	all := slices.Concat([]op.Verified{first, owner}, forks, []op.Verified{later})
 	for _, c := range []struct {
-		keep      ledger.Keep
+		keep      author.Keep
 		warning   string
 		cancelled []op.Verified
 	}{
-		{ledger.Keep{SinceMs: new(int64(1 << 60))}, "more branches than the 4", forks[3:]},
-		{ledger.Keep{}, "is suspended", all},
+		{author.Keep{SinceMs: new(int64(1 << 60))}, "more branches than the 4", forks[3:]},
+		{author.Keep{}, "is suspended", all},
 	} {
 		r := g.replica(t)
 		r.Add(all...)
@@ -311,7 +312,7 @@ func TestRevokingMoreBranchesThanACutHolds(t *testing.T) {
 		if len(plan.Revocations) != 1 || !strings.Contains(plan.Warning, c.warning) {
 			t.Errorf("%d revocations, and the warning %q", len(plan.Revocations), plan.Warning)
 		}
-		_, err := r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), ledger.Keep{Through: positions(r, forks[:5]...)})
+		_, err := r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), author.Keep{Through: positions(r, forks[:5]...)})
 		wantErr(t, err, op.ErrTooLarge)
 		revoke(t, r, g.lead.Signer, g.volunteer.Key(), c.keep)
 		wantCancelled(t, r, c.cancelled...)

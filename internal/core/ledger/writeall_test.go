@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -25,7 +26,7 @@ func TestEachRevocationOfAPlanCostsTheSameHoweverManyGroupsItHas(t *testing.T) {
 	}
 	r := g.replica(t)
 	r.Add(ops...)
-	plan := must(r.PlanRevocation(g.founder.Key(), signer("thief").Key(), ledger.Keep{None: true}))
+	plan := must(r.PlanRevocation(g.founder.Key(), signer("thief").Key(), author.Keep{None: true}))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	must(r.WriteAll(g.founder.Signer, r.Now, bodiesOf(plan), op.Receipt{}))
@@ -36,7 +37,7 @@ func TestEachRevocationOfAPlanCostsTheSameHoweverManyGroupsItHas(t *testing.T) {
 	}
 }
 
-func bodiesOf(plan ledger.Plan) (bodies []op.Body) {
+func bodiesOf(plan author.Plan) (bodies []op.Body) {
 	for _, r := range plan.Revocations {
 		bodies = append(bodies, r)
 	}
@@ -54,7 +55,7 @@ func TestWriteAllSignsWhatWriteWould(t *testing.T) {
 		g.add(in(name, local).Next(op.Merge{}))
 	}
 	apart, together := g.replica(t), g.replica(t)
-	bodies := bodiesOf(must(apart.PlanRevocation(g.founder.Key(), thief.Key(), ledger.Keep{None: true})))
+	bodies := bodiesOf(must(apart.PlanRevocation(g.founder.Key(), thief.Key(), author.Keep{None: true})))
 	reversed := slices.Clone(bodies)
 	slices.Reverse(reversed)
 	bodies = append(bodies, reversed...)
@@ -97,7 +98,7 @@ func TestCancellingAGroupsHeadReadsNothingFromBeforeTheGroup(t *testing.T) {
 		defer log.Close()
 		l := must(ledger.Open(log, op.ID{}))
 		m.bytes = 0
-		must(l.Write(g.founder.Signer, 0, op.Revocation{Grants: thief.Uses}))
+		must(author.New(l.Desk()).Write(g.founder.Signer, 0, op.Revocation{Grants: thief.Uses}))
 		must(l.Commit(0))
 		if cancelled := l.View().Leftover.Len(); cancelled != groups {
 			t.Fatalf("%d of the thief's %d operations are leftovers", cancelled, groups)

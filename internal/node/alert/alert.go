@@ -122,15 +122,15 @@ func (s spending) of(k op.Key) uint64 {
 
 func word(k op.Key) uint64 { return binary.LittleEndian.Uint64(k[:]) }
 
-// Look goes over every grant that has been used. Nothing may be staged.
-func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
+// Look goes over every grant that has been used. Unaccepted is this device's grants that wait for its owner. Nothing may be staged.
+func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, now time.Time) Report {
 	if l.Catalog() == nil {
 		return Report{}
 	}
-	s := survey{ledger: l, self: self, unaccepted: l.Unaccepted(self)}
+	s := survey{ledger: l, self: self, unaccepted: unaccepted}
 	spent := make(map[op.Key]uint64, len(w.newer))
 	var halfSpent []op.Key
-	l.Spending(0, func(key op.Key, bytes, allowance uint64) bool {
+	l.Roster().Spending(0, func(key op.Key, bytes, allowance uint64) bool {
 		spent[key] += bytes
 		if bytes >= allowance/2 {
 			halfSpent = append(halfSpent, key)
@@ -193,7 +193,7 @@ func (s *survey) add(kind string, key op.Key, command, format string, args ...an
 	}
 	s.counts[kind]++
 	a := Alert{Kind: kind, Key: key, Message: fmt.Sprintf(format, args...), Command: strings.ReplaceAll(command, "%s", key.Short())}
-	if grants := s.ledger.SpendingOf(key); len(grants) > 0 {
+	if grants := s.ledger.Roster().SpendingOf(key); len(grants) > 0 {
 		a.EnrolledBy = grants[0].Grant.Granter
 	}
 	s.Alerts = append(s.Alerts, a)
@@ -217,7 +217,7 @@ func (s *survey) checkForks() {
 		case f.Key == s.self:
 			s.add(Forked, f.Key, "tidewatch replace %s --keep-all",
 				"has %d branches: it was restored, or its key was copied. At %d its work is cancelled. "+replace, f.Branches, limit.KeyBranches+1)
-		case len(s.ledger.SpendingOf(f.Key)) > 0: // otherwise it has been dealt with
+		case len(s.ledger.Roster().SpendingOf(f.Key)) > 0: // otherwise it has been dealt with
 			s.add(Forked, f.Key, "tidewatch log --author %s", "has %d branches: it was restored, or its key was copied", f.Branches)
 		}
 	}
@@ -225,7 +225,7 @@ func (s *survey) checkForks() {
 
 // checkOwnWork tells a device of its latest operations if a revocation has cancelled them, since no peer takes those.
 func (s *survey) checkOwnWork() {
-	if stranded := s.ledger.StrandedOps(s.self); stranded > 0 {
+	if stranded := s.ledger.Roster().StrandedOps(s.self); stranded > 0 {
 		s.add(CancelledWork, s.self, "tidewatch log --author %s --status cancelled",
 			"has been revoked, which has cancelled %d of its changes. They will not be sent. If they are honest, export them to a file, "+
 				"which a superior can import and keep by moving the cut", stranded)
@@ -240,7 +240,7 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 	}
 	catalog := s.ledger.Catalog()
 	grants, spent := map[schema.Held]map[op.GrantRef]ledger.Grant{}, map[account]uint64{}
-	for _, use := range s.ledger.SpendingOf(key) {
+	for _, use := range s.ledger.Roster().SpendingOf(key) {
 		if slices.ContainsFunc(s.unaccepted, func(g ledger.Grant) bool { return g.Ref == use.Grant.Ref }) {
 			continue
 		}
@@ -263,7 +263,7 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 		}
 		var total uint64
 		for _, g := range grants[a.Held] {
-			total += s.ledger.AllowanceIn(g, a.partition)
+			total += s.ledger.Roster().AllowanceIn(g, a.partition)
 		}
 		left := total - min(total, bytes)
 		b := &Budget{left, each, min(left, ledger.Reserve(catalog, a.Role, total)), a.Held}
@@ -307,7 +307,7 @@ func (s *survey) authority() func(schema.Held) bool {
 	if founders, _ := s.ledger.Founders(); slices.Contains(founders, s.self) {
 		own = append(own, schema.Held{Role: schema.Founder, Scope: schema.EveryScope})
 	}
-	for _, use := range s.ledger.SpendingOf(s.self) {
+	for _, use := range s.ledger.Roster().SpendingOf(s.self) {
 		role, _ := catalog.Role(use.Grant.Role)
 		if slices.ContainsFunc(catalog.Roles, func(r *schema.Role) bool { return catalog.Outranks(role, r.ID) }) {
 			own = append(own, schema.Held{Role: role, Scope: use.Grant.Scope})
@@ -339,7 +339,7 @@ func (s *survey) checkWriters(since ledger.Pos) {
 		if w.Recent < limit.HeavySpending || w.Key == s.self {
 			continue
 		}
-		switch written, grants := s.ledger.ActivitySince(w.Key, since, limit.HeavySpending, limit.HeavyGranting); {
+		switch written, grants := s.ledger.Roster().ActivitySince(w.Key, since, limit.HeavySpending, limit.HeavyGranting); {
 		case written >= limit.HeavySpending:
 			s.add(HeavyWriter, w.Key, command, "has written over %s within two minutes. If it is stolen, revoke it", size(limit.HeavySpending))
 		case grants >= limit.HeavyGranting:
@@ -349,8 +349,8 @@ func (s *survey) checkWriters(since ledger.Pos) {
 }
 
 func (s *survey) checkCarriers() {
-	for _, c := range s.ledger.Carriers() {
-		if c.Ops >= limit.HeavyCarrying && c.Key != s.self && len(s.ledger.SpendingOf(c.Key)) > 0 {
+	for _, c := range s.ledger.Roster().Carriers() {
+		if c.Ops >= limit.HeavyCarrying && c.Key != s.self && len(s.ledger.Roster().SpendingOf(c.Key)) > 0 {
 			s.add(Carrier, c.Key, "tidewatch revoke %s --since TIME", "has brought in %d cancelled operations, which an honest device does only after a long time offline", c.Ops)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -67,7 +68,7 @@ type plan struct {
 	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
 	renewed []GrantState // the first of the grants that the bodies make again
-	cut     *ledger.Cut  // that a revocation keeps
+	cut     *author.Cut  // that a revocation keeps
 	warning string
 	// unfinished says what is left undone if only the first body is written, as by a proposal.
 	unfinished string
@@ -90,7 +91,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	case len(a.Grants) > 0:
 		return r.planGrants(a.Grants, a.NamesAsked, by)
 	case a.TopUp != nil:
-		return r.planTopUp(ledger.RenewalRequest{Target: *a.TopUp, Limited: true, Role: a.Role, Scope: a.Scope})
+		return r.planTopUp(author.RenewalRequest{Target: *a.TopUp, Limited: true, Role: a.Role, Scope: a.Scope})
 	case a.RenewGroup != "":
 		return r.planGroupRenewal(a.RenewGroup)
 	case a.Rename != nil:
@@ -129,7 +130,7 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	if by == byThisDevice {
 		return p, nil
 	}
-	lists, err := r.Ledger.ListsAhead(change)
+	lists, err := r.Author.ListsAhead(change)
 	if lists > 0 {
 		p.unfinished = fmt.Sprintf("this proposal does not change the schema yet: it only spares cancelled writes that the new policies forbid, or grants that a raise must reach, "+
 			"which are too many to list with them; submit it, and propose the schema again (%d proposals in all)", lists+1)
@@ -192,7 +193,7 @@ func (r *Replica) planGrants(grants []Grant, namesAsked bool, by actor) (plan, e
 	return p, nil
 }
 
-func (r *Replica) planTopUp(request ledger.RenewalRequest) (plan, error) {
+func (r *Replica) planTopUp(request author.RenewalRequest) (plan, error) {
 	grants, warning, err := r.Renewals(request)
 	if err != nil {
 		return plan{}, err
@@ -204,9 +205,9 @@ func (r *Replica) planTopUp(request ledger.RenewalRequest) (plan, error) {
 
 // Renewals lists the grants of another device that this one may make again, highest first, and
 // warns of any others.
-func (r *Replica) Renewals(request ledger.RenewalRequest) (grants []Grant, warning string, _ error) {
+func (r *Replica) Renewals(request author.RenewalRequest) (grants []Grant, warning string, _ error) {
 	device := request.Target
-	renewal, err := r.Ledger.PlanRenewal(r.Signer.Key(), request)
+	renewal, err := r.Author.PlanRenewal(r.Signer.Key(), request)
 	if err != nil {
 		return nil, "", err
 	}
@@ -316,7 +317,7 @@ func (r *Replica) postponePolicy(proposal op.Verified) error {
 
 func (r *Replica) stageAll(now time.Time, p plan, requestID string) ([]Pos, error) {
 	bodies := p.inOrder(r.Ledger.Catalog().Names)
-	staged, err := r.Ledger.WriteAll(r.Signer, millis(now), bodies, r.receiptFor(requestID, isAction|int64(len(bodies))))
+	staged, err := r.Author.WriteAll(r.Signer, millis(now), bodies, r.receiptFor(requestID, isAction|int64(len(bodies))))
 	if err != nil {
 		r.Ledger.Abort()
 	}
@@ -400,7 +401,7 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	}
 	_, err = r.stageAll(now, plan, "")
 	r.Ledger.Abort()
-	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
+	if err != nil && !errors.Is(err, author.ErrQuorum) {
 		return Effect{}, err
 	}
 	cut, err := r.describeCut(plan.cut)

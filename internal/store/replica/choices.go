@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -16,7 +16,7 @@ const choicesFile = "choices.json"
 
 // choices is what the device's owner has decided about its authority, or has yet to. No peer can give that back.
 type choices struct {
-	Accepted []op.ID   `json:"accepted,omitempty"` // see ledger.Consent
+	Accepted []op.ID   `json:"accepted,omitempty"` // see author.Consent
 	Held     []op.ID   `json:"held,omitempty"`
 	Disputes []Dispute `json:"disputes,omitempty"`
 }
@@ -34,13 +34,13 @@ func (r *Replica) loadChoices() {
 
 // beginChoices is for a new folder, or one from a build that used every grant. The device goes on using those that it holds.
 func (r *Replica) beginChoices() {
-	r.choices.Held = r.Ledger.MakersFor(r.Signer.Key())
+	r.choices.Held = r.Author.MakersFor(r.Signer.Key())
 	r.tellConsent()
 	_ = r.saveChoices(r.choices) // A full disk must not keep the folder from opening. The next start tries again.
 }
 
 func (r *Replica) tellConsent() {
-	r.Ledger.SetConsent(ledger.Consent{Tickets: r.tickets, Accepted: r.choices.Accepted, Held: r.choices.Held})
+	r.Author.SetConsent(author.Consent{Tickets: r.tickets, Accepted: r.choices.Accepted, Held: r.choices.Held})
 }
 
 // NoteTicket accepts, until the folder is closed, the grants that a ticket came to.
@@ -53,7 +53,7 @@ func (r *Replica) NoteTicket(maker op.ID) {
 
 // Accept lets the device use the grants that an operation has made for it, from now on. Nothing may be staged.
 func (r *Replica) Accept(maker op.ID) error {
-	if !slices.Contains(r.Ledger.MakersFor(r.Signer.Key()), maker) {
+	if !slices.Contains(r.Author.MakersFor(r.Signer.Key()), maker) {
 		return fmt.Errorf("%w: no live operation %s here gives this device a grant", ErrNotFound, maker.Short())
 	}
 	if slices.Contains(r.choices.Accepted, maker) {

@@ -35,7 +35,7 @@ func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement
 		}
 	}
 	isUnlimited := func(s ledger.Spender) bool { return s.Allowance == schema.Unlimited }
-	own := l.SpendingOf(by)
+	own := l.Roster().SpendingOf(by)
 	pays := len(own) > 0 && !slices.ContainsFunc(own, isUnlimited)
 	for _, g := range grants {
 		isGroupRole := ledger.IsGroupRole(c, g.body())
@@ -43,7 +43,7 @@ func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement
 		opened[g.Scope] = true
 		switch {
 		case c.Rules() >= 2 && isGroupRole:
-			partition := l.PartitionOfGrant(by, g.body())
+			partition := l.Desk().PartitionOfGrant(by, g.body())
 			placements = append(placements, placement{partition, pays && joinsGroup && partition == schema.Root, g.Scope})
 		case joinsGroup:
 			placements = append(placements, placement{partition: g.Scope, namedIn: g.Scope})

@@ -289,7 +289,7 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 	case slices.Contains(im.Local, o.ID):
 		l.AppendLocal(valid)
 	case im.MayBeBackup && o.Author == im.replica.Signer.Key():
-		l.AppendFromBackup(valid)
+		l.Desk().Own().AppendFromBackup(valid)
 	default:
 		l.Append(valid)
 	}

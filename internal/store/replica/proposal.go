@@ -46,7 +46,7 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	}
 	// A refusal of what takes several operations would let a thief escape by granting itself roles.
 	plan.warning = strings.Trim(plan.unfinished+"; "+plan.warning, "; ")
-	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
+	v, err := r.Author.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
 	founders, need := r.Ledger.Founders()
 	if err == nil && slices.Contains(founders, r.Signer.Key()) {
 		v, err = cosign(r.folder, r.Signer, v)
@@ -163,6 +163,6 @@ func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
 
 // StageMerge stages an empty operation that descends from all the root's heads.
 func (r *Replica) StageMerge(now time.Time) error {
-	_, err := r.Ledger.Write(r.Signer, millis(now), op.Merge{})
+	_, err := r.Author.Write(r.Signer, millis(now), op.Merge{})
 	return err
 }

@@ -31,7 +31,7 @@ func (r *Replica) receiptFor(requestID string, rowsAffected int64) op.Receipt {
 func (r *Replica) answerInReceipt(requestID string) (a local.Answer, found bool) {
 	tag := r.Signer.TagOf(requestID)
 	kept, found := r.receipts[tag]
-	if p, receipt := r.Ledger.FetchedReceipt(r.Signer.Key(), tag); p != 0 {
+	if p, receipt := r.Author.FetchedReceipt(r.Signer.Key(), tag); p != 0 {
 		kept, found = keptReceipt{r.Log.ID(p), receipt.Outcome}, true
 	}
 	return local.Answer{Witness: kept.op, Wrote: true, Outcome: kept.outcome, Warning: restoredWarning}, found

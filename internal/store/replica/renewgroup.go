@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -83,11 +84,11 @@ func grantsOnlyIn(v ledger.View, group string) (old []ledger.Grant) {
 // mayRenewInRoot reports whether a top-up by this device would make a grant again, and in the root.
 func (r *Replica) mayRenewInRoot(g ledger.Grant) (bool, error) {
 	l, self := r.Ledger, r.Signer.Key()
-	renewal, err := l.PlanRenewal(self, ledger.RenewalRequest{Target: g.Key})
+	renewal, err := r.Author.PlanRenewal(self, author.RenewalRequest{Target: g.Key})
 	if errors.Is(err, schema.ErrForbidden) || errors.Is(err, schema.ErrConstraint) {
 		return false, nil
 	}
 	role, _ := l.Catalog().Role(g.Role)
 	isSound := slices.Contains(renewal.Roles, schema.Held{Role: role, Scope: g.Scope})
-	return isSound && l.PartitionOfGrant(self, grantAgain(g)) == schema.Root, err
+	return isSound && l.Desk().PartitionOfGrant(self, grantAgain(g)) == schema.Root, err
 }

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -73,6 +74,7 @@ type Replica struct {
 	Signer *op.Signer
 	Log    *oplog.Log
 	Ledger *ledger.Ledger
+	Author *author.Author
 	// Aside runs what takes long and changes neither of those two: waiting for the disk, and
 	// clients' SQL. The owner may replace it, to let others read the ledger meanwhile.
 	Aside func(func())
@@ -149,6 +151,7 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 		r.Log.Close()
 		return nil, err
 	}
+	r.Author = author.New(r.Ledger.Desk())
 	r.loadChoices()
 	return r, nil
 }
@@ -190,7 +193,7 @@ func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.I
 		return op.ID{}, fmt.Errorf("%w: the folder already holds a database; found this one in another", ErrBadRequest)
 	}
 	rand.Read(g.Nonce[:])
-	if _, err := r.Ledger.Write(signer, millis(now), g); err != nil {
+	if _, err := r.Author.Write(signer, millis(now), g); err != nil {
 		return op.ID{}, err
 	}
 	if _, err := r.Commit(now); err != nil {

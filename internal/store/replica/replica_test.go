@@ -421,7 +421,7 @@ func TestARowCannotOutgrowTheTables(t *testing.T) {
 		var err error
 		for i := 1; i < limit.TableColumns && err == nil; i++ {
 			sets := []op.Set{{Column: i, Value: op.Blob(make([]byte, size))}}
-			_, err = d.Ledger.Write(founder, epoch.UnixMilli(), op.Rows{{Verb: op.Update, Key: []op.Value{op.Text("a")}, Sets: sets}})
+			_, err = d.Author.Write(founder, epoch.UnixMilli(), op.Rows{{Verb: op.Update, Key: []op.Value{op.Text("a")}, Sets: sets}})
 		}
 		if err == nil {
 			break
@@ -522,7 +522,7 @@ func TestDamageBeforeACheckpointsPolicyChangesIsCutAtTheStart(t *testing.T) {
 	for most := range 3 {
 		before := len(must(disk.ReadFile(d.fs, "ops.log")))
 		policy := fmt.Sprintf(`CREATE OR REPLACE POLICY own ON stock FOR ALL USING (has_role('clerk', org)) WITH CHECK (n <= %d);`, 50-most)
-		must(d.Ledger.Write(founder, millis(epoch), op.Schema{Text: policy}))
+		must(d.Author.Write(founder, millis(epoch), op.Schema{Text: policy}))
 		must(0, d.commit())
 		middle = cmp.Or(middle, (before+len(must(disk.ReadFile(d.fs, "ops.log"))))/2)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -171,7 +172,7 @@ func outlastDrop(l *ledger.Ledger, own op.Key, group string) error {
 	}
 	kept := readReceipts(log.Journal())
 	if chain, hasWritten := log.AuthorIn(own, group); hasWritten {
-		kept.add(log, l.FetchedReceipts(chain, 0))
+		kept.add(log, author.New(l.Desk()).FetchedReceipts(chain, 0))
 	}
 	return kept.save(log)
 }

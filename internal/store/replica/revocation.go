@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -47,8 +47,8 @@ func (rev *Revocation) check(now time.Time) error {
 }
 
 // keepOf puts a revocation's choice in the ledger's terms.
-func (r *Replica) keepOf(rev Revocation) (keep ledger.Keep, err error) {
-	keep = ledger.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial, Move: rev.Move}
+func (r *Replica) keepOf(rev Revocation) (keep author.Keep, err error) {
+	keep = author.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial, Move: rev.Move}
 	switch {
 	case len(rev.Tips) > 0:
 		keep.Tips, err = r.Positions(rev.Tips)
@@ -59,7 +59,7 @@ func (r *Replica) keepOf(rev Revocation) (keep ledger.Keep, err error) {
 	case !rev.Since.IsZero():
 		keep.SinceMs = new(rev.Since.UnixMilli())
 	case rev.KeepCancelled, rev.KeepAll && rev.Move: // A move is made for the sake of what the old cut has cancelled.
-		keep.SinceMs = new(ledger.EndOfTime)
+		keep.SinceMs = new(author.EndOfTime)
 	}
 	return keep, err
 }
@@ -75,11 +75,11 @@ func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (plan,
 	if err != nil {
 		return plan{}, err
 	}
-	var planned ledger.Plan
+	var planned author.Plan
 	if by == byFounders {
-		planned, err = r.Ledger.PlanFoundersRevocation(rev.Key, keep)
+		planned, err = r.Author.PlanFoundersRevocation(rev.Key, keep)
 	} else {
-		planned, err = r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
+		planned, err = r.Author.PlanRevocation(r.Signer.Key(), rev.Key, keep)
 	}
 	p := plan{bodies: slices.Concat(bodiesOf(planned.Revocations), bodiesOf(planned.Withdrawals)), cut: &planned.Cut, warning: planned.Warning}
 	if planned.Remaining > 0 {
@@ -103,7 +103,7 @@ type Cut struct {
 	IsLinked   bool // The node sets this.
 }
 
-func (r *Replica) describeCut(proposed *ledger.Cut) (*Cut, error) {
+func (r *Replica) describeCut(proposed *author.Cut) (*Cut, error) {
 	if proposed == nil {
 		return nil, nil
 	}
@@ -129,7 +129,7 @@ type Dispute struct {
 }
 
 // noteDisputes makes a staged revocation's dispute durable, if it has one. That goes before the revocation's own save.
-func (r *Replica) noteDisputes(rev *Revocation, cut *ledger.Cut, staged Pos) (err error) {
+func (r *Replica) noteDisputes(rev *Revocation, cut *author.Cut, staged Pos) (err error) {
 	if rev == nil || rev.Move || len(cut.Disputed) == 0 {
 		return nil
 	}

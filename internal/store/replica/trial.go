@@ -26,7 +26,7 @@ type Trial struct {
 // TryRows returns the error that signing some row changes would, and stages nothing. Nothing may be staged.
 func (r *Replica) TryRows(now time.Time, rows op.Rows) error {
 	defer r.Ledger.Abort()
-	_, err := r.Ledger.Write(r.Signer, millis(now), rows)
+	_, err := r.Author.Write(r.Signer, millis(now), rows)
 	return err
 }
 

@@ -187,7 +187,7 @@ func (r *Replica) stageSchema(now time.Time, basis Pos, step sandbox.Step, recei
 		}
 		change.Rows = stamped.Rows
 	}
-	return r.Ledger.WriteAnswer(r.Signer, millis(now), change, receipt, nil)
+	return r.Author.WriteAnswer(r.Signer, millis(now), change, receipt)
 }
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
@@ -201,12 +201,12 @@ func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
 	return r.tables.Stamp(tables.Transaction{
 		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
-		Removed: step.Removed(), Permits: func(c *op.Change) bool { return r.Ledger.Permits(r.Signer.Key(), step.Catalog, c) },
+		Removed: step.Removed(), Permits: func(c *op.Change) bool { return r.Author.Permits(r.Signer.Key(), step.Catalog, c) },
 	})
 }
 
 func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, receipt op.Receipt) (Pos, error) {
-	p, err := r.Ledger.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt, nil)
+	p, err := r.Author.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt)
 	if err == nil {
 		stamped.Keep(r.Log.ID(p), r.Log.Entry(p).Depth)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -254,7 +255,7 @@ func TestWorkingOutACauseStaysCheapAsATreeIsReloaded(t *testing.T) {
 	write := func(rows op.Rows) {
 		now++
 		tx := Transaction{Author: founder.Key(), Catalog: r.ledger.Catalog(), Basis: r.tables.Position(), TimeMs: now, Edits: []merge.Edit{{Change: rows[0]}}}
-		must(r.ledger.Write(founder, now, must(r.tables.Stamp(tx)).Rows))
+		must(author.New(r.ledger.Desk()).Write(founder, now, must(r.tables.Stamp(tx)).Rows))
 		r.commit()
 	}
 	reopen := func() {

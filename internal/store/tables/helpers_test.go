@@ -9,6 +9,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -117,7 +118,7 @@ func (r *replica) write(s *op.Signer, time int64, body op.Body) Pos {
 	if rows, ok := body.(op.Rows); ok {
 		body, _ = r.stamp(rows, time)
 	}
-	p := must(r.ledger.Write(s, time, body))
+	p := must(author.New(r.ledger.Desk()).Write(s, time, body))
 	r.commit()
 	return p
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/lthash"
@@ -223,7 +224,7 @@ func TestLargestValues(t *testing.T) {
 	r.write(founder, 1, stock(op.Update, longKey, add(-1)))
 	r.expect(`SELECT length(item), n, length(note) FROM stock`, `1 -9223372036854775807 262144`, `512 9223372036854775807 0`)
 
-	_, err := r.ledger.Write(founder, 1, stock(op.Insert, longKey+"x", add(0), note("")))
+	_, err := author.New(r.ledger.Desk()).Write(founder, 1, stock(op.Insert, longKey+"x", add(0), note("")))
 	if !errors.Is(err, op.ErrTooLarge) {
 		t.Errorf("a key that is too long gave %v", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/access"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -116,6 +117,7 @@ func Report(org, id string, arrivals int64) op.Rows {
 // A Replica is a ledger and its log. Its methods fail the test on any error.
 type Replica struct {
 	*ledger.Ledger
+	*author.Author
 	Readers *access.Judge
 	FS      *disktest.FS
 	Now     int64 // in milliseconds; each Save advances it
@@ -150,6 +152,7 @@ func (r *Replica) open() {
 	r.check(err)
 	r.Ledger, err = ledger.Open(log, op.ID{})
 	r.check(err)
+	r.Author = author.New(r.Desk())
 	r.Readers = access.New(r.Roster())
 }
 
@@ -221,7 +224,7 @@ func (r *Replica) Do(s *op.Signer, body op.Body) op.Verified {
 
 // Accept lets the holders of the grants that an operation makes use them, and forgets any earlier consent.
 func (r *Replica) Accept(maker op.Verified) {
-	r.SetConsent(ledger.Consent{Accepted: []op.ID{maker.Op().ID}})
+	r.SetConsent(author.Consent{Accepted: []op.ID{maker.Op().ID}})
 }
 
 // Get is the operation at p.

@@ -39,7 +39,7 @@ func (a *act) finish(err error) []string {
 
 func (a *act) sign(body op.Body) []string {
 	d := a.saved(a.by)
-	_, err := d.Ledger.Write(d.Signer, a.clock(a.by).UnixMilli(), body)
+	_, err := d.Author.Write(d.Signer, a.clock(a.by).UnixMilli(), body)
 	return a.finish(err)
 }
 
@@ -168,7 +168,7 @@ func (a *act) forge(args []string) []string {
 
 func (a *act) propose(args []string) []string {
 	oneTime := signerOf(fmt.Sprint("proposal at ", a.now))
-	v := must(a.saved(a.by).Ledger.Propose(oneTime, a.now.UnixMilli(), a.bodyOf(args[0])))
+	v := must(a.saved(a.by).Author.Propose(oneTime, a.now.UnixMilli(), a.bodyOf(args[0])))
 	for _, name := range strings.Fields(args[1]) {
 		v = must(a.person(name).signer.Cosign(v))
 	}

@@ -217,7 +217,7 @@ func (h *heist) forge(name string) {
 	ledgertest.FitRules(h.catalog(), &c)
 	now := h.now.UnixMilli()
 	time := pick(h.rng, now, now, now-20_000, now+20_000, 0, math.MaxInt64)
-	_, err := d.Ledger.Write(d.Signer, time, op.Rows{c})
+	_, err := d.Author.Write(d.Signer, time, op.Rows{c})
 	refusal := (&act{world: h.world, by: h.people[name]}).finish(err)
 	if err == nil {
 		h.noteMeddling(r, r.parent(), elsewhere.parent())

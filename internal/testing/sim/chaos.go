@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -249,14 +249,14 @@ func (c *chaos) governs() {
 		return
 	}
 	target, keepsNone := pick(c.world, c.targets), c.Rand.IntN(2) == 0
-	keep := ledger.Keep{None: true}
+	keep := author.Keep{None: true}
 	if !keepsNone {
 		// These cuts name the target's cancelled work and leave it out in turn, so that nothing more is drawn.
-		ways := []ledger.Keep{{SinceMs: new(int64(math.MaxInt64))}, {Live: true}}
+		ways := []author.Keep{{SinceMs: new(int64(math.MaxInt64))}, {Live: true}}
 		keep = ways[c.keepingCuts%len(ways)]
 		c.keepingCuts++
 	}
-	plan, _ := n.ledger.PlanRevocation(founder.Key(), target, keep)
+	plan, _ := n.writer.PlanRevocation(founder.Key(), target, keep)
 	for _, body := range plan.Revocations {
 		c.write(n, founder, body, func(p oplog.Pos) {
 			c.faults["revocation"]++

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -63,6 +64,7 @@ type node struct {
 type process struct {
 	log     *oplog.Log
 	ledger  *ledger.Ledger
+	writer  *author.Author
 	history *history.History
 	engine  *engine.Engine
 	tables  *tables.Tables
@@ -121,6 +123,7 @@ func (n *node) start(ops ...op.Verified) {
 	if p.ledger, err = ledger.Open(p.log, w.genesis.Op().ID); !n.must(err) {
 		return
 	}
+	p.writer = author.New(p.ledger.Desk())
 	if n.honest {
 		p.ledger.SetFollower(n.author.Key(), nil)
 	}
@@ -450,7 +453,7 @@ func (n *node) write(s *op.Signer, body op.Body, saved func(oplog.Pos)) {
 	var p oplog.Pos
 	n.change(change{
 		// A write is refused if the device lacks the database or has been revoked.
-		stage: func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) },
+		stage: func() { p, _ = n.writer.Write(s, n.clock().UnixMilli(), body) },
 		saved: func() {
 			if p != 0 && saved != nil {
 				saved(p)

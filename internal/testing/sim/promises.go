@@ -131,7 +131,7 @@ func (a *auditor) write(n *node, s *op.Signer, body op.Body, saved func(oplog.Po
 		stage: func() {
 			shown := n.log.Snapshot()
 			heads := n.ledger.Heads()
-			p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body)
+			p, _ = n.writer.Write(s, n.clock().UnixMilli(), body)
 			if p == 0 || len(heads) >= limit.Parents/2 {
 				return
 			}

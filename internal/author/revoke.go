@@ -1,18 +1,16 @@
-package ledger
+package author
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
-	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -41,19 +39,19 @@ type Plan struct {
 //
 // There is more than one only if the grants were made in several partitions, or do not fit
 // in one operation, or no set of by's grants is above them all.
-func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) (Plan, error) {
+func (a *Author) PlanRevocation(by, target op.Key, keep Keep) (Plan, error) {
 	switch {
-	case l.log.Len() == 0:
-		return Plan{}, ErrNoDatabase
+	case a.log.Len() == 0:
+		return Plan{}, ledger.ErrNoDatabase
 	case by == target:
 		return Plan{}, fmt.Errorf("%w: a device cannot revoke itself; ask someone of higher rank", schema.ErrForbidden)
-	case l.isFounder(by):
-		return l.PlanFoundersRevocation(target, keep)
+	case a.desk.IsFounder(by):
+		return a.PlanFoundersRevocation(target, keep)
 	}
-	l.settle()
-	own := acceptance{l, by}
-	accepted, others := own.sort(l.liveGrants(by))
-	plan, err := l.planRevocation(accepted, target, keep)
+	a.desk.Settle()
+	own := acceptance{a, by}
+	accepted, others := own.sort(a.desk.LiveGrants(by))
+	plan, err := a.planRevocation(accepted, target, keep)
 	if errors.Is(err, schema.ErrForbidden) && len(others) > 0 {
 		err = own.hint(err, others[0])
 	}
@@ -61,24 +59,24 @@ func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) (Plan, error) {
 }
 
 // PlanFoundersRevocation is PlanRevocation for the founders together, whoever drafts it.
-func (l *Ledger) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) {
-	if l.log.Len() == 0 {
-		return Plan{}, ErrNoDatabase
+func (a *Author) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) {
+	if a.log.Len() == 0 {
+		return Plan{}, ledger.ErrNoDatabase
 	}
-	l.settle()
-	return l.planRevocation([]authority.Grant{foundersGrant}, target, keep)
+	a.desk.Settle()
+	return a.planRevocation([]authority.Grant{ledger.FoundersGrant()}, target, keep)
 }
 
 // planRevocation proposes a cut, and then plans from its tips alone. So a
 // caller who hands those tips back gets the cut that was proposed, whatever has arrived since.
-func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
-	r := &revoker{l: l, mine: mine, target: target, standbyOn: map[authority.Terms][]oplog.Author{}}
+func (a *Author) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
+	r := &revoker{a: a, mine: mine, target: target, standbyOn: map[authority.Terms][]oplog.Author{}}
 	p := planner{revoker: r, acceptsPartial: keep.Partial, moves: keep.Move}
 	proposed, err := r.proposeCut(keep)
 	if err == nil {
 		err = p.plan(proposed.Tips)
 	}
-	if err := cmp.Or(l.failure(), err, r.refusal); err != nil {
+	if err := cmp.Or(a.desk.Err(), err, r.refusal); err != nil {
 		return Plan{}, err
 	}
 	return Plan{p.revocations, p.withdrawals, proposed, strings.Join(r.warnings, "; "), p.remaining}, nil
@@ -86,7 +84,7 @@ func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep
 
 // A revoker is what proposing a cut and planning its revocations have in common.
 type revoker struct {
-	l      *Ledger
+	a      *Author
 	mine   []authority.Grant // the revoker's
 	target op.Key
 
@@ -107,12 +105,12 @@ func (r *revoker) warn(format string, args ...any) {
 // grantsToEnd is the target's grants that the revoker can end, and the groups in which it knows of
 // more but cannot write. It leaves out the grants that the cut cancels anyway.
 func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authority.Grant, unwritable []string, _ error) {
-	l := r.l
-	theirs = l.grantsEverMade(r.target, r.doomed(cutOf))
-	if len(theirs) == 0 && !l.isFounder(r.target) {
-		return nil, nil, fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, r.target.Short())
+	a := r.a
+	theirs = a.grantsEverMade(r.target, r.doomed(cutOf))
+	if len(theirs) == 0 && !a.desk.IsFounder(r.target) {
+		return nil, nil, fmt.Errorf("%w: key %s has never been granted a role", ledger.ErrNotFound, r.target.Short())
 	}
-	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.firstAble(r.mine, g) < 0 })
+	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return a.firstAble(r.mine, g) < 0 })
 	if len(theirs) == 0 {
 		return nil, nil, fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, r.target.Short())
@@ -124,7 +122,7 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 	}
 	theirs = slices.DeleteFunc(theirs, r.isOutOfReach)
 	if len(theirs) == 0 {
-		return nil, nil, l.checkFollowed(unwritable[0])
+		return nil, nil, a.desk.CheckFollowed(unwritable[0])
 	}
 	return theirs, unwritable, nil
 }
@@ -163,23 +161,23 @@ func (p *planner) plan(tips []Pos) (err error) {
 
 // withdrawStanding takes back the standing revocations of the grants that the plan ends anew.
 func (p *planner) withdrawStanding(theirs []authority.Grant) error {
-	l, standing := p.l, map[Pos]bool{}
+	a, standing := p.a, map[Pos]bool{}
 	for _, g := range theirs {
-		for revocation := range l.authority.Revocations(g.ID) {
+		for revocation := range a.desk.Authority().Revocations(g.ID) {
 			standing[revocation] = true
 		}
 	}
 	if len(standing) == 0 {
-		return fmt.Errorf("%w: key %s has no standing revocation whose cut this device could move; revoke it", ErrNotFound, p.target.Short())
+		return fmt.Errorf("%w: key %s has no standing revocation whose cut this device could move; revoke it", ledger.ErrNotFound, p.target.Short())
 	}
 	for _, revocation := range slices.Sorted(maps.Keys(standing)) {
-		for _, ended := range l.source.act(revocation).Revokes {
+		for _, ended := range a.desk.Act(revocation).Revokes {
 			if ended.Key != p.target {
 				return fmt.Errorf("%w: revocation %s also ends key %s's grants, and to move its cut would let that key back in; revoke that key again, and withdraw it",
-					schema.ErrConstraint, l.log.ID(revocation).Short(), ended.Key.Short())
+					schema.ErrConstraint, a.log.ID(revocation).Short(), ended.Key.Short())
 			}
 		}
-		p.withdrawals = append(p.withdrawals, op.Withdrawal{Revocation: l.log.ID(revocation)})
+		p.withdrawals = append(p.withdrawals, op.Withdrawal{Revocation: a.log.ID(revocation)})
 	}
 	return nil
 }
@@ -187,8 +185,8 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 // checkUnseenGrants refuses the plan if the revoker could end grants in groups that it does not keep up with,
 // and so cannot know of, or knows of and cannot end. If the revoker has accepted that, it only warns.
 func (p *planner) checkUnseenGrants(unwritable []string) {
-	c := p.l.catalog()
-	unseen := slices.DeleteFunc(append(p.l.groupsLeftOut(), p.l.groupsUnmet()...), func(group string) bool {
+	c := p.a.desk.Catalog()
+	unseen := slices.DeleteFunc(p.a.desk.GroupsUnseen(), func(group string) bool {
 		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
 			isBelow := func(r *schema.Role) bool { return c.Outranks(own.Role, r.ID) }
 			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
@@ -216,9 +214,9 @@ func (p *planner) checkUnseenGrants(unwritable []string) {
 // been revoked long since may have made the rest, and they must not shield those.
 // Such a plan does less than was asked, so it is refused unless the revoker has accepted that.
 func (p *planner) endOnlyLive(theirs []authority.Grant) {
-	l := p.l
+	a := p.a
 	live := slices.DeleteFunc(slices.Clone(theirs), func(g authority.Grant) bool {
-		return l.now.Cancelled.Has(g.ID.Pos()) || l.now.verdicts.IsRevoked(g.ID)
+		return a.desk.Now().Cancelled.Has(g.ID.Pos()) || a.desk.IsRevoked(g.ID)
 	})
 	if len(live) == 0 || len(live) == len(theirs) {
 		return
@@ -238,7 +236,7 @@ func (p *planner) endOnlyLive(theirs []authority.Grant) {
 func (p *planner) end(theirs []authority.Grant) {
 	p.revocations, p.remaining = nil, 0
 	for _, b := range p.batches(theirs) {
-		for _, grants := range p.l.groupByRevoker(p.mine, b.grants) {
+		for _, grants := range p.a.groupByRevoker(p.mine, b.grants) {
 			p.pack(grants, b)
 		}
 	}
@@ -248,7 +246,7 @@ func (p *planner) end(theirs []authority.Grant) {
 func (p *planner) isAffordable() bool {
 	for paying, cost := range p.costs() {
 		for _, g := range p.mine {
-			if g.WorksIn(paying.partition) {
+			if g.WorksIn(paying.Partition) {
 				cost -= min(cost, p.leftIn(g, paying))
 			}
 		}
@@ -260,52 +258,45 @@ func (p *planner) isAffordable() bool {
 }
 
 // costs is about what the plan costs on each account.
-func (p *planner) costs() map[account]uint64 {
-	l, costs := p.l, map[account]uint64{}
+func (p *planner) costs() map[ledger.Account]uint64 {
+	costs := map[ledger.Account]uint64{}
 	for _, r := range p.revocations {
-		var managed []schema.Held
-		for _, ref := range r.Grants {
-			g, _ := l.grantByRef(ref)
-			managed = append(managed, g.Held)
-		}
-		paying := account{partition: l.partitionOfRevocation(r)}
-		if managesOnlyGroupRoles(l.catalog(), paying.partition, managed) {
-			paying.counter = authority.Membership
-		}
-		costs[paying] += estimateCost(l.catalog(), paying.counter, r, nil, 1)
+		d, _ := p.a.desk.Draft(op.Key{}, 0, r) // Writing it will report whatever is wrong with it.
+		paying, cost := p.a.desk.Price(&d, 1)
+		costs[paying] += cost
 	}
 	return costs
 }
 
 // leftIn is what one of the revoker's grants can still spend on revocations from an account.
-func (p *planner) leftIn(g authority.Grant, paying account) uint64 {
-	funds := purse{l: p.l, account: paying, tip: p.l.ownTip(g.Key, paying.partition), revoking: true}
+func (p *planner) leftIn(g authority.Grant, paying ledger.Account) uint64 {
+	funds := purse{a: p.a, Account: paying, tip: p.a.desk.Own().Tip(g.Key, paying.Partition), revoking: true}
 	left, _ := funds.left(g)
 	return left
 }
 
 // isOutOfReach reports whether the revoker is not above a grant, or cannot write where it was made.
 func (r *revoker) isOutOfReach(g authority.Grant) bool {
-	return r.l.firstAble(r.mine, g) < 0 || r.l.checkFollowed(g.Partition) != nil
+	return r.a.firstAble(r.mine, g) < 0 || r.a.desk.CheckFollowed(g.Partition) != nil
 }
 
 // grantsEverMade is a key's grants, but for those of some operations. The live ones come first, so that
 // the first revocation of a plan ends some that are in force, and those that are revoked already come
 // last. So whoever writes only the first, and plans again, comes to the end.
-func (l *Ledger) grantsEverMade(k op.Key, omits func(maker Pos) bool) []authority.Grant {
+func (a *Author) grantsEverMade(k op.Key, omits func(maker Pos) bool) []authority.Grant {
 	collect := func(ids iter.Seq[authority.GrantID]) (grants []authority.Grant) {
 		for id := range ids {
 			if !omits(id.Pos()) {
-				g, _ := l.authority.Grant(id)
+				g, _ := a.desk.Authority().Grant(id)
 				grants = append(grants, g)
 			}
 		}
 		slices.SortFunc(grants, func(a, b authority.Grant) int { return cmp.Compare(a.ID, b.ID) })
 		return grants
 	}
-	grants, revoked := collect(l.authority.LiveGrants(k)), collect(l.authority.RevokedGrants(k))
-	for g := range l.cancelledGrants(k, omits) {
-		if l.now.verdicts.IsRevoked(g.ID) {
+	grants, revoked := collect(a.desk.Authority().LiveGrants(k)), collect(a.desk.Authority().RevokedGrants(k))
+	for g := range a.desk.CancelledGrantsBut(k, omits) {
+		if a.desk.IsRevoked(g.ID) {
 			revoked = append(revoked, g)
 		} else {
 			grants = append(grants, g)
@@ -314,52 +305,28 @@ func (l *Ledger) grantsEverMade(k op.Key, omits func(maker Pos) bool) []authorit
 	return append(grants, revoked...)
 }
 
-// cancelledGrants yields a key's grants that are not in memory, ascending. It reads every cancelled
-// operation that makes grants, since a thief would hide one beyond any bound.
-func (l *Ledger) cancelledGrants(k op.Key, omits func(maker Pos) bool) iter.Seq[authority.Grant] {
-	makers := func(yield func(Pos) bool) {
-		for _, p := range l.log.ControlOps() {
-			if l.now.Cancelled.Has(p) && l.log.Entry(p).Kind == op.KindGrants && !yield(p) {
-				return
-			}
-		}
-	}
-	return func(yield func(authority.Grant) bool) {
-		for p, record := range l.source.records(makers) {
-			if !bytes.Contains(record.Rest, k[:]) || omits(p) {
-				continue
-			}
-			for _, g := range l.source.decodeAct(p, &record).Makes {
-				if g.Key == k && !yield(g) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // firstAble is the index of the first of mine that could revoke g, or -1.
-func (l *Ledger) firstAble(mine []authority.Grant, g authority.Grant) int {
-	c := l.catalog()
+func (a *Author) firstAble(mine []authority.Grant, g authority.Grant) int {
+	c := a.desk.Catalog()
 	return slices.IndexFunc(mine, func(own authority.Grant) bool {
 		return own.WorksIn(g.Partition) && c.Outranks(own.Role, g.Role) && c.Covers(own.Scope, g.Scope)
 	})
 }
 
 // groupByRevoker groups some grants of one partition so that one operation may revoke each group.
-func (l *Ledger) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Grant {
+func (a *Author) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Grant {
 	groups := make([][]authority.Grant, len(mine))
 	var needed []schema.Held
 	for _, g := range theirs {
-		i := l.firstAble(mine, g)
+		i := a.firstAble(mine, g)
 		if groups[i] == nil {
 			needed = append(needed, mine[i].Held)
 		}
 		groups[i] = append(groups[i], g)
 	}
 	// One operation will do if each of the grants that are needed is above them all.
-	managed := slices.Compact(appendHeld(nil, theirs))
-	if len(needed) <= limit.Uses && allowAct(l.catalog(), op.KindRevocation, managed, needed) == nil {
+	managed := slices.Compact(ledger.AppendHeld(nil, theirs))
+	if len(needed) <= limit.Uses && a.desk.MayManage(op.KindRevocation, managed, needed) == nil {
 		return [][]authority.Grant{theirs}
 	}
 	return groups
@@ -368,24 +335,24 @@ func (l *Ledger) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Gr
 // doomed returns a test for the operations that the key made beyond the cut, under a grant that the plan
 // ends. The plan cancels their grants without naming them, and a thief may have made itself millions.
 func (r *revoker) doomed(cutOf func(authority.Grant) cut) func(maker Pos) bool {
-	l := r.l
+	a := r.a
 	cuts := map[authority.GrantID]cut{}
 	isBeyondCut := func(o authority.Op, id authority.GrantID) bool {
 		if _, known := cuts[id]; !known {
-			g, found := l.grant(id)
+			g, found := a.desk.Grant(id)
 			if !found || g.Key != r.target || r.isOutOfReach(g) {
 				return false
 			}
 			cuts[id] = cutOf(g)
 		}
-		precedes := func(tip Pos) bool { return l.log.Ancestor(tip, o.Seq) == o.Pos }
-		return !slices.ContainsFunc(cuts[id][l.source.Partition(o.Chain)], precedes)
+		precedes := func(tip Pos) bool { return a.log.Ancestor(tip, o.Seq) == o.Pos }
+		return !slices.ContainsFunc(cuts[id][a.log.PartitionOf(oplog.Author(o.Chain))], precedes)
 	}
 	var last Pos
 	var isDoomed bool
 	return func(maker Pos) bool {
 		if maker != last {
-			o := l.source.Op(maker)
+			o := a.desk.Op(maker)
 			last = maker
 			isDoomed = slices.ContainsFunc(o.Uses, func(id authority.GrantID) bool { return isBeyondCut(o, id) })
 		}
@@ -400,16 +367,16 @@ func (p *planner) pack(grants []authority.Grant, b *batch) {
 	for partition, tips := range b.cut {
 		for _, tip := range tips {
 			if partition == b.partition {
-				keeps.Cut = append(keeps.Cut, p.l.log.ID(tip))
+				keeps.Cut = append(keeps.Cut, p.a.log.ID(tip))
 			} else {
-				keeps.Marks = append(keeps.Marks, p.l.markAt(tip))
+				keeps.Marks = append(keeps.Marks, p.a.desk.Mark(tip))
 			}
 		}
 	}
 	slices.SortFunc(keeps.Marks, op.Mark.Compare)
 	for len(grants) > 0 {
 		r, parents, count := keeps, len(keeps.Cut), 0
-		scopes := scopeSet{}
+		scopes := map[string]bool{}
 		for ; count < min(len(grants), limit.Grants); count++ {
 			if count == 0 || grants[count].ID.Pos() != grants[count-1].ID.Pos() {
 				parents++
@@ -417,75 +384,14 @@ func (p *planner) pack(grants []authority.Grant, b *batch) {
 			if parents > revocationRoom {
 				break
 			}
-			r.Grants = append(r.Grants, p.l.ref(grants[count].ID))
-			scopes.add(grants[count])
-			if len(p.revocations) > 0 && !p.l.now.verdicts.IsRevoked(grants[count].ID) {
+			r.Grants = append(r.Grants, p.a.desk.Ref(grants[count].ID))
+			scopes[grants[count].Scope] = true
+			if len(p.revocations) > 0 && !p.a.desk.IsRevoked(grants[count].ID) {
 				p.remaining++
 			}
 		}
-		r.Marks = slices.DeleteFunc(slices.Clone(r.Marks), func(m op.Mark) bool { return !scopes.cover(m) })
+		r.Marks = slices.DeleteFunc(slices.Clone(r.Marks), func(m op.Mark) bool { return !scopes[m.Partition] && !scopes[schema.EveryScope] })
 		p.revocations = append(p.revocations, r)
 		grants = grants[count:]
 	}
-}
-
-// An Effect is what some revocations or withdrawals would change.
-type Effect struct {
-	// Revocations would begin or cease to stand. Each has the status that it
-	// would have. These deserve a look first: one that falls lets a key back in.
-	// Like Grants, the list stops at limit.Listed.
-	Revocations []Revocation
-	// Grants would change status, to the one that they have here.
-	Grants             []Grant
-	Cancelled, Revived []Pos // ascending
-}
-
-// Preview says what would change if the bodies were written now, by someone
-// entitled to. Only revocations and withdrawals change anything: a new policy
-// bars nothing that it descends from.
-func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
-	if l.log.Len() == 0 {
-		return Effect{}, ErrNoDatabase
-	}
-	l.settle()
-	acts, err := l.barriersAmong(bodies)
-	if err != nil {
-		return Effect{}, err
-	}
-	var named []authority.GrantID
-	for _, a := range acts {
-		named = append(named, revokedBy(a)...)
-	}
-	after, _ := l.foresee(l.forecastOf(acts, nil, l.now.bars), &l.source, math.MaxInt)
-	return effectBetween(l.now, after, named), l.failure()
-}
-
-// barriersAmong resolves the revocations and withdrawals among some bodies, which the founders could write.
-func (l *Ledger) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
-	for _, body := range bodies {
-		if body.Kind() != op.KindRevocation && body.Kind() != op.KindWithdrawal {
-			continue
-		}
-		_, n, err := l.draft(0, body)
-		if err == nil {
-			err = allowAct(l.catalog(), n.act.Kind, n.managed, []schema.Held{foundersGrant.Held})
-		}
-		if err != nil {
-			return nil, err
-		}
-		acts = append(acts, n.act)
-	}
-	return acts, nil
-}
-
-// effectBetween compares two views. Named is the grants that the later one's new revocations end.
-func effectBetween(before, after View, named []authority.GrantID) (e Effect) {
-	e.Cancelled, e.Revived = bitmap.Diff(before.Cancelled, after.Cancelled)
-	e.Revocations = slices.Collect(atMost(limit.Listed, after.ChangedRevocations(before)))
-	e.Grants = slices.Collect(atMost(limit.Listed, after.toggledGrants(&before, named)))
-	e.Grants = slices.AppendSeq(e.Grants, atMost(limit.Listed, after.ChangedGrants(before)))
-	slices.SortFunc(e.Grants, func(a, b Grant) int { return cmp.Compare(a.Local, b.Local) })
-	e.Grants = slices.Compact(e.Grants)
-	e.Grants = e.Grants[:min(len(e.Grants), limit.Listed)]
-	return e
 }

@@ -1,13 +1,13 @@
-package ledger
+package author
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -63,8 +63,8 @@ type proposer struct {
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
 
-	traced denseSet // what the key had written by the time of the named operations; nil until it is needed
-	later  denseSet // what it is shown to have written after them
+	traced posSet // what the key had written by the time of the named operations; nil until it is needed
+	later  posSet // what it is shown to have written after them
 
 	hasGap       bool // a trace leads to an operation that is not here
 	hasUnordered bool // the cut cancels an operation that is in neither set
@@ -98,9 +98,9 @@ func (r *revoker) proposeCut(keep Keep) (_ Cut, err error) {
 }
 
 func (r *revoker) latestMs() (latest int64) {
-	for _, chain := range r.l.chainsOfKey(r.target) {
-		if tip := slices.Max(r.l.log.Tips(chain)); tip <= r.l.view.Len {
-			latest = max(latest, min(r.l.timeAt(tip), r.l.source.read(tip).Received))
+	for _, chain := range r.a.desk.ChainsOf(r.target) {
+		if tip := slices.Max(r.a.log.Tips(chain)); tip <= r.a.desk.Saved().Len {
+			latest = max(latest, min(r.a.timeAt(tip), r.a.desk.Received(tip)))
 		}
 	}
 	return latest
@@ -109,7 +109,7 @@ func (r *revoker) latestMs() (latest int64) {
 func (p *proposer) warnOfDisputes() {
 	if len(p.disputed) > 0 {
 		p.warn("%d of key %s's operations, such as %s, say that they were made on one side of that time, and reached this device on the other. "+
-			"The cut goes by when they reached this device, so look at them, and move the cut if it is wrong", len(p.disputed), p.target.Short(), p.l.log.ID(p.disputed[0]).Short())
+			"The cut goes by when they reached this device, so look at them, and move the cut if it is wrong", len(p.disputed), p.target.Short(), p.a.log.ID(p.disputed[0]).Short())
 	}
 }
 
@@ -118,16 +118,16 @@ func (p *proposer) keepsAll() bool { return p.keep.SinceMs == nil && len(p.keep.
 
 // cutOf is what to keep of the work under one grant. It raises whatever doubts there are about that.
 func (p *proposer) cutOf(g authority.Grant) cut {
-	l := p.l
-	if g.Partition == schema.Root && !l.followsAllOf(g.Scope) {
+	a := p.a
+	if g.Partition == schema.Root && !a.desk.FollowsAllOf(g.Scope) {
 		p.checkUnfollowed()
 	}
-	if len(p.keep.Through) > 0 && l.Partitioned() && p.named[g.Scope] == nil {
+	if len(p.keep.Through) > 0 && a.desk.Partitioned() && p.named[g.Scope] == nil {
 		p.checkTraces(g) // The grant may have been used in a group of which nothing has arrived.
 	}
 	c := p.cutFor(g, p.keptOn)
-	for chain := range l.authority.Accounts(g.ID) {
-		p.checkLeftovers(g, l.source.Partition(chain))
+	for chain := range a.desk.Authority().Accounts(g.ID) {
+		p.checkLeftovers(g, a.log.PartitionOf(oplog.Author(chain)))
 	}
 	p.checkStandbys(g)
 	return c
@@ -141,25 +141,25 @@ func (p *proposer) checkStandbys(g authority.Grant) {
 	p.checkedStandby[g.Terms] = true
 	for _, chain := range p.standbyChains(g) {
 		for _, used := range p.lesserOn(chain, g) {
-			p.checkLeftovers(used, p.l.log.PartitionOf(chain))
+			p.checkLeftovers(used, p.a.log.PartitionOf(chain))
 		}
 	}
 }
 
 // suspendedOn is the grants that a proof has suspended on a chain.
 func (p *proposer) suspendedOn(chain oplog.Author) []authority.Grant {
-	isSpared := func(g authority.Grant) bool { return p.l.authority.Proof(g.ID, p.l.log.PartitionOf(chain)) == 0 }
+	isSpared := func(g authority.Grant) bool { return p.a.desk.Authority().Proof(g.ID, p.a.log.PartitionOf(chain)) == 0 }
 	return slices.DeleteFunc(slices.Clone(p.grantsUsedOn(chain)), isSpared)
 }
 
 // survivingOn is the last operations that a suspension has left of a chain. An earlier revocation
 // may have chosen among the branches, and that choice stands.
 func (p *proposer) survivingOn(chain oplog.Author, suspended []authority.Grant) []Pos {
-	l := p.l
-	tips := l.tipsBefore(l.log.Tips(chain), l.now.Cancelled.Has)
+	a := p.a
+	tips := a.desk.TipsBefore(a.log.Tips(chain), a.desk.Now().Cancelled.Has)
 	for _, g := range suspended {
-		tips = append(tips, l.authority.Kept(g.ID, authority.Chain(chain))...)
-		if !l.now.verdicts.IsRevoked(g.ID) {
+		tips = append(tips, a.desk.Authority().Kept(g.ID, authority.Chain(chain))...)
+		if !a.desk.IsRevoked(g.ID) {
 			p.warn("key %s is suspended, so the work that this has cancelled stays so; to bring some back, name the operations to keep, or a time", p.target.Short())
 		}
 	}
@@ -189,9 +189,9 @@ func (p *proposer) checkLeftovers(g authority.Grant, partition string) {
 	if last == 0 {
 		return
 	}
-	reason := fmt.Sprintf("key %s has work here that is cancelled already, such as %s", p.target.Short(), p.l.log.ID(last).Short())
+	reason := fmt.Sprintf("key %s has work here that is cancelled already, such as %s", p.target.Short(), p.a.log.ID(last).Short())
 	revival := "the earlier revocation is withdrawn"
-	if !p.l.now.verdicts.Cancelled.Has(last) {
+	if !p.a.desk.HasLostItsGrant(last) {
 		revival = "a promotion that allows it arrives or is restored"
 		reason += ", which a policy change has barred"
 	}
@@ -212,12 +212,12 @@ type grantUse struct {
 
 // inHistory is the last operation on each of a chain's branches that is no leftover, or zero. It adds to leftOut.
 func (p *proposer) inHistory(chain oplog.Author) []Pos {
-	l, partition := p.l, p.l.log.PartitionOf(chain)
-	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
-		if !l.now.Leftover.Has(at) {
+	a, partition := p.a, p.a.log.PartitionOf(chain)
+	return a.desk.TipsBefore(a.log.Tips(chain), func(at Pos) bool {
+		if !a.desk.Now().Leftover.Has(at) {
 			return false
 		}
-		for _, g := range l.source.Op(at).Uses {
+		for _, g := range a.desk.Op(at).Uses {
 			use := grantUse{g, partition}
 			p.leftOut[use] = max(p.leftOut[use], at)
 		}
@@ -242,7 +242,7 @@ func (p *proposer) keptOn(chain oplog.Author) []Pos {
 
 // endsOn is the last operation to keep on each of a chain's branches, or zero.
 func (p *proposer) endsOn(chain oplog.Author) []Pos {
-	partition := p.l.log.PartitionOf(chain)
+	partition := p.a.log.PartitionOf(chain)
 	switch {
 	case p.keep.SinceMs != nil:
 		return p.receivedBy(chain, *p.keep.SinceMs)
@@ -263,16 +263,16 @@ func (p *proposer) followTraces() {
 	if p.traced != nil {
 		return
 	}
-	order := p.l.writingOrderOf(p.target)
+	order := p.a.writingOrderOf(p.target)
 	traced, isWhole := order.before(p.keep.Through)
 	p.traced, p.hasGap = traced, !isWhole
 	latest := slices.Compact(slices.Sorted(slices.Values(p.keep.Through)))
-	latest = slices.DeleteFunc(latest, p.traced.has)
+	latest = slices.DeleteFunc(latest, func(at Pos) bool { return p.traced[at] })
 	for _, named := range latest {
-		p.traced.set(named)
+		p.traced[named] = true
 	}
 	// If the named operations are in no known order, nothing is taken to follow them all.
-	p.later = newDenseSet(p.l.log.Len())
+	p.later = posSet{}
 	if len(latest) == 1 {
 		p.later = order.after(latest[0], p.traced)
 	}
@@ -287,7 +287,7 @@ func (p *proposer) checkTraces(g authority.Grant) {
 	}
 	reason := fmt.Sprintf("key %s wrote something before the operations that are named which has not reached this replica, "+
 		"so that and earlier work may be cancelled too", p.target.Short())
-	state := p.l.authority
+	state := p.a.desk.Authority()
 	hasEnded := g.Scope != schema.EveryScope && state.Proof(g.ID, g.Scope) == 0 && !state.WouldAllow(g.ID, g.Scope, 1)
 	if hasEnded {
 		p.warn("%s", reason)
@@ -310,32 +310,32 @@ func (p *proposer) doubt(reason, remedy string) {
 // checkAdoptions raises a doubt if the cut keeps one branch and cancels another, and the choice between
 // them was the guess of a device that continued an operation which it did not know for its own.
 func (p *proposer) checkAdoptions(chain oplog.Author, named []Pos) {
-	l := p.l
-	if !l.log.Forked(chain) {
+	a := p.a
+	if !a.log.Forked(chain) {
 		return
 	}
-	kept := newDenseSet(l.log.Len())
-	for o := range l.walkBack(slices.Clone(named)) {
-		kept.set(o.Pos)
+	kept := posSet{}
+	for o := range a.desk.WalkBack(slices.Clone(named)) {
+		kept[o.Pos] = true
 	}
 	rivals := map[Pos]Pos{} // the first operation of a cancelled branch, by its prev
-	for o := range l.walkBack(l.log.Tips(chain)) {
-		if !kept.has(o.Pos) && (o.Prev == 0 || kept.has(o.Prev)) {
+	for o := range a.desk.WalkBack(a.log.Tips(chain)) {
+		if !kept[o.Pos] && (o.Prev == 0 || kept[o.Prev]) {
 			rivals[o.Prev] = o.Pos
 		}
 	}
 	for _, at := range named {
-		for at != 0 && !l.adopts(at) {
-			at = l.log.Entry(at).Prev
+		for at != 0 && !a.adopts(at) {
+			at = a.log.Entry(at).Prev
 		}
 		if at == 0 {
 			continue
 		}
 		// The adopting operation has a rival of its own if the device had lost its latest writes.
-		for guess := at; guess != 0; guess = l.log.Entry(guess).Prev {
-			if rival := rivals[l.log.Entry(guess).Prev]; rival != 0 {
+		for guess := at; guess != 0; guess = a.log.Entry(guess).Prev {
+			if rival := rivals[a.log.Entry(guess).Prev]; rival != 0 {
 				p.doubt(fmt.Sprintf("key %s has forked in %s, and the device that wrote %s could not tell which branch was its own, yet the cut keeps %s and cancels %s",
-					p.target.Short(), describePartition(l.log.PartitionOf(chain)), l.log.ID(at).Short(), l.log.ID(guess).Short(), l.log.ID(rival).Short()),
+					p.target.Short(), ledger.DescribePartition(a.log.PartitionOf(chain)), a.log.ID(at).Short(), a.log.ID(guess).Short(), a.log.ID(rival).Short()),
 					"If the cancelled branch is the honest one, name its last operation instead. If both are, as when a restore lost some writes, name both")
 				return
 			}
@@ -344,8 +344,8 @@ func (p *proposer) checkAdoptions(chain oplog.Author, named []Pos) {
 }
 
 // adopts reports whether the writer of the operation at p had no record of having written its prev.
-func (l *Ledger) adopts(p Pos) bool {
-	_, lineage := l.openingAt(p)
+func (a *Author) adopts(p Pos) bool {
+	_, lineage := a.desk.Opening(p)
 	return lineage.Adopts
 }
 
@@ -354,20 +354,20 @@ func (l *Ledger) adopts(p Pos) bool {
 // It raises a doubt if it leaves out one that is not shown to be later. That one is either a thief's, or
 // one that the device had lost in a restore, and only a person can tell which.
 func (p *proposer) earlierOn(chain oplog.Author) []Pos {
-	l, partition := p.l, p.l.log.PartitionOf(chain)
+	a, partition := p.a, p.a.log.PartitionOf(chain)
 	p.followTraces()
 	isAncestor := func(Pos) bool { return false }
 	if partition == schema.Root {
 		isAncestor = p.ancestorsOn(chain)
 	}
-	return l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
-		if p.traced.has(at) || isAncestor(at) {
+	return a.desk.TipsBefore(a.log.Tips(chain), func(at Pos) bool {
+		if p.traced[at] || isAncestor(at) {
 			return false
 		}
-		if !p.hasUnordered && !p.later.has(at) {
+		if !p.hasUnordered && !p.later[at] {
 			p.hasUnordered = true
 			p.doubt(fmt.Sprintf("operations such as %s, in %s, do not follow those that are named, and so could claim to be earlier, yet the cut cancels them",
-				l.log.ID(at).Short(), describePartition(partition)),
+				a.log.ID(at).Short(), ledger.DescribePartition(partition)),
 				"If they are honest, name the last of them too")
 		}
 		return true
@@ -376,44 +376,27 @@ func (p *proposer) earlierOn(chain oplog.Author) []Pos {
 
 // ancestorsOn returns a test for the operations of a chain in the root that are in the past of those that are named.
 func (p *proposer) ancestorsOn(chain oplog.Author) func(Pos) bool {
-	l, last := p.l, slices.Max(p.keep.Through)
-	tips := slices.DeleteFunc(l.tipsThrough(chain, last), func(tip Pos) bool { return tip == 0 })
-	unseen, err := span{log: l.source.log, last: last, heads: tips}.outside(context.Background(), p.keep.Through)
-	l.source.fail(last, err)
+	a, last := p.a, slices.Max(p.keep.Through)
+	tips := slices.DeleteFunc(a.tipsThrough(chain, last), func(tip Pos) bool { return tip == 0 })
+	unseen := a.desk.Unseen(last, tips, p.keep.Through)
 	return func(at Pos) bool { return at <= last && !unseen.Has(at) }
 }
 
 // tipsThrough is the last operation at or before a position on each of a chain's branches, or zero.
-func (l *Ledger) tipsThrough(chain oplog.Author, end Pos) (tips []Pos) {
-	for _, tip := range l.log.Tips(chain) {
-		tips = append(tips, l.source.lastThrough(tip, end))
+func (a *Author) tipsThrough(chain oplog.Author, end Pos) (tips []Pos) {
+	for _, tip := range a.log.Tips(chain) {
+		tips = append(tips, a.desk.LastThrough(tip, end))
 	}
 	return tips
-}
-
-// tipsBefore goes back from some operations of a chain, to the first on each branch that is
-// not to be dropped. It passes each operation once, however many branches share it.
-func (l *Ledger) tipsBefore(tips []Pos, drop func(Pos) bool) (kept []Pos) {
-	passed := map[Pos]bool{}
-	for _, at := range tips {
-		for at != 0 && !passed[at] && drop(at) {
-			passed[at] = true
-			at = l.log.Entry(at).Prev
-		}
-		if !passed[at] {
-			kept = append(kept, at)
-		}
-	}
-	return kept
 }
 
 // receivedBy is the last operation on each of a chain's branches that was first saved here by that time, or zero.
 // Positions do not order the branches, since what was dropped or cut from the log comes back in any order. It adds to disputed.
 func (p *proposer) receivedBy(chain oplog.Author, timeMs int64) []Pos {
-	l := p.l
+	a := p.a
 	if p.firstReceived == nil {
 		var err error
-		if p.firstReceived, err = l.log.FirstReceived(p.target); err != nil {
+		if p.firstReceived, err = a.log.FirstReceived(p.target); err != nil {
 			p.warn("the times from before a repair of the log cannot be read, so earlier work may be cancelled too: %v", err)
 		} else if p.firstReceived.IsInDoubt(timeMs) {
 			p.warn("damage has destroyed the times at which some operations around then were received, so earlier work may be cancelled too; " +
@@ -421,19 +404,19 @@ func (p *proposer) receivedBy(chain oplog.Author, timeMs int64) []Pos {
 		}
 	}
 	isLater := func(at Pos) bool {
-		return at > l.view.Len || p.firstReceived.Of(l.log.ID(at), l.source.read(at).Received) > timeMs
+		return at > a.desk.Saved().Len || p.firstReceived.Of(a.log.ID(at), a.desk.Received(at)) > timeMs
 	}
 	if timeMs != EndOfTime {
 		// The walk ends where both clocks agree that an operation is earlier.
-		l.tipsBefore(l.log.Tips(chain), func(at Pos) bool {
-			arrivedLater, claimsLater := isLater(at), l.timeAt(at) > timeMs
+		a.desk.TipsBefore(a.log.Tips(chain), func(at Pos) bool {
+			arrivedLater, claimsLater := isLater(at), a.timeAt(at) > timeMs
 			if arrivedLater != claimsLater {
 				p.disputed = append(p.disputed, at)
 			}
 			return arrivedLater || claimsLater
 		})
 	}
-	return l.tipsBefore(l.log.Tips(chain), isLater)
+	return a.desk.TipsBefore(a.log.Tips(chain), isLater)
 }
 
 // firstBranches is the last operations of the branches that lead to some tips. If those are too
@@ -441,7 +424,7 @@ func (p *proposer) receivedBy(chain oplog.Author, timeMs int64) []Pos {
 // but cannot arrive before the theft.
 func (p *proposer) firstBranches(tips []Pos) (kept []Pos) {
 	var links [][2]Pos
-	for o := range p.l.walkBack(slices.Compact(slices.Sorted(slices.Values(tips)))) {
+	for o := range p.a.desk.WalkBack(slices.Compact(slices.Sorted(slices.Values(tips)))) {
 		links = append(links, [2]Pos{o.Prev, o.Pos})
 	}
 	overflows := false

@@ -1,4 +1,4 @@
-package ledger
+package author
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -34,35 +35,35 @@ type RenewalRequest struct {
 // A renewer works out one Renewal.
 type renewer struct {
 	RenewalRequest
-	l      *Ledger
+	a      *Author
 	key    op.Key
 	mine   []authority.Grant
 	theirs []authority.Grant // live, in order of arrival
 }
 
 // PlanRenewal works out what by may renew of another key's live grants.
-func (l *Ledger) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error) {
-	if l.log.Len() == 0 {
-		return Renewal{}, ErrNoDatabase
+func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error) {
+	if a.log.Len() == 0 {
+		return Renewal{}, ledger.ErrNoDatabase
 	}
-	l.settle()
-	r := renewer{request, l, by, l.acceptedGrants(by), l.liveGrants(request.Target)}
+	a.desk.Settle()
+	r := renewer{request, a, by, a.acceptedGrants(by), a.desk.LiveGrants(request.Target)}
 	if len(r.theirs) == 0 {
-		return Renewal{}, fmt.Errorf("%w: the device %s holds no live grant; invite its owner afresh", ErrNotFound, r.Target.Short())
+		return Renewal{}, fmt.Errorf("%w: the device %s holds no live grant; invite its owner afresh", ledger.ErrNotFound, r.Target.Short())
 	}
-	if l.isFounder(by) {
-		r.mine = []authority.Grant{foundersGrant}
+	if a.desk.IsFounder(by) {
+		r.mine = []authority.Grant{ledger.FoundersGrant()}
 	}
 	choose := r.sound
 	if r.Role != "" || r.Scope != "" {
 		choose = r.named
 	}
 	renewed, err := choose()
-	c := l.catalog()
+	c := a.desk.Catalog()
 	others := slices.DeleteFunc(slices.Clone(r.theirs), func(g authority.Grant) bool { return includes(c, renewed, g) })
 	renewed, others = r.considered(renewed), r.considered(others)
-	renewal := Renewal{Roles: appendHeld(nil, renewed), Warning: l.describeLeftOut(others)}
-	if err := cmp.Or(l.failure(), err); err != nil {
+	renewal := Renewal{Roles: ledger.AppendHeld(nil, renewed), Warning: a.describeLeftOut(others)}
+	if err := cmp.Or(a.desk.Err(), err); err != nil {
 		return Renewal{}, err
 	}
 	if len(renewed) == 0 && len(others) > 0 {
@@ -72,20 +73,20 @@ func (l *Ledger) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 }
 
 func (r *renewer) considered(grants []authority.Grant) []authority.Grant {
-	return slices.DeleteFunc(slices.Clone(grants), func(g authority.Grant) bool { return r.Limited && !r.l.catalog().HasAllowance(g.Role) })
+	return slices.DeleteFunc(slices.Clone(grants), func(g authority.Grant) bool { return r.Limited && !r.a.desk.Catalog().HasAllowance(g.Role) })
 }
 
 func (r *renewer) mayGrant(g authority.Grant) bool {
-	return firstOver(r.l.catalog(), r.mine, g.Held) >= 0
+	return firstOver(r.a.desk.Catalog(), r.mine, g.Held) >= 0
 }
 
 // named is the grant that the request names.
 func (r *renewer) named() ([]authority.Grant, error) {
-	c := r.l.catalog()
+	c := r.a.desk.Catalog()
 	role, _ := c.Role(r.Role)
 	named := slices.DeleteFunc(slices.Clone(r.theirs), func(g authority.Grant) bool { return g.Role != role || r.Scope != "" && g.Scope != r.Scope })
 	if len(named) == 0 {
-		return nil, fmt.Errorf("%w: the device %s holds no live grant of the role %.130q there; name one of its roles, or grant it this one", ErrNotFound, r.Target.Short(), r.Role)
+		return nil, fmt.Errorf("%w: the device %s holds no live grant of the role %.130q there; name one of its roles, or grant it this one", ledger.ErrNotFound, r.Target.Short(), r.Role)
 	}
 	for _, g := range named {
 		if g.Scope != named[0].Scope {
@@ -101,13 +102,13 @@ func (r *renewer) named() ([]authority.Grant, error) {
 // sound is what may be renewed without naming it. The grant that arrived first counts as the enrolment. But concurrent grants
 // arrive in any order, and a thief can date one back. So it is refused if such a rival would lead to other roles.
 func (r *renewer) sound() ([]authority.Grant, error) {
-	l, enrolment := r.l, r.l.enrolmentOf(r.Target, r.key, r.theirs[0])
+	a, enrolment := r.a, r.a.enrolmentOf(r.Target, r.key, r.theirs[0])
 	renewed := r.given(enrolment)
-	if len(enrolment) == 0 || l.isWordOf(r.key, enrolment[0].ID.Pos()) {
+	if len(enrolment) == 0 || a.isWordOf(r.key, enrolment[0].ID.Pos()) {
 		return renewed, nil
 	}
 	first, rivals := enrolment[0], 0
-	roles := appendHeld(nil, r.considered(renewed))
+	roles := ledger.AppendHeld(nil, r.considered(renewed))
 	for _, rival := range r.theirs {
 		isSame := func(g authority.Grant) bool { return g.Held == rival.Held }
 		if slices.ContainsFunc(enrolment, isSame) || !r.mayGrant(rival) {
@@ -115,8 +116,8 @@ func (r *renewer) sound() ([]authority.Grant, error) {
 		}
 		// A thief can plant any number, so only the first few are looked into.
 		if rivals++; rivals <= limit.RivalGrants {
-			otherwise := appendHeld(nil, r.considered(r.given([]authority.Grant{rival})))
-			if len(otherwise) == 0 || slices.Equal(otherwise, roles) || l.precedes(first.ID.Pos(), rival.ID.Pos()) {
+			otherwise := ledger.AppendHeld(nil, r.considered(r.given([]authority.Grant{rival})))
+			if len(otherwise) == 0 || slices.Equal(otherwise, roles) || a.precedes(first.ID.Pos(), rival.ID.Pos()) {
 				continue
 			}
 		}
@@ -128,9 +129,9 @@ func (r *renewer) sound() ([]authority.Grant, error) {
 
 // given is what to renew if some grants were the enrolment.
 func (r *renewer) given(enrolment []authority.Grant) (renewed []authority.Grant) {
-	c := r.l.catalog()
+	c := r.a.desk.Catalog()
 	for _, g := range r.theirs {
-		isSound := includes(c, enrolment, g) || r.l.isWordOf(r.key, g.ID.Pos())
+		isSound := includes(c, enrolment, g) || r.a.isWordOf(r.key, g.ID.Pos())
 		if isSound && r.mayGrant(g) {
 			renewed = append(renewed, g)
 		}
@@ -139,31 +140,29 @@ func (r *renewer) given(enrolment []authority.Grant) (renewed []authority.Grant)
 }
 
 func (r *renewer) describe(g authority.Grant) string {
-	return fmt.Sprintf("%s in %q, by key %s,", r.l.catalog().RoleName(g.Role), g.Scope, r.l.authorAt(g.ID.Pos()).Short())
+	return fmt.Sprintf("%s in %q, by key %s,", r.a.desk.Catalog().RoleName(g.Role), g.Scope, r.a.desk.AuthorAt(g.ID.Pos()).Short())
 }
 
 // enrolmentOf is the live grants to k of the first operation that made any, given k's first live
 // grant. A revoked one counts as the first, or a thief could take its place, unless trusted or
 // the founders revoked it.
-func (l *Ledger) enrolmentOf(k, trusted op.Key, firstLive authority.Grant) []authority.Grant {
+func (a *Author) enrolmentOf(k, trusted op.Key, firstLive authority.Grant) []authority.Grant {
 	first := firstLive.ID
-	for _, id := range slices.Sorted(l.authority.RevokedGrants(k)) {
-		if id > first || !l.isWordOf(trusted, l.authority.BlameGrant(id).By) {
+	for _, id := range slices.Sorted(a.desk.Authority().RevokedGrants(k)) {
+		if id > first || !a.isWordOf(trusted, a.desk.Authority().BlameGrant(id).By) {
 			first = min(first, id)
 			break
 		}
 	}
-	return slices.DeleteFunc(l.source.act(first.Pos()).Makes, func(g authority.Grant) bool {
-		return g.Key != k || l.now.verdicts.IsRevoked(g.ID)
+	return slices.DeleteFunc(a.desk.Act(first.Pos()).Makes, func(g authority.Grant) bool {
+		return g.Key != k || a.desk.IsRevoked(g.ID)
 	})
 }
 
 // isWordOf reports whether the operation at p is k's or the founders'.
-func (l *Ledger) isWordOf(k op.Key, p Pos) bool {
-	return l.authorAt(p) == k || slices.Contains(l.source.Op(p).Uses, authority.Founders)
+func (a *Author) isWordOf(k op.Key, p Pos) bool {
+	return a.desk.AuthorAt(p) == k || slices.Contains(a.desk.Op(p).Uses, authority.Founders)
 }
-
-func (l *Ledger) authorAt(p Pos) op.Key { return l.log.KeyOf(l.log.Entry(p).Author) }
 
 // includes reports whether one of some grants allows all that g does.
 func includes(c *schema.Catalog, grants []authority.Grant, g authority.Grant) bool {
@@ -191,7 +190,7 @@ func withoutIncluded(c *schema.Catalog, grants []authority.Grant) (kept []author
 	return kept
 }
 
-func (l *Ledger) describeLeftOut(grants []authority.Grant) string {
+func (a *Author) describeLeftOut(grants []authority.Grant) string {
 	if len(grants) == 0 {
 		return ""
 	}
@@ -201,5 +200,5 @@ func (l *Ledger) describeLeftOut(grants []authority.Grant) string {
 	}
 	return fmt.Sprintf("this leaves out the role %s in %q, which key %s gave the device%s. Only what it was surely enrolled with, or has from this device or the founders, "+
 		"is renewed, and only by a device above that. If the rest is rightly its own, have someone who may do so grant it again",
-		l.catalog().RoleName(g.Role), g.Scope, l.authorAt(g.ID.Pos()).Short(), more)
+		a.desk.Catalog().RoleName(g.Role), g.Scope, a.desk.AuthorAt(g.ID.Pos()).Short(), more)
 }

@@ -1,4 +1,4 @@
-package ledger
+package author
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -23,33 +24,16 @@ var (
 	ErrSuspended = errors.New("this device's key is suspended")
 )
 
-// A need is what the grants of an act that is being written must be able to do.
-type need struct {
-	act     *act // nil for row changes and merges
-	managed []schema.Held
-	ahead   []op.Schema // for a schema change, the lists of spared writes that must be in its past
-}
-
-// liveGrants is k's live grants, in order of arrival, without the founders'.
-func (l *Ledger) liveGrants(k op.Key) []authority.Grant {
-	ids := slices.Sorted(l.authority.LiveGrants(k))
-	grants := make([]authority.Grant, len(ids))
-	for i, id := range ids {
-		grants[i], _ = l.authority.Grant(id)
-	}
-	return grants
-}
-
 // usable is the grants that k could use in a partition, in a new operation signed by itself
 // alone, in order of arrival.
-func (l *Ledger) usable(k op.Key, partition string) (grants []authority.Grant, _ error) {
-	if l.isFounder(k) && l.source.schemas.genesis.Threshold == 1 {
-		return []authority.Grant{foundersGrant}, nil
+func (a *Author) usable(k op.Key, partition string) (grants []authority.Grant, _ error) {
+	if a.desk.IsFounder(k) && a.desk.Threshold() == 1 {
+		return []authority.Grant{ledger.FoundersGrant()}, nil
 	}
-	chain, known := l.log.AuthorIn(k, partition)
-	suspended := known && l.forks.isFlagged(chain)
-	for _, g := range l.liveGrants(k) {
-		suspended = suspended || l.authority.Proof(g.ID, partition) != 0
+	chain, known := a.log.AuthorIn(k, partition)
+	suspended := known && a.desk.IsFlagged(chain)
+	for _, g := range a.desk.LiveGrants(k) {
+		suspended = suspended || a.desk.Authority().Proof(g.ID, partition) != 0
 		if g.WorksIn(partition) {
 			grants = append(grants, g)
 		}
@@ -62,23 +46,20 @@ func (l *Ledger) usable(k op.Key, partition string) (grants []authority.Grant, _
 }
 
 // cite chooses the grants for k to use in a draft that will name that many heads.
-func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, error) {
-	usable, err := l.usable(k, d.Partition)
+func (a *Author) cite(k op.Key, d *ledger.Draft, heads int) ([]op.GrantRef, error) {
+	usable, err := a.usable(k, d.Partition)
 	if err != nil {
 		return nil, err
 	}
-	if len(usable) == 1 && usable[0].ID == authority.Founders {
-		return l.citeAmong(usable, k, d, n, heads)
-	}
-	own := acceptance{l, k}
+	own := acceptance{a, k}
 	accepted, others := own.sort(usable)
-	refs, refusal := l.citeAmong(accepted, k, d, n, heads)
+	refs, refusal := a.citeAmong(accepted, k, d, heads)
 	if refusal == nil || len(others) == 0 {
 		return refs, refusal
 	}
-	refs, _ = l.citeAmong(slices.Concat(accepted, others), k, d, n, heads)
+	refs, _ = a.citeAmong(slices.Concat(accepted, others), k, d, heads)
 	for _, g := range others {
-		if slices.Contains(refs, l.ref(g.ID)) {
+		if slices.Contains(refs, a.desk.Ref(g.ID)) {
 			return nil, own.hint(refusal, g)
 		}
 	}
@@ -86,26 +67,20 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 }
 
 // citeAmong is cite for some grants, which are in order of preference.
-func (l *Ledger) citeAmong(candidates []authority.Grant, k op.Key, d *op.Draft, n need, heads int) (_ []op.GrantRef, err error) {
-	c := l.catalog()
-	allows := func([]schema.Held) error { return nil }
-	if rows, ok := d.Body.(op.Rows); ok {
-		allows = func(held []schema.Held) error { return allowRows(c, rows, k, held) }
-	} else if n.act != nil {
-		allows = func(held []schema.Held) error { return allowAct(c, n.act.Kind, n.managed, held) }
-		if candidates, err = aboveAll(c, candidates, n.managed); err != nil {
-			return nil, l.refusal(k, err)
-		}
+func (a *Author) citeAmong(candidates []authority.Grant, k op.Key, d *ledger.Draft, heads int) (_ []op.GrantRef, err error) {
+	c := a.desk.Catalog()
+	allows := func(held []schema.Held) error { return a.desk.Allows(d, k, held) }
+	if candidates, err = aboveAll(c, candidates, d.Managed()); err != nil {
+		return nil, a.refusal(k, err)
 	}
 	if len(candidates) == 0 {
-		return nil, l.refusal(k, fmt.Errorf("%w: %s", schema.ErrForbidden, l.whyNoGrant(k, d.Partition)))
+		return nil, a.refusal(k, fmt.Errorf("%w: %s", schema.ErrForbidden, a.whyNoGrant(k, d.Partition)))
 	}
 	uses, err := earliestSufficient(candidates, allows)
 	if err != nil {
-		return nil, l.refusal(k, err)
+		return nil, a.refusal(k, err)
 	}
-	p := purse{l: l, account: l.accountFor(d.Partition, n.act), tip: l.ownTip(k, d.Partition), revoking: d.Body.Kind() == op.KindRevocation}
-	p.cost = estimateCost(c, p.counter, d.Body, n.act, heads)
+	p := a.purseFor(k, d, heads)
 	if i := slices.IndexFunc(uses, p.isShort); i >= 0 {
 		short := uses[i]
 		uses, err = earliestSufficient(slices.DeleteFunc(slices.Clone(candidates), p.isShort), allows)
@@ -118,48 +93,37 @@ func (l *Ledger) citeAmong(candidates []authority.Grant, k op.Key, d *op.Draft, 
 	}
 	refs := make([]op.GrantRef, len(uses))
 	for i, g := range uses {
-		refs[i] = l.ref(g.ID)
+		refs[i] = a.desk.Ref(g.ID)
 	}
 	return refs, nil
 }
 
-func (l *Ledger) whyNoGrant(k op.Key, partition string) string {
-	if !l.Membership(k).Member {
-		return l.Roster().WhyNoMember(k)
+func (a *Author) whyNoGrant(k op.Key, partition string) string {
+	if !a.desk.IsMember(k) {
+		return a.desk.WhyNoMember(k)
 	}
-	if l.source.schemas.partitioned() && !l.isFounder(k) {
-		return "this device holds no grant that works in " + describePartition(partition)
+	if a.desk.Partitioned() && !a.desk.IsFounder(k) {
+		return "this device holds no grant that works in " + ledger.DescribePartition(partition)
 	}
 	return "this device holds no grant of its own"
 }
 
-// estimateCost is at least the cost of an operation, and of the merges that must go before it.
-func estimateCost(c *schema.Catalog, counter authority.Counter, body op.Body, a *act, heads int) uint64 {
-	const ownParents = 1 + limit.Uses // its prev, and the operations that made its grants
-	bytes, mentioned := op.Measure(body)
-	if counter == authority.Membership && a != nil {
-		mentioned += len(scopesBeyond(nil, a.Makes)) // their openers
-	}
-	merges := (heads + mentioned) / (limit.Parents - ownParents)
-	return cost(c, counter, body, a, bytes, heads+mentioned+ownParents) + weighed(counter, uint64(merges)*(limit.OpCost+ownParents))
-}
-
 // TimesAffordable is at least how often k could pay for an operation that makes some grants, or math.MaxInt if it need not pay.
-func (l *Ledger) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error) {
+func (a *Author) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error) {
 	const roomForHeads = 256 // A row with the new device's name fits in this too.
-	d, n, err := l.draft(0, grants)
+	a.desk.Settle()
+	d, err := a.desk.Draft(k, 0, grants)
 	if err != nil {
 		return 0, err
 	}
-	usable, err := l.usable(k, d.Partition)
+	usable, err := a.usable(k, d.Partition)
 	if len(usable) == 1 && usable[0].ID == authority.Founders {
 		return math.MaxInt, err
 	}
-	accepted, _ := acceptance{l, k}.sort(usable)
-	p := purse{l: l, account: l.accountFor(d.Partition, n.act), tip: l.ownTip(k, d.Partition)}
-	p.cost = estimateCost(l.catalog(), p.counter, d.Body, n.act, roomForHeads)
+	accepted, _ := acceptance{a, k}.sort(usable)
+	p := a.purseFor(k, &d, roomForHeads)
 	for _, g := range accepted {
-		if allowAct(l.catalog(), op.KindGrants, n.managed, []schema.Held{g.Held}) != nil {
+		if a.desk.Allows(&d, k, []schema.Held{g.Held}) != nil {
 			continue
 		}
 		left, _ := p.left(g)
@@ -168,38 +132,34 @@ func (l *Ledger) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error
 		}
 		times += int(min(left/p.cost, limit.TicketUses*limit.Tickets))
 	}
-	return times, cmp.Or(err, l.failure())
+	return times, cmp.Or(err, a.desk.Err())
 }
 
 // A purse says which grants can pay for a write.
 type purse struct {
-	l *Ledger
-	account
+	a *Author
+	ledger.Account
 	tip      Pos
 	cost     uint64
 	revoking bool
 }
 
+func (a *Author) purseFor(k op.Key, d *ledger.Draft, heads int) purse {
+	paying, cost := a.desk.Price(d, heads)
+	return purse{a, paying, a.desk.Own().Tip(k, d.Partition), cost, d.Body.Kind() == op.KindRevocation}
+}
+
 // left is what a grant can still spend on this write, and what it keeps back. A role that can
 // revoke keeps the last part of its allowance for that.
 func (p *purse) left(g authority.Grant) (left, reserve uint64) {
-	c := p.l.catalog()
-	allowance := p.l.allowanceOf(c, g, p.limitedAs())
+	allowance, spent := p.a.desk.Balance(g, p.Account, p.tip)
 	if allowance == schema.Unlimited {
 		return allowance, 0
 	}
 	if !p.revoking {
-		reserve = Reserve(c, g.Role, allowance)
+		reserve = ledger.Reserve(p.a.desk.Catalog(), g.Role, allowance)
 	}
-	return allowance - min(allowance, reserve+p.l.spentThrough(p.tip, g.ID, p.counter)), reserve
-}
-
-// Reserve is the part of an allowance that a holder of a role spends only on revocations.
-func Reserve(c *schema.Catalog, role schema.RoleID, allowance uint64) uint64 {
-	if !canGrant(c, role) {
-		return 0
-	}
-	return allowance / limit.ReserveShare
+	return allowance - min(allowance, reserve+spent), reserve
 }
 
 func (p *purse) isShort(g authority.Grant) bool {
@@ -208,27 +168,27 @@ func (p *purse) isShort(g authority.Grant) bool {
 }
 
 func (p *purse) refusal(g authority.Grant) error {
-	c := p.l.catalog()
-	role, allowance := c.RoleName(g.Role), p.l.allowanceOf(c, g, p.limitedAs())
+	role := p.a.desk.Catalog().RoleName(g.Role)
+	allowance, _ := p.a.desk.Balance(g, p.Account, p.tip)
 	if allowance == 0 {
-		return fmt.Errorf("%w: the role %s has no allowance in %s", schema.ErrForbidden, role, describePartition(p.partition))
+		return fmt.Errorf("%w: the role %s has no allowance in %s", schema.ErrForbidden, role, ledger.DescribePartition(p.Partition))
 	}
 	left, reserve := p.left(g)
 	kept := ""
 	if reserve > 0 {
 		kept = fmt.Sprintf(", besides %d that it keeps for revocations", reserve)
 	}
-	if p.counter == authority.Membership {
+	if p.Counter == authority.Membership {
 		kept = " for managing members" + kept
 	}
-	granter := p.l.log.KeyOf(p.l.log.Entry(g.ID.Pos()).Author)
+	granter := p.a.log.KeyOf(p.a.log.Entry(g.ID.Pos()).Author)
 	return fmt.Errorf("%w: this costs %d bytes, and this device's grant of %s in %q has %d left of %d%s. Nothing was saved. Ask key %s, or anyone above %s, for a top-up",
-		ErrAllowanceSpent, p.cost, role, g.Scope, left, allowance, kept, granter.Short(), role)
+		ledger.ErrAllowanceSpent, p.cost, role, g.Scope, left, allowance, kept, granter.Short(), role)
 }
 
 // refusal adds to err, for a founder, that the founders together would be allowed.
-func (l *Ledger) refusal(k op.Key, err error) error {
-	if _, threshold := l.Founders(); threshold > 1 && l.isFounder(k) {
+func (a *Author) refusal(k op.Key, err error) error {
+	if threshold := a.desk.Threshold(); threshold > 1 && a.desk.IsFounder(k) {
 		return fmt.Errorf("%w (%w: propose it, and have %d of them sign)", err, ErrQuorum, threshold)
 	}
 	return err
@@ -236,8 +196,8 @@ func (l *Ledger) refusal(k op.Key, err error) error {
 
 // aboveAll keeps the grants whose rank lets an act that manages targets use them, unless they cannot do.
 func aboveAll(c *schema.Catalog, grants []authority.Grant, targets []schema.Held) ([]authority.Grant, error) {
-	if len(grants) == 0 {
-		return nil, nil
+	if len(grants) == 0 || len(targets) == 0 {
+		return grants, nil
 	}
 	above := slices.DeleteFunc(slices.Clone(grants), func(g authority.Grant) bool {
 		return slices.ContainsFunc(targets, func(t schema.Held) bool { return !c.Outranks(g.Role, t.Role) })
@@ -271,7 +231,7 @@ func earliestSufficient(grants []authority.Grant, allows func([]schema.Held) err
 		return nil, schema.ErrForbidden
 	}
 	var chosen []authority.Grant
-	try := func(n int) error { return allows(appendHeld(appendHeld(nil, chosen), grants[:n])) }
+	try := func(n int) error { return allows(ledger.AppendHeld(ledger.AppendHeld(nil, chosen), grants[:n])) }
 	if try(1) == nil {
 		return grants[:1], nil
 	}

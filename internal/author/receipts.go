@@ -1,9 +1,10 @@
-package ledger
+package author
 
 import (
 	"iter"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -18,60 +19,53 @@ type fetchedReceipts struct {
 
 // FetchedReceipt finds the saved operation that completed a request in an earlier folder of the device
 // with key k, or returns zero. It knows at least those that FetchedReceipts yields.
-func (l *Ledger) FetchedReceipt(k op.Key, tag op.RequestTag) (p Pos, receipt op.Receipt) {
-	l.indexReceipts(k)
-	if p = l.receipts.byTag[tag]; p == 0 {
+func (a *Author) FetchedReceipt(k op.Key, tag op.RequestTag) (p Pos, receipt op.Receipt) {
+	a.indexReceipts(k)
+	if p = a.receipts.byTag[tag]; p == 0 {
 		return 0, receipt
 	}
-	return p, l.receiptAt(p)
+	return p, a.desk.Receipt(p)
 }
 
 // indexReceipts takes in what has been saved since its last call.
-func (l *Ledger) indexReceipts(k op.Key) {
-	index, saved := &l.receipts, l.log.Snapshot().Len()
+func (a *Author) indexReceipts(k op.Key) {
+	index, saved := &a.receipts, a.log.Snapshot().Len()
 	if index.scanned == saved {
 		return
 	}
 	if index.byTag == nil {
 		index.byTag = map[op.RequestTag]Pos{}
 	}
-	for _, chain := range l.chainsOfKey(k) {
-		for p, receipt := range l.FetchedReceipts(chain, index.scanned) {
+	for _, chain := range a.desk.ChainsOf(k) {
+		for p, receipt := range a.FetchedReceipts(chain, index.scanned) {
 			if p <= saved {
 				index.byTag[receipt.Request] = max(p, index.byTag[receipt.Request])
 			}
 		}
 	}
-	if l.failure() == nil {
+	if a.desk.Err() == nil {
 		index.scanned = saved
 	}
 }
 
 // FetchedReceipts yields the receipts of a chain's operations after a position that were not written in this log, the latest
 // first. It looks at limit.RequestIDs operations for each branch that a key may have, since a restored device cannot tell which was its own.
-func (l *Ledger) FetchedReceipts(chain oplog.Author, after Pos) iter.Seq2[Pos, op.Receipt] {
+func (a *Author) FetchedReceipts(chain oplog.Author, after Pos) iter.Seq2[Pos, op.Receipt] {
 	return func(yield func(Pos, op.Receipt) bool) {
-		next := slices.Sorted(slices.Values(l.log.Tips(chain)))
+		next := slices.Sorted(slices.Values(a.log.Tips(chain)))
 		for left := limit.RequestIDs * min(len(next), limit.KeyBranches); left > 0 && next[len(next)-1] > after; left-- {
 			p := next[len(next)-1]
 			next = next[:len(next)-1]
-			e := l.log.Entry(p)
+			e := a.log.Entry(p)
 			if at, met := slices.BinarySearch(next, e.Prev); !met {
 				next = slices.Insert(next, at, e.Prev)
 			}
-			if IsWrittenHere(e.Mark) {
+			if ledger.IsWrittenHere(e.Mark) {
 				continue
 			}
-			if receipt := l.receiptAt(p); receipt != (op.Receipt{}) && !yield(p, receipt) {
+			if receipt := a.desk.Receipt(p); receipt != (op.Receipt{}) && !yield(p, receipt) {
 				return
 			}
 		}
 	}
-}
-
-func (l *Ledger) receiptAt(p Pos) op.Receipt {
-	record := l.source.read(p)
-	receipt, err := op.ReadReceipt(record.Seq, record.Rest)
-	l.source.fail(p, err)
-	return receipt
 }

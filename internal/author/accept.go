@@ -1,4 +1,4 @@
-package ledger
+package author
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -32,21 +33,21 @@ const (
 	isUnaccepted
 )
 
-// SetConsent tells the ledger what the folder records.
-func (l *Ledger) SetConsent(c Consent) { l.consent = c }
+// SetConsent tells the author what the folder records.
+func (a *Author) SetConsent(c Consent) { a.consent = c }
 
 // acceptance judges one key's grants.
 type acceptance struct {
-	l   *Ledger
+	a   *Author
 	key op.Key
 }
 
 // sort splits some of the key's grants, which are in order of arrival, and puts the accepted ones in order of preference.
-func (a acceptance) sort(grants []authority.Grant) (accepted, others []authority.Grant) {
-	if len(grants) == 0 || len(grants) == 1 && a.hasUsed(grants[0]) {
+func (own acceptance) sort(grants []authority.Grant) (accepted, others []authority.Grant) {
+	if len(grants) == 0 || len(grants) == 1 && (grants[0].ID == authority.Founders || own.hasUsed(grants[0])) {
 		return grants, nil
 	}
-	grounds := a.grounds()
+	grounds := own.grounds()
 	for _, g := range grants {
 		if grounds[g.ID] == isUnaccepted {
 			others = append(others, g)
@@ -59,38 +60,38 @@ func (a acceptance) sort(grants []authority.Grant) (accepted, others []authority
 }
 
 // grounds judges all the key's live and revoked grants.
-func (a acceptance) grounds() map[authority.GrantID]ground {
-	l, made := a.l, a.l.authority.MadeGrants(a.key)
-	grounds, familiar := map[authority.GrantID]ground{}, map[op.Key]bool{a.key: true}
-	began, firstWork := a.beginning()
+func (own acceptance) grounds() map[authority.GrantID]ground {
+	a, made := own.a, own.a.desk.Authority().MadeGrants(own.key)
+	grounds, familiar := map[authority.GrantID]ground{}, map[op.Key]bool{own.key: true}
+	began, firstWork := own.beginning()
 	if firstWork != 0 {
-		familiar[l.authorAt(began.Pos())] = true // That grant may have been cancelled since.
+		familiar[a.desk.AuthorAt(began.Pos())] = true // That grant may have been cancelled since.
 	}
 	for _, g := range made {
-		maker := l.log.ID(g.ID.Pos())
+		maker := a.log.ID(g.ID.Pos())
 		switch {
 		case g.ID == began:
 			grounds[g.ID] = isFirst
-		case slices.Contains(l.consent.Tickets, maker) || slices.Contains(l.consent.Accepted, maker):
+		case slices.Contains(a.consent.Tickets, maker) || slices.Contains(a.consent.Accepted, maker):
 			grounds[g.ID] = isAskedFor
-		case slices.Contains(l.cachedOp(g.ID.Pos()).Uses, authority.Founders):
+		case slices.Contains(a.desk.Uses(g.ID.Pos()), authority.Founders):
 			grounds[g.ID] = isFounders
-		case a.hasUsed(g):
+		case own.hasUsed(g):
 			grounds[g.ID] = isUsed
-		case g.ID.Pos() == made[0].ID.Pos() && a.isEnrolment(g.ID.Pos(), firstWork):
+		case g.ID.Pos() == made[0].ID.Pos() && own.isEnrolment(g.ID.Pos(), firstWork):
 			grounds[g.ID] = isUsed
 		default:
 			grounds[g.ID] = isUnaccepted
 			continue
 		}
-		familiar[l.authorAt(g.ID.Pos())] = true
+		familiar[a.desk.AuthorAt(g.ID.Pos())] = true
 	}
 	for _, g := range made {
 		switch {
 		case grounds[g.ID] != isUnaccepted:
-		case familiar[l.authorAt(g.ID.Pos())]:
+		case familiar[a.desk.AuthorAt(g.ID.Pos())]:
 			grounds[g.ID] = isFamiliar
-		case slices.Contains(l.consent.Held, l.log.ID(g.ID.Pos())):
+		case slices.Contains(a.consent.Held, a.log.ID(g.ID.Pos())):
 			grounds[g.ID] = wasHeld
 		}
 	}
@@ -98,16 +99,16 @@ func (a acceptance) grounds() map[authority.GrantID]ground {
 }
 
 // beginning is the key's first operation here, and the first grant that this uses. Both are zero if it has written nothing.
-func (a acceptance) beginning() (authority.GrantID, Pos) {
-	chain, known := a.l.firstChain(a.key)
+func (own acceptance) beginning() (authority.GrantID, Pos) {
+	chain, known := own.a.firstChain(own.key)
 	if !known {
 		return 0, 0
 	}
-	return a.l.source.usualUses(chain)[0], a.l.log.At(chain, 1)
+	return own.a.desk.FirstUse(chain), own.a.log.At(chain, 1)
 }
 
-func (a acceptance) hasUsed(g authority.Grant) bool {
-	for range a.l.authority.Accounts(g.ID) {
+func (own acceptance) hasUsed(g authority.Grant) bool {
+	for range own.a.desk.Authority().Accounts(g.ID) {
 		return true
 	}
 	return false
@@ -115,42 +116,42 @@ func (a acceptance) hasUsed(g authority.Grant) bool {
 
 // isEnrolment reports whether the first operation to arrive with a grant for the key counts as its first. Concurrent operations
 // arrive in any order, so it does not if the device knows of another beginning that lacks it: a ticket, or work in an earlier folder.
-func (a acceptance) isEnrolment(maker, firstWork Pos) bool {
-	l := a.l
-	if firstWork != 0 && !l.IsLocal(firstWork) && !l.precedes(maker, firstWork) {
+func (own acceptance) isEnrolment(maker, firstWork Pos) bool {
+	a := own.a
+	if firstWork != 0 && !a.isLocal(firstWork) && !a.precedes(maker, firstWork) {
 		return false
 	}
-	if len(l.consent.Tickets) == 0 {
+	if len(a.consent.Tickets) == 0 {
 		return true
 	}
-	return l.precedes(maker, l.find(l.consent.Tickets[0]))
+	return a.precedes(maker, a.desk.Find(a.consent.Tickets[0]))
 }
 
 // acceptedGrants is the live grants that k may act under, without the founders'.
-func (l *Ledger) acceptedGrants(k op.Key) []authority.Grant {
-	accepted, _ := acceptance{l, k}.sort(l.liveGrants(k))
+func (a *Author) acceptedGrants(k op.Key) []authority.Grant {
+	accepted, _ := acceptance{a, k}.sort(a.desk.LiveGrants(k))
 	return accepted
 }
 
 // MakersFor lists the operations that have made a key's live and revoked grants.
-func (l *Ledger) MakersFor(k op.Key) (makers []op.ID) {
-	for _, g := range l.authority.MadeGrants(k) {
-		makers = append(makers, l.log.ID(g.ID.Pos()))
+func (a *Author) MakersFor(k op.Key) (makers []op.ID) {
+	for _, g := range a.desk.Authority().MadeGrants(k) {
+		makers = append(makers, a.log.ID(g.ID.Pos()))
 	}
 	return slices.Compact(makers)
 }
 
 // Unaccepted lists the live grants that k has not accepted.
-func (l *Ledger) Unaccepted(k op.Key) (grants []Grant) {
-	_, others := acceptance{l, k}.sort(l.liveGrants(k))
+func (a *Author) Unaccepted(k op.Key) (grants []ledger.Grant) {
+	_, others := acceptance{a, k}.sort(a.desk.LiveGrants(k))
 	for _, g := range others {
-		grants = append(grants, l.now.grantAt(g.ID, &l.acts))
+		grants = append(grants, a.desk.DescribeGrant(g.ID))
 	}
 	return grants
 }
 
 // hint adds to a refusal that the key has a grant which may overcome it, once accepted.
-func (a acceptance) hint(refusal error, g authority.Grant) error {
+func (own acceptance) hint(refusal error, g authority.Grant) error {
 	return fmt.Errorf("%w. This device has not accepted the grant of %s in %q from key %s; if you expected it, run: tidewatch accept %s",
-		refusal, a.l.catalog().RoleName(g.Role), g.Scope, a.l.authorAt(g.ID.Pos()).Short(), a.l.log.ID(g.ID.Pos()).Short())
+		refusal, own.a.desk.Catalog().RoleName(g.Role), g.Scope, own.a.desk.AuthorAt(g.ID.Pos()).Short(), own.a.log.ID(g.ID.Pos()).Short())
 }

@@ -1,4 +1,4 @@
-package ledger
+package author
 
 import (
 	"cmp"
@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -57,16 +59,16 @@ func (p *planner) batches(grants []authority.Grant) (all []*batch) {
 
 // cutThrough sorts some of the target's operations by partition, and drops those that another of them follows.
 func (r *revoker) cutThrough(tips []Pos) (cut, error) {
-	l, c := r.l, cut{}
+	a, c := r.a, cut{}
 	for _, tip := range slices.Compact(slices.Sorted(slices.Values(tips))) {
-		if tip == 0 || tip > l.log.Len() {
-			return nil, fmt.Errorf("%w: there is no operation at position %d", ErrNotFound, tip)
+		if tip == 0 || tip > a.log.Len() {
+			return nil, fmt.Errorf("%w: there is no operation at position %d", ledger.ErrNotFound, tip)
 		}
-		m := l.markAt(tip)
+		m := a.desk.Mark(tip)
 		if m.Author != r.target {
-			return nil, errForeignCut(m)
+			return nil, fmt.Errorf("%w: operation %s cannot be kept, since it is by another key, %s", schema.ErrConstraint, m.ID.Short(), m.Author.Short())
 		}
-		precedes := func(earlier Pos) bool { return l.log.Ancestor(tip, l.source.Seq(earlier)) == earlier }
+		precedes := func(earlier Pos) bool { return a.log.Ancestor(tip, a.seq(earlier)) == earlier }
 		c[m.Partition] = append(slices.DeleteFunc(c[m.Partition], precedes), tip)
 		if len(c[m.Partition]) > limit.KeyBranches {
 			return nil, fmt.Errorf("%w: those operations are on more than %d branches, which is all that a revocation can keep; name fewer, or give a time",
@@ -81,17 +83,17 @@ func (p *planner) cutOf(g authority.Grant) cut {
 	if len(p.tips) == 0 {
 		return nil
 	}
-	return p.cutFor(g, func(chain oplog.Author) []Pos { return p.tips[p.l.log.PartitionOf(chain)] })
+	return p.cutFor(g, func(chain oplog.Author) []Pos { return p.tips[p.a.log.PartitionOf(chain)] })
 }
 
 // cutFor gathers the tips of each chain that has used a grant, or on which the grant stands by.
 func (r *revoker) cutFor(g authority.Grant, tipsOn func(oplog.Author) []Pos) cut {
 	c := cut{}
-	for chain := range r.l.authority.Accounts(g.ID) {
-		c[r.l.source.Partition(chain)] = tipsOn(oplog.Author(chain))
+	for chain := range r.a.desk.Authority().Accounts(g.ID) {
+		c[r.a.log.PartitionOf(oplog.Author(chain))] = tipsOn(oplog.Author(chain))
 	}
 	for _, chain := range r.standbyChains(g) {
-		c[r.l.log.PartitionOf(chain)] = tipsOn(chain)
+		c[r.a.log.PartitionOf(chain)] = tipsOn(chain)
 	}
 	return c
 }
@@ -103,8 +105,8 @@ func (r *revoker) standbyChains(g authority.Grant) []oplog.Author {
 	if known {
 		return chains
 	}
-	for _, chain := range r.l.chainsOfKey(r.target) {
-		if g.WorksIn(r.l.log.PartitionOf(chain)) && len(r.lesserOn(chain, g)) > 0 {
+	for _, chain := range r.a.desk.ChainsOf(r.target) {
+		if g.WorksIn(r.a.log.PartitionOf(chain)) && len(r.lesserOn(chain, g)) > 0 {
 			chains = append(chains, chain)
 		}
 	}
@@ -114,7 +116,7 @@ func (r *revoker) standbyChains(g authority.Grant) []oplog.Author {
 
 // lesserOn is the grants that a chain has used, and that do not allow all that g does.
 func (r *revoker) lesserOn(chain oplog.Author, g authority.Grant) []authority.Grant {
-	givesAsMuch := func(used authority.Grant) bool { return includes(r.l.catalog(), []authority.Grant{used}, g) }
+	givesAsMuch := func(used authority.Grant) bool { return includes(r.a.desk.Catalog(), []authority.Grant{used}, g) }
 	return slices.DeleteFunc(slices.Clone(r.grantsUsedOn(chain)), givesAsMuch)
 }
 
@@ -122,8 +124,8 @@ func (r *revoker) lesserOn(chain oplog.Author, g authority.Grant) []authority.Gr
 func (r *revoker) grantsUsedOn(chain oplog.Author) []authority.Grant {
 	if r.usedOn == nil {
 		r.usedOn = map[oplog.Author][]authority.Grant{}
-		for _, used := range r.l.authority.MadeGrants(r.target) {
-			for chain := range r.l.authority.Accounts(used.ID) {
+		for _, used := range r.a.desk.Authority().MadeGrants(r.target) {
+			for chain := range r.a.desk.Authority().Accounts(used.ID) {
 				r.usedOn[oplog.Author(chain)] = append(r.usedOn[oplog.Author(chain)], used)
 			}
 		}
@@ -136,7 +138,7 @@ func (r *revoker) grantsUsedOn(chain oplog.Author) []authority.Grant {
 // wrote first, since a thief cannot arrive before the theft.
 func (p *planner) fitMarks(b *batch) {
 	chainIn := func(group string) oplog.Author {
-		chain, _ := p.l.log.AuthorIn(p.target, group)
+		chain, _ := p.a.log.AuthorIn(p.target, group)
 		return chain // Chains are numbered in order of arrival.
 	}
 	groups := slices.DeleteFunc(slices.Collect(maps.Keys(b.cut)), func(partition string) bool { return partition == b.partition })

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// An Effect is what some revocations or withdrawals would change.
+type Effect struct {
+	// Revocations would begin or cease to stand. Each has the status that it
+	// would have. These deserve a look first: one that falls lets a key back in.
+	// Like Grants, the list stops at limit.Listed.
+	Revocations []Revocation
+	// Grants would change status, to the one that they have here.
+	Grants             []Grant
+	Cancelled, Revived []Pos // ascending
+}
+
+// Preview says what would change if the bodies were written now, by someone
+// entitled to. Only revocations and withdrawals change anything: a new policy
+// bars nothing that it descends from.
+func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
+	if l.log.Len() == 0 {
+		return Effect{}, ErrNoDatabase
+	}
+	l.settle()
+	acts, err := l.barriersAmong(bodies)
+	if err != nil {
+		return Effect{}, err
+	}
+	var named []authority.GrantID
+	for _, a := range acts {
+		named = append(named, revokedBy(a)...)
+	}
+	after, _ := l.foresee(l.forecastOf(acts, nil, l.now.bars), &l.source, math.MaxInt)
+	return effectBetween(l.now, after, named), l.failure()
+}
+
+// barriersAmong resolves the revocations and withdrawals among some bodies, which the founders could write.
+func (l *Ledger) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
+	for _, body := range bodies {
+		if body.Kind() != op.KindRevocation && body.Kind() != op.KindWithdrawal {
+			continue
+		}
+		l.settle()
+		n, err := l.Desk().Draft(op.Key{}, 0, body)
+		if err == nil {
+			err = allowAct(l.catalog(), n.act.Kind, n.managed, []schema.Held{foundersGrant.Held})
+		}
+		if err != nil {
+			return nil, err
+		}
+		acts = append(acts, n.act)
+	}
+	return acts, nil
+}
+
+// effectBetween compares two views. Named is the grants that the later one's new revocations end.
+func effectBetween(before, after View, named []authority.GrantID) (e Effect) {
+	e.Cancelled, e.Revived = bitmap.Diff(before.Cancelled, after.Cancelled)
+	e.Revocations = slices.Collect(atMost(limit.Listed, after.ChangedRevocations(before)))
+	e.Grants = slices.Collect(atMost(limit.Listed, after.toggledGrants(&before, named)))
+	e.Grants = slices.AppendSeq(e.Grants, atMost(limit.Listed, after.ChangedGrants(before)))
+	slices.SortFunc(e.Grants, func(a, b Grant) int { return cmp.Compare(a.Local, b.Local) })
+	e.Grants = slices.Compact(e.Grants)
+	e.Grants = e.Grants[:min(len(e.Grants), limit.Listed)]
+	return e
+}
