@@ -2,17 +2,15 @@ package replica
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-const choicesFile = "choices.json"
+// choicesFact is the name of the choices in the journal.
+const choicesFact = "choices"
 
 // choices is what the device's owner has decided about its authority, or has yet to. No peer can give that back.
 type choices struct {
@@ -21,15 +19,14 @@ type choices struct {
 	Disputes []Dispute `json:"disputes,omitempty"`
 }
 
-// loadChoices takes a record that cannot be read for an empty one. The device then asks again about the grants that it has not used.
-func (r *Replica) loadChoices() {
-	text, err := disk.ReadFile(r.folder, choicesFile)
-	if errors.Is(err, fs.ErrNotExist) {
+func (r *Replica) loadChoices() error {
+	text := r.Log.Journal().Get(choicesFact)
+	if len(text) == 0 {
 		r.beginChoices()
-		return
+		return nil
 	}
-	_ = json.Unmarshal(text, &r.choices)
-	r.tellConsent()
+	defer r.tellConsent()
+	return json.Unmarshal(text, &r.choices)
 }
 
 // beginChoices is for a new folder, or one from a build that used every grant. The device goes on using those that it holds.
@@ -68,10 +65,10 @@ func (r *Replica) Accept(maker op.ID) error {
 func (r *Replica) saveChoices(next choices) error {
 	text, err := json.Marshal(next)
 	if err == nil {
-		r.Aside(func() { err = disk.WriteFile(r.folder, choicesFile, text) })
+		r.Aside(func() { err = r.Log.Journal().Put(choicesFact, text) })
 	}
 	if err != nil {
-		return fmt.Errorf("saving %s: %w", choicesFile, err)
+		return fmt.Errorf("saving the choice: %w", err)
 	}
 	r.choices = next
 	r.tellConsent()

@@ -145,14 +145,13 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	}
 	if err == nil {
 		r.Log.TakeHeadsFrom(r.Ledger.Heads)
-		err = r.recallReceipts()
+		r.Author = author.New(r.Ledger.Desk())
+		err = errors.Join(r.recallReceipts(), r.loadChoices())
 	}
 	if err != nil {
 		r.Log.Close()
 		return nil, err
 	}
-	r.Author = author.New(r.Ledger.Desk())
-	r.loadChoices()
 	return r, nil
 }
 
