@@ -25,3 +25,4 @@ The rows that a dropped constraint hides are still deleted in operations of thei
 A proposal may not carry rows, since its co-signers could not be shown them.
 
 **Evidence.** A test runs random writes and schema changes in one transaction, and compares what it saw with its own device afterwards, another device, the slow model, and a device that ran each statement by itself.
+It then adds the writes of a device that was apart, and compares the replicas with the model again. 300 seeds passed.

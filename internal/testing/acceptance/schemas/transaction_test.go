@@ -91,6 +91,19 @@ func TestASchemaTransactionsStatementsMeanWhatTheyDoInTurn(t *testing.T) {
 	}
 }
 
+// The DROP gives the other tables new numbers.
+func TestAChildFromBeforeASchemaChangeStaysWithItsOwnParent(t *testing.T) {
+	db := Found(t, family)
+	Play(t, db, `INSERT INTO p (k) VALUES (1), (2), (3)
+		BEGIN
+		INSERT INTO c (k, p, keeper) VALUES (1, 1, NULL), (2, 3, 2)
+		DROP TABLE spare
+		DELETE FROM p WHERE k < 3
+		INSERT INTO p (k) VALUES (1), (2)
+		COMMIT`)
+	playEverywhere(t, db, `SELECT k, p, keeper FROM c => [[2 3 NULL]]`)
+}
+
 func TestASchemaTransactionMayNotWriteToAGroup(t *testing.T) {
 	db := Found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE t (org TEXT, id TEXT, PRIMARY KEY (org, id)) PARTITION BY (org)`)
 	must(db.Grant(t.Context(), tidewatch.Grant{Key: ledgertest.Signer("clerk", t.Name()).Key(), Role: "clerk", Scope: "north"}))
@@ -143,7 +156,8 @@ func TestASchemaChangeIsInvalidWithRowsThatItMayNotHave(t *testing.T) {
 
 const family = `CREATE TABLE spare (k INT PRIMARY KEY);
 	CREATE TABLE p (k INT PRIMARY KEY, a INT, n COUNTER, b INT UNIQUE);
-	CREATE TABLE c (k INT PRIMARY KEY, a INT, keeper INT REFERENCES p ON DELETE SET NULL, p INT REFERENCES p ON DELETE CASCADE, n COUNTER)`
+	CREATE TABLE c (k INT PRIMARY KEY, a INT, keeper INT REFERENCES p ON DELETE SET NULL, p INT REFERENCES p ON DELETE CASCADE, n COUNTER);
+	CREATE ROLE clerk GRANTED BY founder; CREATE POLICY work ON p USING (has_role('clerk')); CREATE POLICY work ON c USING (has_role('clerk'))`
 
 // Each # is a small number, each $ is p or c, and each @ a column that may be added.
 var (
@@ -172,18 +186,23 @@ func randomStatement(rng *rand.Rand, forms []string) string {
 }
 
 // One device runs some statements in one transaction, and another runs each by itself. They, a third that is
-// sent the operation, and the slow model must all show what the transaction saw.
+// sent the operation, and the slow model must all show what the transaction saw. Then come the writes of a device that has not heard of it.
 func TestRandomTransactionsThatChangeTheSchemaKeepTheirRows(t *testing.T) {
 	for seed := range *schemaTransactions {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 0))
 			whole, other := twoFounders(t, family)
+			apart := must(tidewatch.Open(t.TempDir(), tidewatch.Options{Offline: true, DB: must(whole.Status()).DB}))
+			defer apart.Close()
+			must(whole.Grant(t.Context(), tidewatch.Grant{Key: apart.Key(), Role: "clerk", Scope: "*"}))
 			together, inTurn, elsewhere := whole.Session(), Found(t, family).Session(), other.Session()
 			defer together.Close()
 			for step := range 45 {
 				sql := randomStatement(rng, randomWrites)
 				if step == 15 {
+					exchange(t, whole, other)
+					exchange(t, whole, apart)
 					must(together.Run(t.Context(), "BEGIN"))
 				} else if step > 15 && rng.IntN(3) == 0 {
 					sql = randomStatement(rng, randomDefinitions)
@@ -202,6 +221,14 @@ func TestRandomTransactionsThatChangeTheSchemaKeepTheirRows(t *testing.T) {
 				if got != seen {
 					t.Errorf("the transaction saw\n%sbut %s has\n%s", seen, name, got)
 				}
+			}
+
+			for range 10 {
+				_, _ = apart.Exec(t.Context(), randomStatement(rng, randomWrites)) // A constraint may refuse it.
+			}
+			exchange(t, whole, apart)
+			if got, want := rowsIn(t, together), rowsInModel(t, whole); got != want {
+				t.Errorf("with concurrent writes the replicas have\n%sand the model\n%s", got, want)
 			}
 		})
 	}
