@@ -1,6 +1,7 @@
 package tidewatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -267,7 +268,8 @@ func ReadProposal(file []byte) (Proposal, error) {
 // or a revocation with marks or notices, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
 func Cosign(dir string, file []byte) (Proposal, error) {
 	if p, err := ReadProposal(file); err == nil && p.NeedsReview() {
-		return Proposal{}, wrap(fmt.Errorf("%w: nothing was signed, since only a replica can tell what this proposal would cancel or keep", schema.ErrConstraint))
+		unreviewed := fmt.Errorf("%w: nothing was signed, since only a replica can tell what this proposal would cancel or keep", schema.ErrConstraint)
+		return Proposal{}, wrap(cmp.Or(replica.CheckRaise(p.Schema), unreviewed))
 	}
 	return ForceCosign(dir, file)
 }

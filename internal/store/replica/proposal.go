@@ -98,14 +98,22 @@ func cosign(folder disk.FS, signer *op.Signer, v op.Verified) (op.Verified, erro
 		return op.Verified{}, err
 	}
 	change, _ := v.Op().Body.(op.Schema)
-	if rules, raises := schema.ParseRaise(change.Text); raises && rules > limit.Rules {
-		return op.Verified{}, fmt.Errorf("%w: this build has rules %d, so it cannot sign a raise to %d; use a newer one", ErrBadRequest, limit.Rules, rules)
+	if err := CheckRaise(change.Text); err != nil {
+		return op.Verified{}, err
 	}
 	signed, err := signer.Cosign(v)
 	if err != nil {
 		return op.Verified{}, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
 	return signed, nil
+}
+
+// CheckRaise refuses the text of a schema change that raises the rules to a number which this build lacks.
+func CheckRaise(text string) error {
+	if rules, raises := schema.ParseRaise(text); raises && rules > limit.Rules {
+		return fmt.Errorf("%w: this build has rules %d, so it cannot sign a raise to %d; use a newer one", ErrBadRequest, limit.Rules, rules)
+	}
+	return nil
 }
 
 // DescribeProposal says what a proposal does and who has signed it, as far as its file tells.
