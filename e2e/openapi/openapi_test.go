@@ -310,7 +310,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).At("op")
 	}
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
-	act("POST /v1/founders", `"add": [%q]`, apitest.NewDevice(c.t).Key)
+	act("POST /v1/founders", `"retire": [], "add": [%q]`, apitest.NewDevice(c.t).Key)
 	topUp := act("POST /v1/top-ups", `%s`, grant)
 	c.call(a, 404, "POST /v1/acceptances", `{"op": %q}`, topUp)
 	c.call(a, 200, "POST /v1/acceptances", `{"op": %q}`, c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "observer", "scope": "north"}`, a.Key).At("op"))
@@ -336,6 +336,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q, "cancel_unordered": true`, key, keep)
 
 	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)
+	c.call(a, 200, "POST /v1/proposals", `{"founders": {"retire": [%q], "add": [%q]}}`, a.Key, apitest.NewDevice(c.t).Key)
 	c.call(a, 200, "POST /v1/proposals", `{"grants": [{%s}]}`, grant)
 	c.call(a, 200, "POST /v1/proposals", `{"schema": %q}`, schema+"CREATE ROLE guest GRANTED BY lead;")
 	for _, call := range []string{"POST /v1/revocations", "POST /v1/replacements"} {
