@@ -90,7 +90,6 @@ var codes = []struct {
 }{
 	{node.ErrStopped, ErrCatchingUp}, // it is being repaired; DB.wrap knows if it is closed
 	{node.ErrCatchingUp, ErrCatchingUp},
-	{ledger.ErrOwnDropped, ErrCatchingUp},
 	{node.ErrOverloaded, ErrOverloaded},
 	{sandbox.ErrBusy, ErrOverloaded},
 	{replica.ErrSchemaChanged, ErrOverloaded},

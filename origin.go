@@ -20,7 +20,7 @@ func detectCopy(dir string, folder disk.FS, key Key) bool {
 	}
 	// A copy from before the folder was first opened has only a key, which the original may have used since.
 	hasLog, err := disk.Exists(folder, "ops.log")
-	if err == nil && !hasLog && replica.IsNewKey(folder, key) && replica.ForgetNewKey(folder) == nil {
+	if err == nil && !hasLog && replica.IsNewKey(folder, key) && replica.ForgetMadeKey(folder) == nil {
 		local.MarkOrigin(dir)
 		return false
 	}
@@ -49,15 +49,10 @@ func (db *DB) keepMarked(ctx context.Context, isOffline bool) {
 	local.MarkOrigin(db.dir)
 }
 
-// mayMark reports whether a copy has caught up or gone on by itself, and has saved what follows from being a copy.
+// mayMark reports whether a copy has saved what follows from being one. A copy whose log shows no other member has no
+// floor to warn for it, so a command leaves the sign until the folder has gone on by itself.
 func mayMark(n *node.Node, isOffline, hasWritten bool) bool {
-	if n.SaveCopied() != nil {
-		return false
-	}
-	if isOffline {
-		return hasWritten && !n.IsPartlyRestored()
-	}
-	return n.CatchingUp() == nil
+	return n.SaveCopied() == nil && (!isOffline || hasWritten || n.IsPartlyRestored())
 }
 
 // IsCopy reports whether the folder has been copied or restored, and has yet to make up for that.

@@ -97,7 +97,7 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 	genesis := op.Genesis{Founders: append([]Key{signer.Key()}, others...), Threshold: threshold, Schema: schema}
 	id, err := replica.Found(folder, signer, genesis, time.Now())
 	if err == nil {
-		err = node.NoteFounding(folder)
+		err = node.NoteFounding(folder, signer.Key())
 		local.MarkOrigin(dir)
 	}
 	return id, wrap(err)
@@ -173,8 +173,13 @@ type Options struct {
 	// peers are gone for good, or the work cannot wait. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
-	// GiveUpLostWork lets a founder change a policy although the folder, as it is opened, lacks work in a group
-	// that the last such change has kept. Set it only if that work is lost for good: it may be cancelled if it turns up,
+	// TrustOldDisk lets a copied or restored folder answer and write in this run, and leaves it old for the next.
+	//
+	// A tool can then work on such a folder with no peer in reach. It is off because a write may fork this device's key.
+	// Turn it on only to ask a person before each write while [DB.IsPartlyRestored] is true, as the commands do. See journal/the-floor.md.
+	TrustOldDisk bool
+	// GiveUpLostWork has the folder forget the work that it is known to lack as it is opened, so that it can revoke and
+	// change policies without that. Set it only if the work is lost for good: it may be cancelled if it turns up,
 	// which is why this is off. The gain was not measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
 	// Logger hears what the replica does. Nil discards it.
@@ -245,7 +250,7 @@ func Open(dir string, o Options) (*DB, error) {
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
-		GiveUpLostWork: o.GiveUpLostWork, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
+		GiveUpLostWork: o.GiveUpLostWork, TrustOldDisk: o.TrustOldDisk, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

@@ -55,6 +55,7 @@ const (
 	tagNarrowed
 	tagOffer
 	tagLacking
+	tagListen
 )
 
 // tagStalled is an added message, so its fields come as bytes.
@@ -111,11 +112,12 @@ var layouts = map[byte]string{
 	tagInsider:       "i",
 	tagGranted:       "[b]",
 	tagProbe:         "u",
-	tagStanding:      "uuusssss",
+	tagStanding:      "uuuuuss",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",
 	tagNarrowed:      "s",
 	tagOffer:         "[i]",
+	tagListen:        "us",
 	tagLacking:       "[i]",
 	tagStalled:       "b",
 }

@@ -76,8 +76,8 @@ func (f Folder) CopyTo(dir string) error {
 
 // ExportCopy returns an export file of all that the folder of a stopped replica holds.
 // It exports from a copy, so that the replica itself still has to recover from its crash.
-// A replica that misses a write of its own refuses that. The loss is then accepted, in the copy alone, and reported.
-// So does one that has only a part of its first download. If it may, the copy is made to count as complete.
+// A replica that misses a write of its own refuses that. That is reported, and what is left is exported all the same.
+// So does one that has only a part of its first download. If it may, that part is exported.
 func (f Folder) ExportCopy(mayBePartial bool) (file []byte, missesOwnWrite bool, err error) {
 	scratch, err := os.MkdirTemp("", "tidewatch-export")
 	if err != nil {
@@ -90,12 +90,11 @@ func (f Folder) ExportCopy(mayBePartial bool) (file []byte, missesOwnWrite bool,
 	}
 	export := filepath.Join(scratch, "export")
 	err = twin.Run("export", export)
-	if err != nil && mayBePartial && strings.Contains(err.Error(), "no whole backup") && !strings.Contains(err.Error(), "to accept the loss") {
-		err = errors.Join(os.Remove(filepath.Join(twin.Dir, "catching-up.json")), twin.Run("export", export))
-	}
-	if err != nil && strings.Contains(err.Error(), "to accept the loss") {
-		missesOwnWrite = true
-		err = errors.Join(os.Remove(filepath.Join(twin.Dir, "salvage")), twin.Run("export", export))
+	missesOwnWrite = err != nil && strings.Contains(err.Error(), "to accept the loss")
+	if missesOwnWrite || err != nil && mayBePartial && strings.Contains(err.Error(), "no whole backup") {
+		// An export for some holdings is no backup, and these leave nothing out.
+		holdings := filepath.Join(scratch, "holdings.json")
+		err = errors.Join(os.WriteFile(holdings, fmt.Appendf(nil, `{"heads": ["%064x"], "tips": []}`, 1), 0o600), twin.Run("export", "--except", holdings, export))
 	}
 	if err != nil {
 		return nil, false, err

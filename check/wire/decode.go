@@ -222,7 +222,8 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-const exportMagic = "tidewatch ops 7\n"
+// A file that begins with statedMagic has a frame for its writer's statement before its operations.
+const exportMagic, statedMagic = "tidewatch ops 7\n", "tidewatch ops 8\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -240,15 +241,19 @@ func Export(db ID, ops ...[]byte) []byte {
 // Import reads an export file.
 func Import(file []byte) (ops []*Op, err error) {
 	r := &Reader{Rest: file}
-	if string(r.Take(16)) != exportMagic {
+	magic := string(r.Take(16))
+	if magic != exportMagic && magic != statedMagic {
 		return nil, errors.New("not an export file")
 	}
 	r.ID()
-	for {
+	for isStatement := magic == statedMagic; ; isStatement = false {
 		header := r.U64()
 		payload := r.Take(header & math.MaxUint32)
 		if r.Failed || crc32.Checksum(payload, castagnoli) != uint32(header>>32) {
 			return nil, fmt.Errorf("the export is damaged after %d operations", len(ops))
+		}
+		if isStatement {
+			continue
 		}
 		if len(payload) > 0 && payload[0] == 0 && len(r.Rest) == 0 {
 			return ops, checkNotes(payload[1:])

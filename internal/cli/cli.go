@@ -28,8 +28,6 @@ import (
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
-	"tidewatch.example/tidewatch/internal/node"
-	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // globals is what every command has: the common flags, and where to print.
@@ -172,11 +170,7 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 	if err := g.needKey(); err != nil {
 		return nil, err
 	}
-	o := tidewatch.Options{Offline: true}
-	if folder, err := disk.Dir(g.dir); err == nil {
-		o.Follow = node.NarrowingOfPart(folder)
-	}
-	return g.attachWith(ctx, o)
+	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true})
 }
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {

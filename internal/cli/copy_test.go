@@ -12,7 +12,7 @@ import (
 
 // As on a full disk, one file cannot be replaced, though the folder can be marked.
 func TestACopyIsNotMarkedUntilItHasSavedThatItIsOne(t *testing.T) {
-	for _, file := range []string{"invites.json", "catching-up.json"} {
+	for _, file := range []string{"invites.json"} {
 		f, original, copied := &field{t: t}, t.TempDir(), t.TempDir()
 		_, err := tidewatch.Init(original, `CREATE ROLE clerk GRANTED BY founder;
 			CREATE TABLE tasks (org TEXT, id INT, PRIMARY KEY (org, id)) PARTITION BY (org);`)

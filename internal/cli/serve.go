@@ -61,7 +61,7 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if its peers cannot be reached")
 	// tidewatch.Options.GiveUpLostWork says what this gains, why it is off and when to turn it on. See
 	// journal/bugs/old-disk-flag-cancels-marked-work.md.
-	flags.BoolVar(&f.options.GiveUpLostWork, "give-up-lost-work", false, "allow a policy change although work that the last one kept in a group has never arrived")
+	flags.BoolVar(&f.options.GiveUpLostWork, "give-up-lost-work", false, "forget the work that this folder is known to lack, so that it can revoke and change policies without it")
 	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
 	// journal/peer-selection.md.
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")

@@ -85,7 +85,7 @@ func (d *doubt) review(now time.Time, peers []engine.PeerStatus, unreached int, 
 		if p.Doubt == 0 {
 			sure = append(sure, p)
 		}
-		company += oneIf(p.Rounds == 0)
+		company += oneIf(isCaughtUp(p))
 		seconders += oneIf(p.Doubt < wire.MaxDoubt)
 	}
 	isUncovered := func(group string) bool {

@@ -108,7 +108,7 @@ func TestAnIdleReplicaReviewsItsDoubtWhenThatIsDue(t *testing.T) {
 		t.Errorf("at %v it is still in doubt: %+v", due, d)
 	}
 
-	h.peers.doubt, h.peers.changed = doubt{due: start}, true
+	h.catchUp.doubt, h.peers.changed = doubt{due: start}, true
 	if again := h.reviewPeers(start.Add(time.Second)); again.IsZero() || again.After(start.Add(time.Second)) {
 		t.Errorf("the next review is at %v, though one was due at %v", again, start)
 	}

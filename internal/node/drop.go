@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -33,6 +33,7 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 				unconfirmed, err := n.unconfirmed(group, confirmed)
 				// It stops under the same locks, so that nothing more of the group is saved and acknowledged.
 				if err == nil && len(unconfirmed) == 0 && hasRetracted {
+					n.floor.dropping = n.hadIn(group)
 					n.stop(ErrStopped)
 				}
 				return unconfirmed, err
@@ -78,6 +79,19 @@ func (n *Node) unconfirmed(group string, confirmed map[op.ID]bool) (unconfirmed 
 	return unconfirmed, n.history.Err()
 }
 
+// hadIn is the heads of a group, and the ends of the device's own chains there.
+func (n *Node) hadIn(group string) (had []coverage.Had) {
+	for tip := range n.peers.acks.ownTips {
+		if e := n.history.Entry(tip); n.history.PartitionOf(e.Author) == group {
+			had = append(had, coverage.Had{Partition: group, ID: e.ID, IsOwn: true})
+		}
+	}
+	for _, id := range n.history.SavedHeads()[group] {
+		had = append(had, coverage.Had{Partition: group, ID: id})
+	}
+	return had
+}
+
 // signedHeaders reads those of some operations that are held.
 func (n *Node) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error) {
 	for _, id := range ids {
@@ -98,11 +112,7 @@ func (n *Node) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error)
 // little time to hear of that, and has the others told when they next link.
 func (n *Node) retract(ctx context.Context, group string) error {
 	const patience = time.Second
-	var heads []ledger.DroppedHead
-	last, err := locked(n, func() (*author.LastWrite, error) {
-		heads = n.replica.Ledger.HeadsToDrop(group)
-		return n.replica.Author.LastWriteOf(n.key), nil
-	})
+	last, err := locked(n, func() (*author.LastWrite, error) { return n.replica.Author.LastWriteOf(n.key), nil })
 	if err != nil {
 		return err
 	}
@@ -110,12 +120,6 @@ func (n *Node) retract(ctx context.Context, group string) error {
 	n.peers.lastWrite = last
 	if !slices.Contains(n.peers.dropped, group) {
 		n.peers.dropped = append(n.peers.dropped, group)
-	}
-	// The heads of an earlier drop that are back are now ancestors of these, or leftovers. The others are still owed.
-	owed := slices.DeleteFunc(slices.Clone(n.peers.droppedAt[group]), func(h ledger.DroppedHead) bool { return n.history.Find(h.ID) != 0 })
-	n.peers.droppedAt[group] = append(owed, heads...)
-	if chain, found := n.history.AuthorIn(n.key, group); found {
-		n.peers.ownDropped[group] = max(n.peers.ownDropped[group], n.history.Top(chain))
 	}
 	n.engine.SetDropped(time.Now(), n.peers.dropped)
 	n.mu.Unlock()
@@ -143,29 +147,6 @@ func (n *Node) reviewDropped(now time.Time) {
 	if slices.ContainsFunc(w.dropped, following.isSynced) {
 		w.dropped, w.unsaid = slices.DeleteFunc(w.dropped, following.isSynced), true
 		n.engine.SetDropped(now, w.dropped)
-		// Own writes that are not back by now have been cancelled, or are with no peer that is known.
-		maps.DeleteFunc(w.ownDropped, func(group string, _ uint32) bool { return following.isSynced(group) })
-		n.awaitOwnDropped()
-	}
-}
-
-// recallSetAside makes up for a lost record of the dropped groups, from the writes that the drops have set aside.
-func (n *Node) recallSetAside(saved *savedPeers) {
-	lengths, err := replica.SetAsideChains(n.folder, n.key)
-	if err != nil {
-		n.logger.Warn("cannot read what a drop has set aside", "error", err)
-	}
-	maps.DeleteFunc(lengths, func(group string, length uint32) bool {
-		chain, found := n.history.AuthorIn(n.key, group)
-		return found && n.history.Top(chain) >= length
-	})
-	saved.Dropped, saved.OwnDropped = slices.Sorted(maps.Keys(lengths)), lengths
-}
-
-// awaitOwnDropped keeps the device from forking its key in a group that it has dropped, unless its owner has said to go on.
-func (n *Node) awaitOwnDropped() {
-	if !n.config.AcceptOldDisk {
-		n.replica.Ledger.AwaitOwn(n.peers.ownDropped)
 	}
 }
 

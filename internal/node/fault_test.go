@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,9 +48,20 @@ type host struct {
 func startHost(t testing.TB, fs *disktest.FS, c Config) *host {
 	c.Folder, c.Scratch, c.Listen, c.Logger = fs, t.TempDir(), ports.Listen(), slog.New(slog.NewTextHandler(t.Output(), nil))
 	c.AnyPort = true
+	sayIfNew(fs, c.Signer)
 	h := &host{must(Start(c)), t, fs}
 	t.Cleanup(func() { h.Close() })
 	return h
+}
+
+// usedKeys has the keys with which a host has been started.
+var usedKeys sync.Map
+
+// sayIfNew has the first folder of a key say that the key is new, as one does in which the key was made.
+func sayIfNew(fs *disktest.FS, signer *op.Signer) {
+	if _, isUsed := usedKeys.LoadOrStore(signer.Key(), true); !isUsed {
+		must(0, disk.WriteFile(fs, "new-key", []byte(signer.Key().String())))
+	}
 }
 
 func foundHost(t *testing.T) *host {

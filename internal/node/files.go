@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -61,27 +60,17 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if err := n.prepare(ctx, nil, true); err != nil {
 		return err
 	}
-	if except.IsZero() && n.readiness.get().isCut() {
-		return errNoBackup
-	}
-	if except.IsZero() && errors.Is(n.CatchingUp(), errCopied) {
-		return errNoBackupOfCopy
-	}
-	isHalfFilled := n.isHalfFilled()
-	if except.IsZero() && isHalfFilled {
-		return errNoBackupOfPart
-	}
 	export, err := locked(n, func() (*replica.Export, error) {
+		if except.IsZero() {
+			if err := n.catchUp.checkBackup(); err != nil {
+				return nil, err
+			}
+		}
 		export, err := n.replica.PlanExport(except)
 		if err != nil {
 			return nil, err
 		}
-		n.noteParts(export, isHalfFilled)
-		if except.IsZero() {
-			export.Notes.BackupOf = string(n.key[:])
-		} else if except.Key != nil {
-			export.Notes.MadeFor = string(except.Key[:])
-		}
+		export.Statement = n.floor.state(export.Gives)
 		return export, nil
 	})
 	if err != nil {
@@ -99,82 +88,27 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
-		file := newImportedFile()
-		file.knownBefore = n.following.Load().groups
-		start, err := locked(n, func() (importStart, error) {
-			file.unnamed = n.headsOfProvisionalParts()
-			file.unfetchedBefore, _ = n.groupsUnfetched()
-			return n.importStart()
-		})
-		if err != nil {
-			return replica.ImportReport{}, err
-		}
-		err = n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress), file)
+		file := &importedFile{node: n, partitions: map[string]bool{}}
+		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress), file.takeIn)
 		report, _ := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		before := n.peers.restoreState()
-		if err == nil {
-			others := int(n.history.Len()) - report.Imported // the operations that the file has not brought
-			isRest := start.digest != "" && file.notes.RestOf == start.digest && others == start.ops
-			isWhole := file.founds && report.Known >= others
-			file.covers = report.Refused == 0 && (isRest || isWhole)
-			file.isFirst = report.Refused == 0 && file.founds && start.ops == 0
-			file.isTaken = report.Refused == 0
-			n.noteImported(file)
+		if err == nil && report.Refused == 0 {
+			file.end(report)
 		}
-		n.saveIfChanged(before)
+		n.catchUp.seeker.wake()
+		n.peers.changed = true
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
+		n.inbox.wake()
 		return report, err
 	})
-}
-
-// An importStart is what a half-filled folder held when an import began. It is zero for any other folder.
-type importStart struct {
-	digest string // of its holdings
-	ops    int
-}
-
-func (n *Node) importStart() (importStart, error) {
-	if !n.peers.filling {
-		return importStart{}, nil
-	}
-	holdings, err := n.replica.Holdings()
-	return importStart{holdings.Digest(), int(n.history.Len())}, err
-}
-
-// An importedFile sums up what an import has read.
-type importedFile struct {
-	founds      bool     // it has the genesis
-	covers      bool     // its writer had all that the log has, and the log now has all that its writer could give
-	isFirst     bool     // it has the genesis, none of it was refused, and it began in no half-filled folder
-	knownBefore []string // the groups that were followed when the import began
-	partitions  map[string]bool
-	opens       map[string]bool // the scopes of its grants in the root
-	notes       opfile.Notes
-
-	isTaken         bool     // none of it was refused
-	unfetchedBefore []string // the groups that were unfetched when the import began
-	// unnamed has the heads that each provisional part had when the import began, but for those that the file has or names as parents.
-	unnamed map[string]map[op.ID]bool
-}
-
-func newImportedFile() *importedFile {
-	return &importedFile{partitions: map[string]bool{}, opens: map[string]bool{}}
-}
-
-func (f *importedFile) has(partition string) bool { return f.partitions[partition] }
-
-// coversPart reports whether the file's writer had all that the log had of a provisional part.
-func (f *importedFile) coversPart(group string) bool {
-	heads, wasPart := f.unnamed[group]
-	return f.isTaken && wasPart && len(heads) == 0
 }
 
 // A chunk is a batch of a file, and what ended the file if anything did.
 type chunk struct {
 	replica.Checked
 	db     op.ID // as the file's header says
+	head   *opfile.Head
 	offset int64
 	notes  opfile.Notes // those of the end mark, in the last chunk
 	err    error
@@ -190,6 +124,7 @@ func readChunks(r io.Reader, newReader func(io.Reader) *opfile.Reader) (_ <-chan
 		var verifier op.Verifier
 		var c chunk
 		c.db, c.err = file.DB()
+		c.head = file.Head()
 		for {
 			select {
 			case chunks <- c:
@@ -219,8 +154,8 @@ func nextChunk(ctx context.Context, chunks <-chan chunk) (chunk, error) {
 }
 
 // importFile keeps several batches in flight: one is read, one is verified, one is
-// judged and saved, and the rest are shown.
-func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-chan chunk, size int64, meter *replica.Meter, file *importedFile) error {
+// judged and saved, and the rest are shown. It gives each to takeIn before it is saved.
+func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-chan chunk, size int64, meter *replica.Meter, takeIn func(chunk)) error {
 	header, err := nextChunk(ctx, chunks)
 	if err := cmp.Or(err, header.err, n.checkDB(header.db)); err != nil {
 		return err
@@ -236,53 +171,18 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 		if foundsAnother && n.db() == (op.ID{}) {
 			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, c.db, founded)
 		}
-		if err := n.noteRestore(c.SignedBy(n.key), c.notes.BackupOf == string(n.key[:])); err != nil {
-			return err
-		}
-		if founded != (op.ID{}) {
-			file.founds = true
-			if err := n.beginFilling(true); err != nil {
-				return err
-			}
-		}
-		c.AddPartitions(file.partitions)
-		c.AddOpened(file.opens)
-		c.RemoveNamed(file.unnamed)
+		takeIn(c)
 		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
 		}
 		ops += int64(c.Len())
 		meter.Mark(ops, c.offset, size)
 		if errors.Is(c.err, io.EOF) {
-			file.notes = c.notes
 			return nil
 		} else if c.err != nil {
 			return fmt.Errorf("after %d operations: %w", ops, c.err)
 		}
 	}
-}
-
-// noteRestore takes in the device's own operations that a file is about to bring. If the log lacks one, the
-// folder is being restored from a backup, which may be old. So is an empty one whose key may have been used before,
-// since the file may be older than its first write, and one that is being filled from the device's own backup.
-// A log that was cut has its own account of what it lacks.
-func (n *Node) noteRestore(own []op.ID, isOwnBackup bool) error {
-	n.mu.Lock()
-	w := &n.peers
-	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
-	isEmpty := n.history.Len() == 0
-	mayHaveWritten := !n.hasUnusedKey() || len(n.config.enrolments) > 0
-	hasLostAll := isEmpty && mayHaveWritten || isOwnBackup && (isEmpty || w.awaitsImport())
-	isNews := !w.isWhollyRestored() && !n.readiness.get().isCut() && (hasLostAll || slices.ContainsFunc(own, isLacking))
-	if isNews {
-		w.restored, w.vouched = true, nil
-		n.readiness.update(func(s *readyState) { s.copied = s.copied || !s.waited })
-	}
-	n.mu.Unlock()
-	if !isNews {
-		return nil
-	}
-	return n.savePeers(true)
 }
 
 func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) error {

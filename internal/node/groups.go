@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
@@ -28,6 +28,8 @@ type following struct {
 	groups []string
 	// unsynced is those of them that no linked peer has brought up to date.
 	unsynced []string
+	// mayLackGroups is set while a hub may lack a group of which it has not even heard: see hubGrants.
+	mayLackGroups bool
 }
 
 // groupWatch keeps a following up to date. The step's lock guards it.
@@ -40,44 +42,33 @@ type groupWatch struct {
 
 	everSynced map[string]bool // the groups that have been synced at some time in this run
 
-	partSince map[string]time.Time // see awaitsWhole
-	graceEnds time.Time            // when the first of those graces that are running ends, or zero
-
-	heeded []string // the groups that the replica was last told are unfetched
-
-	stranded   []string   // the groups in which salvaged operations wait for a parent
-	lost       wire.Scope // see noteLostGroups
-	lacksNamed bool       // an operation that the cut has named by its whole id is absent
-	refetched  wire.Scope // see noteRefetched
+	stranded []string // the groups in which salvaged operations wait for a parent
+	ended    hubGrants
 }
 
 // noteGroups lists the followed groups again, if the grants have changed or a save has brought
 // the first of a group. A group that is new is not synced yet. The caller holds the step's lock.
-func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) {
+// It reports whether it has listed them.
+func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) bool {
 	if l.Catalog() == nil || !l.Catalog().Partitioned() {
-		return
+		return false
 	}
 	was := n.following.Load()
 	isUnlisted := func(a ledger.Applied) bool { return was.All && !was.has(a.Op.Partition) }
 	if was.Partitioned && n.groups.generation == l.Generation() && !slices.ContainsFunc(saved, isUnlisted) {
-		return
+		return false
 	}
 	n.groups.generation = l.Generation()
-	next := &following{Interest: peering.Interest{Partitioned: true}}
+	next := &following{Interest: peering.Interest{Partitioned: true}, mayLackGroups: was.mayLackGroups}
 	next.Groups, next.All = l.Followed()
 	next.groups = next.Groups
-	if next.All {
-		next.groups = l.Groups()
+	if next.All { // The log may know nothing any more of a group that it has lost whole.
+		next.groups = wire.Scope{Groups: l.Groups()}.Union(wire.Scope{Groups: n.floor.GroupsWithLosses()}).Groups
 	}
 	next.unsynced = slices.DeleteFunc(slices.Clone(next.groups), was.isSynced)
 	n.following.Store(next)
-	n.noteLeftOut()
-	n.heedUnfetched()
 	n.peers.changed = true
-	if n.peers.gate != nil && !slices.Equal(next.groups, was.groups) {
-		// The peers that were asked may not have the new group. The next review decides afresh.
-		n.readiness.update(func(s *readyState) { s.ownChain = false })
-	}
+	return true
 }
 
 func (f *following) has(partition string) bool {
@@ -104,11 +95,8 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	isFed := func(group string) bool {
-		// The peer may itself be new to the group, so its word is not enough for one that was dropped.
-		isOwed := func(head ledger.DroppedHead) bool { return n.isOwed(group, head) }
-		return isVouchedFor(group, peers) && !slices.ContainsFunc(n.peers.droppedAt[group], isOwed) && (!n.isPart(group) || n.awaitsWhole(group))
+		return isVouchedIn(group, peers) && n.floor.IsSynced(group)
 	}
-	w.graceEnds = time.Time{}
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })
 		w.showing = milestone{}
@@ -124,145 +112,44 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	next.unsynced = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool {
 		return isFed(group) && (was.isSynced(group) || slices.Contains(shown, group))
 	})
+	isHub := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.All }
+	next.mayLackGroups = was.All && !slices.ContainsFunc(peers, isHub) && w.ended.anyIn(n.replica.Ledger)
 	n.following.Store(&next)
 	return len(w.arriving) == 0
 }
 
-// awaitsWhole reports whether a synced group stays so for now, though it has become a part. A member that first writes in a group
-// says that it has begun it, which counts at once, and that it has the whole, which is believed later. Each group has one such grace.
-func (n *Node) awaitsWhole(group string) bool {
-	w := &n.groups
-	if !n.following.Load().isSynced(group) || n.peers.fill.Final.hasBegun(group) {
-		return false
-	}
-	if w.partSince == nil {
-		w.partSince = map[string]time.Time{}
-	}
-	if w.partSince[group].IsZero() {
-		w.partSince[group] = time.Now()
-	}
-	ends := w.partSince[group].Add(limit.CatchUpPatience)
-	if time.Now().After(ends) {
-		return false
-	}
-	w.graceEnds = earlier(w.graceEnds, ends)
-	return true
+// hubGrants keeps track of the standing revocations of grants that could open any group. Such a grant's holder may have opened
+// a group in which others then did live work. No list offers the cancelled opening, so only another hub can tell of that group.
+type hubGrants struct {
+	asOf        ledger.View
+	revocations map[op.ID]bool
 }
 
-// noteLeftOut counts as unfetched the groups that a narrowed replica does not follow. A later run
-// that is not narrowed, such as a command without serve, follows them but does not hold their work.
-func (n *Node) noteLeftOut() {
-	l := n.replica.Ledger
-	only := l.Narrowed()
-	if len(only) == 0 || l.Catalog() == nil {
-		return
+// anyIn reports whether a ledger has such a revocation.
+func (h *hubGrants) anyIn(l *ledger.Ledger) bool {
+	if h.revocations == nil {
+		h.revocations = map[op.ID]bool{}
+	} else if h.asOf.Generation == l.Generation() {
+		return len(h.revocations) > 0
 	}
-	leftOut := slices.DeleteFunc(slices.Clone(l.Groups()), func(group string) bool { return slices.Contains(only, group) })
-	n.peers.unsaid = n.setUnfetched(append(leftOut, n.peers.unfetched...)) || n.peers.unsaid
-}
-
-// noteUnheld counts as unfetched the groups of which the log has nothing. It is for a folder that has
-// lost its record of what it had left out or dropped, as one has that was restored from an export.
-func (n *Node) noteUnheld() {
-	f := n.following.Load()
-	unheld := slices.DeleteFunc(slices.Clone(f.unsynced), n.replica.Ledger.Log().Holds)
-	n.peers.unsaid = n.setUnfetched(append(unheld, n.peers.unfetched...)) || n.peers.unsaid
-}
-
-// reviewUnfetched takes off that list the groups with which the replica has caught up, and those that exist no more.
-func (n *Node) reviewUnfetched() {
-	w, f := &n.peers, n.following.Load()
-	if w.restored {
-		n.noteUnheld()
+	couldOpen := func(g ledger.Grant) bool {
+		return g.Scope == schema.EveryScope && l.Roster().CanRevoke(g.Key, []op.GrantRef{g.Ref})
 	}
-	isDone := func(group string) bool { return f.isSynced(group) || f.All && !f.has(group) }
-	if slices.ContainsFunc(w.unfetched, isDone) {
-		n.setUnfetched(slices.DeleteFunc(slices.Clone(w.unfetched), isDone))
-		maps.DeleteFunc(w.droppedAt, func(group string, _ []ledger.DroppedHead) bool { return !slices.Contains(w.unfetched, group) })
-		w.unsaid = true
-	}
-	if next := w.fill.fill; slices.ContainsFunc(next.Old, isDone) {
-		next.Old = slices.DeleteFunc(slices.Clone(next.Old), isDone)
-		n.setFill(next)
-	}
-	n.heedUnfetched()
-}
-
-// isOwed reports whether a dropped group must still wait for one of its old heads. No peer offers one that has been
-// cancelled since, so the word of a final source takes its place. So does the word of the device's owner.
-func (n *Node) isOwed(group string, head ledger.DroppedHead) bool {
-	if n.history.Find(head.ID) != 0 {
-		return false // It may be only admitted, but the group is not synced until all that is admitted has been shown.
-	}
-	isWhole := n.peers.fill.saved.Final.Whole.Has(group)
-	return !n.config.AcceptOldDisk && !(isWhole && n.replica.Ledger.HasCancelled(group, head))
-}
-
-// setUnfetched replaces that list, and has the replica heed it.
-func (n *Node) setUnfetched(groups []string) (changed bool) {
-	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
-	changed = !slices.Equal(groups, n.peers.unfetched)
-	n.peers.unfetched = groups
-	n.heedUnfetched()
-	return changed
-}
-
-// heedUnfetched has the replica heed that list, and with it the followed groups that it has never fetched, as after a
-// wider grant. It does not if its owner has said to go on.
-//
-// A group that was opened after the replica had had them all is only unmet. Anyone above a group
-// can open one that nobody serves, so those bear on no write of rows, and not at all if the device has opened them.
-func (n *Node) heedUnfetched() {
-	n.noteMet()
-	if n.config.AcceptOldDisk {
-		return
-	}
-	groups, unmet := n.groupsUnfetched()
-	n.replica.Ledger.SetUnmet(unmet)
-	if !slices.Equal(groups, n.groups.heeded) {
-		n.groups.heeded = groups
-		n.replica.SetUnfetched(groups)
-	}
-}
-
-// groupsUnfetched is the groups that are unfetched and those that are unmet, whatever the owner has said.
-func (n *Node) groupsUnfetched() (groups, unmet []string) {
-	f, met := n.peers.fill.saved, n.peers.fill.Met
-	groups = slices.Concat(n.peers.unfetched, n.peers.fill.Old, n.cutGroups())
-	for _, group := range n.following.Load().groups {
-		hasHad := f.Final.Whole.Has(group) || n.groups.everSynced[group] || f.Imported.Has(group) && !n.isPart(group)
-		holdsOthersWork := met.Has(group) && n.holds(group) && !n.isPart(group)
-		if !hasHad && !holdsOthersWork {
-			groups = append(groups, group)
-		} else if f.coversLaterGroups() && !met.Has(group) {
-			unmet = append(unmet, group)
+	for r := range l.View().ChangedRevocations(h.asOf) {
+		delete(h.revocations, r.Op)
+		if r.Status == authority.Live && slices.ContainsFunc(r.Grants, couldOpen) {
+			h.revocations[r.Op] = true
 		}
 	}
-	return groups, unmet
+	h.asOf = l.View()
+	return len(h.revocations) > 0
 }
 
-// noteMet records the groups in which a follower has brought the replica up to date, or from which
-// something has come before the device's first write there. Its own work says nothing of anyone else's.
-func (n *Node) noteMet() {
-	next := n.peers.fill.fill
-	unmet := slices.DeleteFunc(slices.Clone(n.following.Load().groups), next.Met.Has)
-	if len(unmet) == 0 {
-		return
-	}
-	peers := n.linkedPeers()
-	met := only(unmet, func(group string) bool {
-		_, hasWritten := n.replica.Ledger.Log().AuthorIn(n.key, group) // A staged write is in the log before it is in the history.
-		return isVouchedFor(group, peers) || n.holds(group) && !hasWritten
+// isVouchedIn reports whether the replica has caught up in a group with one of some peers.
+func isVouchedIn(group string, peers []engine.PeerStatus) bool {
+	return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool {
+		return isCaughtUp(p) && p.CaughtUpIn.Has(group) && !p.WaitsIn.Has(group)
 	})
-	if len(met) > 0 {
-		next.Met = next.Met.Union(wire.Scope{Groups: met})
-		n.setFill(next)
-	}
-}
-
-// isVouchedFor reports whether the replica has caught up in a group with one of some peers.
-func isVouchedFor(group string, peers []engine.PeerStatus) bool {
-	return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) })
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached
@@ -322,6 +209,9 @@ func (n *Node) coverage() Coverage {
 	switch {
 	case f.All:
 		c.Groups = []string{schema.EveryScope}
+		if f.mayLackGroups {
+			c.Unsynced = append([]string{schema.EveryScope}, c.Unsynced...)
+		}
 	case f.Partitioned:
 		c.Groups = append([]string{}, f.Groups...)
 		c.Synced = c.Synced && len(f.unsynced) == 0

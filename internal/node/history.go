@@ -87,7 +87,7 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 			if p == 0 {
 				return e, n.absent(fmt.Errorf("%w: the operation %s has not reached this replica", replica.ErrNotFound, id))
 			}
-			saved, isJoining = n.replica.Log.Len(), n.peers.isJoiningBy(id)
+			saved, isJoining = n.replica.Log.Len(), n.isJoiningBy(id)
 			e, err = n.replica.Explain(p)
 			e.AckedBy = n.ackedBy(p)
 			return e, err

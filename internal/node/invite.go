@@ -216,9 +216,9 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 // an earlier run. That may be in a group, of which the root says nothing. That holds for a hub too,
 // since not every restore can be told from a restart. The caller holds the step's lock.
 func (n *Node) holdsEarlierGrants(offer invite.Offer, key op.Key) bool {
-	s := n.readiness.get()
-	if !s.whole() || s.alone {
-		return s.whole()
+	s, isAlone := n.readiness.get(), n.catchUp.isAlone
+	if isWhole := s.waited && (s.caughtUp || isAlone) && !s.damaged; !isWhole || isAlone {
+		return isWhole
 	}
 	for _, right := range offer.Rights {
 		partition := n.replica.Ledger.Desk().PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})

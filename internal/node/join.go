@@ -19,7 +19,7 @@ type join struct {
 	scope   string
 	inviter op.Key
 
-	// isFetching is set until the end, in a folder that held the database already. Any other goes by its filling.
+	// isFetching is set until the end, in a folder that held the database already. Any other goes by its floor.
 	isFetching bool
 	probe      uint64    // the engine's Probe that was made once the grant had come, or zero
 	answeredAt time.Time // when the inviter was found to have answered that
@@ -28,15 +28,17 @@ type join struct {
 
 // beginJoin takes in an enrolment. The caller holds the step's lock.
 func (n *Node) beginJoin(grant op.ID, scope string, inviter op.Key) {
-	w := &n.peers
-	holdsDatabase := n.history.Logged() > 0 && !(w.isFilling && w.filling)
-	w.join = join{grant: grant, scope: scope, inviter: inviter, isFetching: holdsDatabase}
+	n.peers.join = join{grant: grant, scope: scope, inviter: inviter, isFetching: n.floor.IsOpen()}
 	n.inbox.wake()
 }
 
 // isJoiningBy reports whether an operation is the grant of a join that has yet to bring all that the inviter had.
-func (w *peerWatch) isJoiningBy(id op.ID) bool {
-	return id == w.join.grant && (w.join.isFetching || w.isFilling && w.filling)
+func (n *Node) isJoiningBy(id op.ID) bool {
+	if j := &n.peers.join; id != j.grant || j.isFetching {
+		return id == j.grant
+	}
+	isFilled := n.floor.MayOpen() && n.floor.IsWhole(schema.Root)
+	return !isFilled && !n.readiness.get().waited
 }
 
 // reviewJoin returns when it must review again at the latest, or zero.
@@ -77,7 +79,7 @@ func (n *Node) hasHadInviters(now time.Time, peers []engine.PeerStatus) bool {
 	// An inviter that has left a group begins to hand it over only a little later, and never if it holds nothing of it.
 	mayBegin := now.Sub(j.answeredAt) < limit.CatchUpPatience
 	isAwaited := func(group string) bool {
-		isOffered := peers[i].Final.Begun.Has(group) || peers[i].Provisional.Begun.Has(group)
+		isOffered := len(peers[i].Statement.Part(group).Heads) > 0 || peers[i].Lists.Has(group)
 		isComing := isOffered && !peers[i].CaughtUpIn.Has(group)
 		return !peers[i].Handed.Has(group) && (mayBegin || isComing)
 	}

@@ -157,9 +157,8 @@ func (n *Node) DropPeer(k op.Key) error {
 		_, known := n.peers.seen[k]
 		delete(n.peers.seen, k)
 		known = n.forgetAddresses(k) || known
-		if n.peers.gate != nil {
-			delete(n.peers.gate.expected, k)
-		}
+		delete(n.catchUp.gate.expected, k)
+		n.peers.changed = true
 		for id, link := range n.links {
 			if link.Peer() == k {
 				n.forget(time.Now(), id)

@@ -46,6 +46,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -53,6 +54,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -93,10 +95,13 @@ type Config struct {
 	AfterOwnSave  func() // see oplog.Options
 	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
-	GiveUpLostWork bool // see Ledger.WaiveMarks
+	TrustOldDisk bool // answer and write in this run though the folder is old, which it stays
+
+	GiveUpLostWork bool // see Floor.GiveUp and Ledger.WaiveMarks
 
 	syncSaveGap   time.Duration // in place of lastSyncSaveGap, for a test
 	rebuildTables bool
+	isRestart     bool // The owner did not begin this run, and has given up nothing that it finds missing.
 	leaf          bool // as SetLeaf last said
 	inviter       []transport.Addr
 	enrolments    []invite.Enrolment
@@ -136,6 +141,8 @@ type Node struct {
 	load    loadMeter
 	pacer   pacer
 	peers   peerWatch
+	floor   *floorKeeper
+	catchUp *catchUp
 	saves   saveCounts
 	groups  groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
@@ -181,6 +188,15 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A command takes no --follow, and cannot fetch the rest of a part. So it follows only the groups that can answer.
+	if groups := narrowingOfPart(r); c.Offline && c.TrustOldDisk && len(c.Follow) == 0 && len(groups) > 0 {
+		snapshot.Release()
+		if err := r.Close(); err != nil {
+			return nil, err
+		}
+		c.Follow = groups
+		return Start(c)
+	}
 	if c.GiveUpLostWork {
 		r.Author.WaiveMarks()
 	}
@@ -216,7 +232,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	r.Aside = n.waitAside
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.Visits = n.forecaster.visits
-	syncing := engine.Config{Key: n.key, Logger: c.Logger}
+	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.state(s.Has, s.Groups...) }}
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
@@ -225,7 +241,6 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.accept(c.enrolments...)
 	n.following.Store(&following{})
 	n.groups.everSynced = map[string]bool{}
-	n.noteGroups(r.Ledger, nil)
 	return n
 }
 
@@ -239,7 +254,9 @@ func (n *Node) begin() error {
 		return err
 	}
 	n.logger.Info("opened", "db", n.replica.Ledger.DB(), "key", n.key, "position", log.Len())
-	n.watchPeers(repair != nil && !repair.loss.Mended)
+	n.floor = newFloorKeeper(n, repair)
+	n.catchUp = newCatchUp(n, repair)
+	n.busy.Go(n.rememberPeers)
 	if !n.config.Offline {
 		if err := n.Resume(); err != nil {
 			return err
@@ -252,8 +269,10 @@ func (n *Node) begin() error {
 	n.busy.Go(n.showCostly)
 	n.busy.Go(n.scrub)
 	n.busy.Go(n.logAlerts)
-	if repair != nil {
-		n.busy.Go(repair.run)
+	n.busy.Go(n.floor.keepSaved)
+	n.busy.Go(n.catchUp.seeker.run)
+	if repair != nil && repair.needs == 0 && n.config.Offline {
+		repair.awaitFirstTry() // A command asks at once, and only once.
 	}
 	return nil
 }
@@ -281,7 +300,8 @@ func (n *Node) Restart() (*Node, error) {
 	c := n.config
 	n.networkMu.Unlock()
 	c.DB = n.replica.Ledger.DB()
-	c.Copied = c.Copied && (!n.readiness.get().waited || n.isCopyUnsaved.Load())
+	c.Copied = c.Copied && n.isCopyUnsaved.Load()
+	c.isRestart = true
 	c.rebuildTables = errors.Is(context.Cause(n.life), tables.ErrDamaged)
 	return Start(c)
 }
@@ -300,7 +320,10 @@ func (n *Node) shutDown() error {
 	n.entry.Unlock()
 	n.inbox.close()
 	n.busy.Wait()
-	err := n.leaveNetwork()
+	var err error
+	if n.catchUp != nil { // Otherwise the start has failed early.
+		err = errors.Join(n.leaveNetwork(), n.floor.close())
+	}
 	n.projector.close(context.Cause(n.life) == ErrStopped)
 	n.forecaster.estimator.Close()
 	return errors.Join(err, n.history.Close(), n.replica.Close())

@@ -4,25 +4,20 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/author"
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
-	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -42,18 +37,12 @@ type savedPeers struct {
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 
-	Proofs     map[op.Key]lostWrite            `json:"proofs,omitempty"`        // see gate
-	Dropped    []string                        `json:"dropped,omitempty"`       // see peerWatch
-	OwnDropped map[string]uint32               `json:"own_dropped,omitempty"`   // see peerWatch
-	Unfetched  []string                        `json:"unfetched,omitempty"`     // see peerWatch
-	DroppedAt  map[string][]ledger.DroppedHead `json:"dropped_heads,omitempty"` // see peerWatch
-	LastWrite  *author.LastWrite               `json:"last_write,omitempty"`    // see peerWatch
+	Dropped   []string          `json:"dropped,omitempty"`    // see peerWatch
+	LastWrite *author.LastWrite `json:"last_write,omitempty"` // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
 type peerWatch struct {
-	gate     *gate // nil once it has nothing more to decide
-	doubt    doubt
 	changed  bool // a link has come or gone
 	reviewed time.Time
 
@@ -65,32 +54,9 @@ type peerWatch struct {
 	unsaid  bool             // seen has changed since it was saved
 	saving  chan struct{}    // wakes rememberPeers
 
-	knewPeers bool // when it started
-	// hasNewKey is set while the folder says that its key was made there, and has never been used.
-	hasNewKey bool
-	// restored is set from when the folder is known to be old, until the replica has caught up in all its groups: see restore.go.
-	restored bool
-	// accepted is set once the owner has gone on from this folder though it was old. Files
-	// that then bring back its later writes are no reason to wait for peers of which it knows none.
-	accepted bool
-	// vouched is the groups in which it has caught up while it was restored or filling, in runs that followed only those.
-	vouched []string
-	// filling is set from when peers begin to fill a folder that wasEmpty at the start, until they have filled all its groups.
-	// A run that isFilling has to see to that before its gate opens, for the groups that it follows.
-	filling, wasEmpty, isFilling bool
-	// fill has how far the first download of each group has come. It outlasts the filling.
-	fill fillWatch
-	// written is what the folder has of all that, in its restoreFile. The mutex writing guards it.
-	written restoreState
-	join    join
+	join join
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
-	// ownDropped has the length that the device's own chain had in each of those. It may not write there until that is back.
-	ownDropped map[string]uint32
-	// unfetched is the groups that it has left out with Config.Follow, or dropped, and has not caught up with since, ascending.
-	unfetched []string
-	// droppedAt has the heads that each of those had when it was dropped. It is not synced while one is owed: see isOwed.
-	droppedAt map[string][]ledger.DroppedHead
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
 	lastWrite *author.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.
@@ -109,8 +75,8 @@ type peerWatch struct {
 	savedAt    time.Time // when all this was last saved
 }
 
-// watchPeers sets up the wait for peers, before the first step.
-func (n *Node) watchPeers(damaged bool) {
+// recallPeers takes in the peers of the last run. It returns those to wait for, and whether the replica knows of any peer.
+func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	var saved savedPeers
 	text, err := disk.ReadFile(n.folder, peersFile)
 	if err == nil {
@@ -140,69 +106,13 @@ func (n *Node) watchPeers(damaged bool) {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
-	isLost := err != nil && n.following.Load().Partitioned
-	if isLost {
-		n.recallSetAside(&saved)
-	}
-	n.peers.knewPeers, n.peers.writing = knowsPeers, new(sync.Mutex)
-	n.peers.wasEmpty = n.replica.Log.Len() == 0 && !damaged
-	n.peers.hasNewKey = replica.IsNewKey(n.folder, n.key)
-	last, err := readRestoreState(n.folder)
+	n.peers.writing, n.peers.dropped, n.peers.lastWrite = new(sync.Mutex), saved.Dropped, saved.LastWrite
 	if err != nil {
-		n.logger.Warn("cannot read whether the folder is complete; waiting for a peer", "error", err)
+		n.peers.dropped = n.floor.GroupsWithLosses()
 	}
-	n.peers.written, n.peers.filling = last, last.Filling && !n.peers.wasEmpty
-	n.peers.accepted = last.Accepted && !n.peers.wasEmpty && !n.config.Copied
-	isCopy := n.recallRestore(last)
-	n.recallFill(last.Fill, saved.Dropped)
-	// An empty folder has yet to meet whoever has the database.
-	// One whose first download was cut off has nothing to answer from, however it is started.
-	isPart := n.peers.filling && (len(last.Vouched) == 0 || slices.ContainsFunc(n.following.Load().groups, n.isPart))
-	// An export names no peers, and may be older than the first grant. A copied folder
-	// may be older than its first link, so any other member in its log counts as a peer.
-	mayHavePeers := knowsPeers || isCopy && !n.config.Offline && !n.peers.accepted && (last.Restored || n.hasFellows())
-	alone := !mayHavePeers && !isPart && (n.replica.Log.Len() > 0 || n.config.Offline)
-	isWary := !alone && (!n.config.Offline || isPart) && !n.config.AcceptOldDisk
-	patience := limit.CatchUpPatience
-	if n.config.Offline && !isWary {
-		patience = 0
-	}
-	n.peers.gate = newGate(now, patience, n.holding(), saved.Keys)
-	maps.Copy(n.peers.gate.proofs, saved.Proofs)
-	n.peers.gate.isMoot, n.peers.gate.isUnsaved = n.isMoot, n.isUnsaved
-	n.peers.gate.isHurried = n.config.AcceptOldDisk && n.replica.Log.Len() > 0
-	if !alone {
-		n.peers.doubt = doubt{level: wire.MaxDoubt, remembered: saved.Keepers}
-	}
-	n.readiness.update(func(s *readyState) {
-		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, isCopy
-		s.skippedWait = !alone && n.config.Offline && !n.config.AcceptOldDisk
-	})
-	n.engine.SetRounds(n.peers.gate.rounds)
-	n.engine.SetDoubt(n.peers.doubt.level)
-	n.stateFill(false)
-	n.peers.dropped = saved.Dropped
-	n.engine.SetDropped(now, saved.Dropped)
-	n.peers.ownDropped = map[string]uint32{}
-	maps.Copy(n.peers.ownDropped, saved.OwnDropped)
-	n.awaitOwnDropped()
-	n.setUnfetched(slices.Concat(saved.Unfetched, last.Unfetched, saved.Dropped))
-	n.peers.droppedAt = map[string][]ledger.DroppedHead{}
-	maps.Copy(n.peers.droppedAt, saved.DroppedAt)
-	n.noteLeftOut()
-	if isLost {
-		n.noteUnheld()
-		n.peers.unsaid = true // A new database has no such file yet, and must have one before it has groups.
-	}
-	n.peers.lastWrite = saved.LastWrite
+	n.engine.SetDropped(now, n.peers.dropped)
 	n.replica.Author.RecallLastWrite(saved.LastWrite)
-	if n.config.Copied && n.peers.restored { // The owner stops saying so once this run has caught up.
-		if err := n.savePeers(true); err != nil {
-			n.peers.unsaid = true
-			n.isCopyUnsaved.Store(true)
-		}
-	}
-	n.busy.Go(n.rememberPeers)
+	return saved, knowsPeers
 }
 
 // isRevoked reports whether the log shows that a key has lost its last grant.
@@ -248,22 +158,17 @@ func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Dropped: slices.Clone(w.dropped),
-		OwnDropped: maps.Clone(w.ownDropped), Unfetched: w.unfetched, DroppedAt: maps.Clone(w.droppedAt), LastWrite: w.lastWrite,
+		LastWrite: w.lastWrite,
 	}
 	saved.Keepers = slices.DeleteFunc(slices.Clone(saved.Keys), func(k op.Key) bool { return !w.keepers[k] })
-	if w.gate != nil {
-		saved.Proofs = maps.Clone(w.gate.proofs)
-	}
 	return saved
 }
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
-	defer n.saveIfChanged(n.peers.restoreState())
-	n.noteRegained()
 	w, was := &n.peers, n.readiness.get()
-	w.changed = n.engine.TakeNews() || w.changed
-	if due := w.reviewed.Add(time.Second); w.gate == nil && n.synced() && !w.changed && !w.join.isFetching && now.Before(due) {
+	w.changed = n.engine.TakeNews() || w.changed || n.catchUp.hasNews()
+	if due := w.reviewed.Add(time.Second); n.synced() && !w.changed && !w.join.isFetching && now.Before(due) {
 		return due
 	}
 	peers := n.linkedPeers()
@@ -273,34 +178,16 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	n.reviewLingering()
 	w.unanswered.noteAnswers(peers, w.probeBase)
 
-	next := was
-	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)
-	hasNewDoubt := n.reviewDoubt(now, peers, was)
-	n.reviewFill(peers)
-	n.noteRefetched(peers)
-	if w.gate != nil {
-		again = n.reviewGate(now, peers, &next)
-	}
-	again = earlier(again, w.doubt.due)
-	hasNewFill := n.stateFill(next.waited || w.gate == nil || w.gate.canComplete())
-	if hasNewDoubt || hasNewFill {
-		again = now
-	}
+	next, again := n.catchUp.review(now, peers, was)
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
 	shown := n.shown.position()
 	groupsShown := n.reviewGroups(peers, shown)
-	w.changed = w.changed || !groupsShown
-	again = earlier(again, n.groups.graceEnds)
 	n.reviewDropped(now)
-	n.reviewUnfetched()
 	again = earlier(again, n.reviewJoin(now, peers, shown))
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
-		return now
+		again = now
 	}
-	n.reviewRestore(next)
-	if next.waited && next.caughtUp {
-		w.gate = nil
-	}
+	w.changed = w.changed || !again.IsZero()
 	return again
 }
 
@@ -313,25 +200,11 @@ func (n *Node) linkedPeers() []engine.PeerStatus {
 		_, member := n.members.group(p.Key) // The engine may learn of a grant a step later.
 		p.Member = p.Member || member
 		// A liar may show what the device has signed in another database, or in a group that it does not want.
-		p.ProvedOwn = p.ProvedOwn && p.Proof.DB == n.replica.Ledger.DB() && n.follows(p.Proof.Partition)
+		// A device that is not narrowed wants any, since an old folder may not know of the grant that it wrote under.
+		isWanted := p.Proof.Partition == schema.Root || len(n.replica.Ledger.Narrowed()) == 0 || n.history.Keeps(p.Proof.Partition)
+		p.ProvedOwn = p.ProvedOwn && p.Proof.DB == n.replica.Ledger.DB() && isWanted
 	}
 	return peers
-}
-
-func (n *Node) follows(partition string) bool {
-	return partition == schema.Root || n.history.Keeps(partition)
-}
-
-// reviewDoubt reports whether the peers have to be told of a change in it.
-func (n *Node) reviewDoubt(now time.Time, peers []engine.PeerStatus, s readyState) (changed bool) {
-	d := &n.peers.doubt
-	if d.level == 0 {
-		return false
-	}
-	d.isCopy = s.waitsAsOld()
-	d.remembered = slices.DeleteFunc(d.remembered, n.isRevoked)
-	d.review(now, peers, n.unreached(), n.following.Load().groups)
-	return n.engine.SetDoubt(d.level)
 }
 
 // unreached counts the addresses that the replica is trying to reach.
@@ -344,116 +217,9 @@ func (n *Node) unreached() int {
 	return n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
 }
 
-// reviewProofs has the gate take in what members have proved, and has that saved.
-func (n *Node) reviewProofs(peers []engine.PeerStatus) {
-	g := n.peers.gate
-	before := maps.Clone(g.proofs)
-	g.noteProofs(peers)
-	n.peers.unsaid = n.peers.unsaid || !maps.Equal(before, g.proofs)
-}
-
-// isMoot reports whether a write that a member has proved is no reason to wait.
-func (n *Node) isMoot(member op.Key, w lostWrite) bool {
-	// If the chain is as long here, the write has come, or the key has forked already.
-	chain, found := n.history.AuthorIn(n.key, w.Partition)
-	isPassed := found && n.history.Top(chain) >= w.Seq && !n.isUnsaved(w)
-	return isPassed || !n.follows(w.Partition) || n.isRevoked(member) || n.isRevoked(n.key)
-}
-
-// isUnsaved reports whether a write is admitted and not saved, or may have been lost again with a save that failed.
-func (n *Node) isUnsaved(w lostWrite) bool {
-	i := n.history.Find(w.Op)
-	return i > n.history.Saved() || i == 0 && n.saves.failing
-}
-
-// whyWaiting names the peers that keep the gate shut, for an owner who has to decide whether to go on without them.
-func (n *Node) whyWaiting(now time.Time, peers []engine.PeerStatus) string {
-	const most = 4
-	list := func(keys []op.Key) string {
-		slices.SortFunc(keys, op.Key.Compare)
-		var names []string
-		for _, k := range keys[:min(len(keys), most)] {
-			names = append(names, k.Short())
-		}
-		return strings.Join(names, ", ")
-	}
-	g := n.peers.gate
-	switch missing := n.peers.doubt.missing(peers); {
-	case g.lacksProvedWrite():
-		return fmt.Sprintf("%s has shown a write of this device that this folder lacks; to go on without it, and so fork the key, "+
-			"start with --accept-old-disk", list(slices.Collect(maps.Keys(g.proofs))))
-	case g.isOld && n.isRevoked(n.key):
-		return "its key has been revoked, so no peer will bring it up to date unless that is withdrawn"
-	case g.isInDoubt && len(missing) > 0:
-		return "it has yet to catch up with " + list(missing)
-	case g.isInDoubt && n.unreached() > 0:
-		return "it has yet to reach an address that it was given"
-	case g.isInDoubt && len(peers) > 0:
-		return fmt.Sprintf("its peers (%s) have yet to catch up with peers of their own, which may have its later writes; "+
-			"a peer that is no copy gives up on those after %s", list(inDoubt(peers)), limit.PeerMemory)
-	case g.isInDoubt && len(peers) == 0 && !g.holdsOnlyPart():
-		return "it knows of no peer; name one with --peer"
-	case g.holdsOnlyPart() && len(g.delivering(now)) == 0:
-		return "it has only a part of the database, and no peer is bringing the rest; to go on with that, start with --accept-old-disk"
-	case now.Sub(g.startedAt) > limit.CatchUpOvertime && len(g.delivering(now)) > 0:
-		return list(g.delivering(now)) + " is still delivering; if that is not to be trusted, start with --accept-old-disk"
-	case g.isOld && g.synced && len(g.unfed(peers)) > 0:
-		unfed := g.unfed(peers)
-		return fmt.Sprintf("it has yet to catch up with a member of %q who has itself caught up", unfed[:min(len(unfed), most)])
-	}
-	return ""
-}
-
-// inDoubt lists the peers that are not sure.
-func inDoubt(peers []engine.PeerStatus) (keys []op.Key) {
-	for _, p := range peers {
-		if p.Doubt > 0 || !isLevel(p) {
-			keys = append(keys, p.Key)
-		}
-	}
-	return keys
-}
-
 // isCaughtUp reports whether the replica has had all that a member had, who had itself caught up.
 func isCaughtUp(p engine.PeerStatus) bool {
-	return p.Member && p.CaughtUp && p.Rounds == 0 && p.Refusal == ""
-}
-
-// reviewGate sets what the gate decides. It returns when it must review again, or zero.
-func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyState) (again time.Time) {
-	g, held, unreached := n.peers.gate, n.holding(), n.unreached()
-	following := n.following.Load()
-	// What others have written in the root is no sign that the replica has its own groups.
-	g.current = !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
-	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
-	g.unsynced, g.followsAll = following.unsynced, following.All
-	g.parts = only(following.groups, n.isPart)
-	g.isWary = !s.waited && s.wary
-	g.isOld = s.waitsAsOld()
-	g.isInDoubt = g.isOld && n.peers.doubt.level > 0
-	// A device that knows itself to be revoked will be brought no more.
-	g.isFilling = g.isWary && n.peers.isFilling && !n.isRevoked(n.key)
-	if g.isFilling {
-		g.fill = n.peers.fill.fill
-		g.holds = only(following.groups, n.holds)
-	}
-	n.reviewProofs(peers)
-	again = g.review(now, peers, unreached, held)
-	n.reviewFilling()
-	s.awaited = n.whyWaiting(now, peers)
-	s.waited = s.waited || again.IsZero() && held.ops > 0
-	isLagging := !g.lagsUntil.IsZero()
-	s.caughtUp, s.inTouch = g.synced && !isLagging, s.inTouch && !isLagging
-	s.ownChain = held.ops > 0 && g.holdsOwnChain(now, peers, unreached)
-
-	rounds := g.rounds
-	if s.waited {
-		rounds, again = g.roundsOnceOpen(now)
-	}
-	if n.engine.SetRounds(rounds) {
-		return now
-	}
-	return again
+	return p.Member && p.CaughtUp && p.Rounds == 0 && !p.Waits && p.Refusal == ""
 }
 
 // changeReadiness reports false if part of the change must wait. The replica may say that
@@ -463,21 +229,19 @@ func (n *Node) changeReadiness(now time.Time, was, next readyState, shown histor
 	if n.synced() {
 		w.lastSyncMs = now.UnixMilli()
 	}
-	improves := next.waited != was.waited || next.caughtUp != was.caughtUp || next.inTouch && !was.inTouch
+	improves := next.waited && !was.waited || next.inTouch && !was.inTouch
 	done := !improves || w.showing.reached(n, next, shown)
 	if done {
 		w.showing = milestone{}
 	} else {
-		// With a disk that fails, reads go on all the same.
-		next.waited = was.waited || next.waited && n.saves.failing
-		next.caughtUp, next.inTouch = was.caughtUp, was.inTouch && next.inTouch
+		// A replica that has given up on its peers need not show what they have brought. With a disk that fails, it cannot.
+		next.waited = next.waited && (was.waited || n.catchUp.hasGivenUp() || n.saves.failing)
+		next.inTouch = next.inTouch && was.inTouch
 	}
+	next.caughtUp = was.caughtUp || next.inTouch
 	if next != was {
 		w.unsaid = w.unsaid || next.inTouch != was.inTouch
-		n.readiness.update(func(s *readyState) {
-			s.waited, s.caughtUp, s.inTouch, s.ownChain = next.waited, next.caughtUp, next.inTouch, next.ownChain
-			s.awaited = next.awaited
-		})
+		n.readiness.set(next)
 	}
 	if next.waited && !was.waited {
 		n.logger.Info("ready", "position", n.history.Logged(), "synced", n.synced())
@@ -494,7 +258,7 @@ type milestone struct {
 
 // reached reports whether the log up to shown has all that was admitted when it was first asked about this state.
 func (m *milestone) reached(n *Node, state readyState, shown history.Pos) bool {
-	state = readyState{waited: state.waited, caughtUp: state.caughtUp, inTouch: state.inTouch}
+	state = readyState{waited: state.waited, inTouch: state.inTouch}
 	if m.admitted == 0 || m.state != state {
 		*m = milestone{state: state, admitted: n.history.Len()}
 		n.history.Hurry(m.admitted)
@@ -523,13 +287,6 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	}
 }
 
-func (n *Node) holding() holding {
-	if n.history.Logged() == 0 {
-		return holding{}
-	}
-	return holding{1 + n.saves.backlog.ops, n.saves.backlog.bytes}
-}
-
 func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
 	linked := false
@@ -543,7 +300,7 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	}
 	// A replica that is cut off forgets nobody.
 	for k, last := range w.seen {
-		if linked && now.Sub(last) > limit.PeerMemory && !w.doubt.awaits(k) {
+		if linked && now.Sub(last) > limit.PeerMemory && !n.catchUp.doubt.awaits(k) {
 			delete(w.seen, k)
 			delete(w.keepers, k)
 			w.unsaid = true
@@ -594,8 +351,6 @@ func (n *Node) savePeers(again bool) error {
 		w.addrs, w.lost = addrs, lost
 	}
 	n.noteAdded()
-	n.reviewFill(nil)
-	n.reviewFilling()
 	now := time.Now()
 	n.noteAcks(now, n.engine.Peers())
 	synced := n.synced()
@@ -605,7 +360,7 @@ func (n *Node) savePeers(again bool) error {
 	unsaid, saved := w.unsaid || w.newAcks || synced, w.toSave()
 	w.unsaid, w.newAcks, w.savedAt = false, false, now
 	n.mu.Unlock()
-	if err := errors.Join(n.writeRestoreState(), n.noteKeyInUse()); err != nil {
+	if err := n.floor.save(); err != nil {
 		return err
 	}
 	if !unsaid && !again {

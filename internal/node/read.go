@@ -132,7 +132,7 @@ func (n *Node) synced() bool { return n.coverage().Synced }
 // rootSynced is synced for the root alone, which is all of a database without groups.
 func (n *Node) rootSynced() bool {
 	s := n.readiness.get()
-	return s.inTouch && s.waited && !s.damaged && !n.shown.upgradeNeeded()
+	return s.inTouch && s.waited && !n.shown.upgradeNeeded()
 }
 
 // version returns the snapshot that q asks for.

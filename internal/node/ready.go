@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -21,40 +21,29 @@ var (
 		`read with "stale", or start it with --accept-old-disk if the copy is the latest`, ErrCatchingUp)
 	errRepairing = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again; "+
 		"if no peer can be reached, start it with --accept-old-disk", ErrCatchingUp)
-	errDamaged = fmt.Errorf("the log was damaged, and what was lost has to come from a peer or an import; "+
-		"to accept the loss, move the file %q out of the folder and start again", oplog.SalvageFile)
+	errDamaged = errors.New("the log was damaged, and what was lost has to come from a peer or an import; " +
+		"to accept the loss, start it once with --give-up-lost-work")
 )
 
-// A readyState only ever improves while a node runs, but for inTouch.
+// A readyState is what the last review of the peers and the floor has found.
 type readyState struct {
-	waited   bool // the gate has opened
-	alone    bool // it knew of no peer when it started
-	copied   bool // its folder is a copy
-	wary     bool // if it is that or damaged, it waits for a peer however long that takes
-	ownChain bool // it holds all that its peers have of its own key, so a write will not fork that
-	caughtUp bool // it has had all that some member had
-	inTouch  bool // that is so of a member to whom it has a link now
-	damaged  bool // operations that were cut from the log may still be missing
-	salvaged bool // all the same, it has tried the salvage file since the gate opened
+	waited bool // The replica answers.
+	// refusal is errBehind, errCopied or errRepairing, for as long as the replica does not answer.
+	refusal error
+	// awaited says what is missing and who has named it, or which peers are waited for. It may be set while the replica answers.
+	awaited string
 
-	// skippedWait says that it knew of peers and started offline, though its owner has not accepted an old disk.
-	skippedWait bool
+	ownChain bool // The replica holds all that its peers have of its own key, so a write will not fork that.
+	inTouch  bool // It is level with a linked member, and neither of the two waits.
+	caughtUp bool // It has been in touch at some time in this run.
 
-	awaited string // names the peers that keep the gate shut, if that is worth telling
-
-	// These may outlast damaged, since no peer need have what this device wrote.
-	lacksOwn    bool // some of the device's own operations that were cut from the log are not back
-	strandedOwn int  // how many of them wait in the salvage file for a parent
+	damaged     bool // Something that was cut from the log is still missing, and no whole follower lacks it too.
+	lacksOwn    bool // Some of the device's own operations that were cut from the log are not back.
+	strandedOwn int  // So many of those wait in the salvage file for a parent.
 }
 
-// isCut reports whether the log may lack something that it had, and that no peer is going to bring.
+// isCut reports whether the log lacks something that it had, and that a backup may be the only one to have.
 func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
-
-// waitsAsOld reports whether the replica is waiting for its peers, and knows that its disk lacks what it may once have had.
-func (s readyState) waitsAsOld() bool { return !s.waited && s.wary && (s.copied || s.damaged) }
-
-// whole reports whether the replica holds all that its key wrote in earlier runs, as far as it can tell.
-func (s readyState) whole() bool { return s.waited && (s.caughtUp || s.alone) && !s.damaged }
 
 // readiness is whether the replica may answer.
 type readiness struct {
@@ -69,10 +58,10 @@ func (r *readiness) get() readyState {
 	return r.state
 }
 
-func (r *readiness) update(change func(*readyState)) {
+func (r *readiness) set(s readyState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	change(&r.state)
+	r.state = s
 	if r.changed != nil {
 		close(r.changed)
 		r.changed = nil
@@ -94,16 +83,12 @@ func (n *Node) CatchingUp() error {
 	switch s := n.readiness.get(); {
 	case n.life.Err() != nil:
 		return context.Cause(n.life)
-	case s.damaged && !s.salvaged:
-		return s.explain(errRepairing)
 	case s.waited:
 		return nil
-	case n.shown.position() == 0:
+	case n.shown.position() == 0 && s.refusal != errRepairing:
 		return errNoDatabase
-	case s.copied && s.wary:
-		return s.explain(errCopied)
 	default:
-		return s.explain(errBehind)
+		return s.explain(cmp.Or(s.refusal, errBehind))
 	}
 }
 

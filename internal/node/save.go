@@ -18,7 +18,7 @@ func (n *Node) saveWhenDue(now time.Time) time.Time {
 		n.history.HurryID(id)
 	}
 	if !n.readiness.get().waited {
-		n.history.Hurry(n.history.Len()) // the wait for peers judges them by what is saved
+		n.history.Hurry(n.history.Len()) // the floor goes by what is saved
 	}
 	due := n.history.NextStage(now)
 	if n.engine.LoansAreDue() {
@@ -41,14 +41,6 @@ func (n *Node) saver() {
 		case <-n.life.Done():
 			return
 		case <-n.saverDue:
-		}
-		if err := n.beginFilling(false); err != nil {
-			n.mu.Lock()
-			n.noteSave(ledger.Batch{}, 0, err)
-			n.mu.Unlock()
-			n.sleep(limit.FailureGap)
-			n.inbox.wake() // to try again
-			continue
 		}
 		n.saveMu.Lock()
 		err := n.commit(n.admitDeferred, n.saveSize)
@@ -147,7 +139,11 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	if err == nil {
 		n.load.beginSave(start)
 		n.saveLoans()
-		saved, err = n.replica.Commit(start)
+		if err = n.catchUp.beforeCommit(); err == nil {
+			saved, err = n.replica.Commit(start)
+		} else {
+			n.replica.Abort()
+		}
 		n.load.noteSave(time.Now(), n.history.Full())
 		n.noteSave(saved.Batch, time.Since(start), err)
 	} else {
@@ -162,7 +158,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 		return replica.Saved{}, err
 	}
 	n.updateMembers()
-	n.noteGroups(n.replica.Ledger, saved.Batch.Ops)
+	n.floor.afterSave(saved.Batch)
 	if moreDue && err == nil {
 		n.saveWhenDue(time.Now())
 	}
@@ -207,14 +203,13 @@ func (n *Node) waitAside(f func()) {
 // isWriting reports whether a local write is in progress, or was lately.
 func (n *Node) isWriting() bool { return n.writers.any() || n.saves.wroteLately() }
 
-// saveCounts is what has been saved, for the gate and for metrics.
+// saveCounts is what has been saved, for pacing and for metrics.
 type saveCounts struct {
 	since             time.Time // the node's start
 	commits, failures uint64
-	backlog           struct{ ops, bytes int } // all but the fresh operations
-	written           int                      // the fresh ones that are this device's
-	wrote             time.Time                // when the last of those was saved
-	heard             time.Time                // when another's fresh row change last was
+	written           int       // the fresh operations that are this device's
+	wrote             time.Time // when the last of those was saved
+	heard             time.Time // when another's fresh row change last was
 	time              time.Duration
 	failing           bool
 
@@ -233,12 +228,11 @@ func (s *saveCounts) anyoneWroteLately() bool {
 func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 	s, ops, now := &n.saves, len(batch.Ops), time.Now()
 	n.projector.chargeRereads(now)
-	fresh := freshSpan(s.since, now)
+	// An operation is fresh if it is being written now, and so is no part of a backlog.
+	freshFrom, freshTo := max(s.since.UnixMilli(), now.Add(-limit.CatchUpPatience).UnixMilli()), now.Add(limit.CatchUpPatience).UnixMilli()
 	for _, a := range batch.Ops {
 		switch {
-		case !fresh.holds(a.Op.Time):
-			s.backlog.ops++
-			s.backlog.bytes += len(a.Op.Rest())
+		case a.Op.Time < freshFrom || a.Op.Time > freshTo:
 		case a.Op.Author == n.key:
 			s.written++
 			s.wrote = now

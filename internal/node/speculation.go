@@ -176,7 +176,7 @@ func (n *Node) awaitOtherReplicas(ctx context.Context, speculation *replica.Spec
 	}
 	for end := time.Now().Add(patience); speculation != nil && time.Now().Before(end) && !isUrgent(); {
 		n.sleep(limit.Step)
-		if ctx.Err() != nil || n.catchUp(ctx, speculation) != nil {
+		if ctx.Err() != nil || n.advanceSpeculation(ctx, speculation) != nil {
 			return
 		}
 	}
@@ -200,7 +200,7 @@ func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
 		err = speculation.WriteOut(ctx)
 	}
 	if err == nil {
-		err = n.catchUp(ctx, speculation)
+		err = n.advanceSpeculation(ctx, speculation)
 	}
 	if err == nil {
 		return speculation
@@ -271,8 +271,8 @@ func (n *Node) lastShown() *replica.Snapshot {
 	return latest
 }
 
-// catchUp has a speculation follow what has been shown meanwhile, until it is close behind.
-func (n *Node) catchUp(ctx context.Context, speculation *replica.Speculation) error {
+// advanceSpeculation has a speculation follow what has been shown meanwhile, until it is close behind.
+func (n *Node) advanceSpeculation(ctx context.Context, speculation *replica.Speculation) error {
 	for range limit.SpeculationRounds {
 		latest := n.lastShown()
 		if latest.Position()-speculation.Position() <= limit.SpeculationLag {

@@ -13,6 +13,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -20,10 +21,10 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
-// startOffline starts the host's device on another disk.
+// startOffline starts the host's device on another disk, as a command does.
 func (h *host) startOffline(fs *disktest.FS) (*host, error) {
 	n, err := Start(Config{
-		Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Follow: h.config.Follow, Offline: true, Logger: slog.New(slog.DiscardHandler),
+		Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Follow: h.config.Follow, Offline: true, TrustOldDisk: true, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return nil, err
@@ -132,8 +133,9 @@ func TestAProvedWriteIsAwaitedAfterARestart(t *testing.T) {
 	isFailing.Store(true)
 	must(0, errors.Join(a.Resume(), a.AddPeer(must(b.Status()).Addrs[0])))
 	b.eventually("the proof is saved", func() bool {
-		text, _ := disk.ReadFile(old, peersFile)
-		return bytes.Contains(text, []byte("proofs"))
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.floor.ToOpening().Cause == coverage.Proved && b.floor.isSaved()
 	})
 	must(0, a.Pause())
 	b.Close()
@@ -154,15 +156,20 @@ func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T)
 	a := foundHost(t)
 	signer, fs := op.GenerateSigner(), disktest.New()
 	must(a.Do(a.ctx(), replica.Action{Grants: []replica.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
+	for i := range 100 { // That is more than one save takes.
+		must(a.Execute(a.ctx(), []sandbox.Statement{{SQL: fmt.Sprintf(`INSERT INTO notes VALUES (%d, zeroblob(200000))`, i)}}, nil, ""))
+	}
 	s := must(a.Status())
 	b := startHost(t, fs, Config{Signer: signer, DB: s.DB})
 	killed := make(chan *disktest.FS, 1)
-	var hasSaved atomic.Bool
+	var hasWritten, hasSaved atomic.Bool
 	fs.SetHook(func(c disktest.Call) error {
 		switch {
 		case c.Kind == disktest.Write && strings.Contains(c.Name, ".json"):
 			time.Sleep(time.Second)
-		case c.Kind == disktest.Sync && c.Name == journalFile && !hasSaved.Swap(true):
+		case c.Kind == disktest.Write && c.Name == logFile:
+			hasWritten.Store(true)
+		case c.Kind == disktest.Sync && c.Name == journalFile && hasWritten.Load() && !hasSaved.Swap(true):
 			killed <- fs.Kill()
 		}
 		return nil

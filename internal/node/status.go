@@ -20,7 +20,7 @@ type Status struct {
 	Home   string // the scope that it was enrolled for, if that is known
 	Ready  bool
 	Synced bool
-	// Reason says why it is not ready, or that it lacks what was cut from a damaged log.
+	// Reason says why it is not ready, or what it is known to lack.
 	Reason string
 
 	Position  int64 // visible operations
@@ -81,6 +81,8 @@ func (n *Node) Status() (Status, error) {
 			s.Ready, s.Reason = false, err.Error()
 		} else if n.readiness.get().isCut() {
 			s.Reason = errDamaged.Error()
+		} else {
+			s.Reason = n.readiness.get().awaited
 		}
 		n.mu.Lock()
 		now := time.Now()

@@ -155,9 +155,7 @@ func (n *Node) forgetClosedLinks(now time.Time) {
 func (n *Node) forget(now time.Time, id engine.LinkID) {
 	if n.links[id] != nil {
 		n.noteAcks(now, n.engine.Peers())
-		if n.peers.gate != nil {
-			n.reviewProofs(n.linkedPeers())
-		}
+		n.catchUp.hear(n.linkedPeers())
 		// An idle replica reviews no peers, so it may be long since this one was noted.
 		if k := n.links[id].Peer(); !n.peers.seen[k].IsZero() {
 			n.peers.seen[k] = now

@@ -166,5 +166,5 @@ func (desk Desk) FollowsAllOf(scope string) bool { return desk.l.followsAllOf(sc
 
 // GroupsUnseen lists the groups that this device may read, and has left out or never fetched.
 func (desk Desk) GroupsUnseen() []string {
-	return append(desk.l.groupsLeftOut(), desk.l.groupsUnmet()...)
+	return desk.l.groupsLeftOut()
 }

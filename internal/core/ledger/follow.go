@@ -2,14 +2,12 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A follower is the device whose ledger this is. Nothing about it bears on a verdict.
@@ -20,14 +18,8 @@ type follower struct {
 	expected map[string]bool
 	// lingering is the groups outside only that it still syncs, unshown, until it has handed over what it holds there.
 	lingering []string
-	// dropped has, by group, how long its own chain was when it dropped that group.
-	dropped map[string]uint32
-	// unfetched is the groups that it has left out or dropped, and has not caught up with since.
-	unfetched []string
-	// unmet is the groups that were opened after it had had them all, and that it has never fetched.
-	unmet []string
-	// isUnmetSifted is set once the groups that it has opened itself have been taken out of those.
-	isUnmetSifted bool
+	// floor is nil unless the device has one.
+	floor Floor
 	// granted is the scopes of the grants to its key, live or not, in the saved operations up to grantedUpTo.
 	granted     map[string]bool
 	grantedUpTo Pos
@@ -97,108 +89,62 @@ func (l *Ledger) Narrowed() []string {
 // Linger has a narrowed device go on syncing these other groups, in place of those named before.
 func (l *Ledger) Linger(groups []string) { l.follower.lingering = groups }
 
-// AwaitOwn has the device write nothing in each of some groups until its own chain there is so long again.
-func (l *Ledger) AwaitOwn(lengths map[string]uint32) { l.follower.dropped = maps.Clone(lengths) }
+// A Floor tells a device's ledger what the log is known to lack. It bears on what the device signs, and on no verdict.
+type Floor interface {
+	// CheckWrite refuses a write in a partition if that might fork the device's key.
+	CheckWrite(partition string) error
+	// Unsettled lists the followed partitions in which the log cannot be taken for all the settled work, ascending.
+	Unsettled() []string
+}
 
-// checkOwnChain refuses a write that would take the place of one that the device has dropped.
+// SetFloor gives the ledger its device's floor. SetFollower comes first.
+func (l *Ledger) SetFloor(f Floor) { l.follower.floor = f }
+
+// checkOwnChain refuses a write that might take the place of one that the log lacks.
 func (l *Ledger) checkOwnChain(partition string) error {
-	if l.follower == nil || l.follower.dropped[partition] == 0 {
+	if l.follower == nil || l.follower.floor == nil {
 		return nil
 	}
-	if chain, found := l.log.AuthorIn(l.follower.key, partition); found && l.log.Top(chain) >= l.follower.dropped[partition] {
+	return l.follower.floor.CheckWrite(partition)
+}
+
+func (l *Ledger) unsettledPartitions() []string {
+	if l.follower == nil || l.follower.floor == nil {
 		return nil
 	}
-	return fmt.Errorf("cannot write in the group %q: %w; sync with one of its members first, and if they have been cancelled since, import the folder's dropped.*.ops", partition, ErrOwnDropped)
+	return l.follower.floor.Unsettled()
 }
 
-// A DroppedHead is what a device remembers of the last live operation on a branch of a chain that uses certain grants, in a group that it has dropped.
-type DroppedHead struct {
-	ID   op.ID         `json:"id"`
-	Seq  uint32        `json:"seq"`
-	Uses []op.GrantRef `json:"uses"`
-	// Author is zero if the chain had forked, so that its length says nothing of which operations are back.
-	Author op.Key `json:"author,omitzero"`
-	// Makers is the operations in the group that made those grants, or the grants that they use in turn.
-	Makers []DroppedHead `json:"makers,omitempty"`
-}
-
-// HeadsToDrop describes each author's last live operations in a group, under each set of grants that it has used. The group's
-// own heads would not do, since one that is cancelled later says nothing of the live work from which it descends.
-func (l *Ledger) HeadsToDrop(group string) (heads []DroppedHead) {
-	l.settle()
-	for chain := range oplog.Author(l.log.Authors()) {
-		if l.log.PartitionOf(chain) != group {
+// IsSuperior reports whether a key could alone revoke all the device's live grants that let it read a partition.
+func (l *Ledger) IsSuperior(k op.Key, partition string) bool {
+	own := l.follower.key
+	if l.log.Len() == 0 || l.isFounder(own) {
+		return false
+	}
+	if _, threshold := l.Founders(); l.isFounder(k) && threshold == 1 {
+		return true
+	}
+	hasGrant := false
+	for id := range atMost(limit.ReadableGroups, l.authority.LiveGrants(own)) {
+		g, _ := l.authority.Grant(id)
+		if partition != schema.Root && !l.catalog().Covers(g.Scope, partition) {
 			continue
 		}
-		tips := l.log.Tips(chain)
-		for _, p := range l.lastUnderEachGrant(tips) {
-			head := l.describeDropped(p, group)
-			if len(tips) == 1 {
-				head.Author = l.log.KeyOf(chain)
-			}
-			heads = append(heads, head)
-		}
-	}
-	return heads
-}
-
-// lastUnderEachGrant is the last live operation before each of a chain's tips that uses each set of grants.
-func (l *Ledger) lastUnderEachGrant(tips []Pos) (last []Pos) {
-	passed := map[Pos]bool{}
-	for _, at := range tips {
-		var seen [][]authority.GrantID
-		for ; at != 0 && !passed[at]; at = l.log.Entry(at).Prev {
-			passed[at] = true
-			o := l.source.Op(at)
-			isSeen := slices.ContainsFunc(seen, func(uses []authority.GrantID) bool { return slices.Equal(uses, o.Uses) })
-			if !isSeen && !l.now.Cancelled.Has(at) && o.Kind != op.KindProof {
-				seen, last = append(seen, o.Uses), append(last, at)
-			}
-		}
-	}
-	return last
-}
-
-func (l *Ledger) describeDropped(tip Pos, group string) DroppedHead {
-	var all []DroppedHead
-	for queue := []Pos{tip}; len(all) < len(queue); {
-		o := l.source.Op(queue[len(all)])
-		next := DroppedHead{ID: l.log.ID(o.Pos), Seq: o.Seq}
-		for _, g := range o.Uses {
-			next.Uses = append(next.Uses, l.ref(g))
-			if l.source.partitionAt(g.Pos()) == group && !slices.Contains(queue, g.Pos()) {
-				queue = append(queue, g.Pos())
-			}
-		}
-		all = append(all, next)
-	}
-	all[0].Makers = all[1:]
-	return all[0]
-}
-
-// HasCancelled reports whether the log shows that a dropped head is cancelled, and with it every earlier operation of its author
-// that uses the same grants and is missing too. A cut may keep some of those, so it is the first missing seq that has to fail.
-func (l *Ledger) HasCancelled(group string, head DroppedHead) bool {
-	firstMissing := uint32(1)
-	if chain, found := l.log.AuthorIn(head.Author, group); found && l.log.Top(chain) < head.Seq {
-		firstMissing = l.log.Top(chain) + 1
-	}
-	isCancelled := func(maker DroppedHead) bool {
-		return l.find(maker.ID) == 0 && l.anyGrantFails(group, maker.Uses, maker.Seq)
-	}
-	return l.find(head.ID) == 0 && (l.anyGrantFails(group, head.Uses, firstMissing) || slices.ContainsFunc(head.Makers, isCancelled))
-}
-
-// anyGrantFails reports whether one of some grants would not leave live a missing operation with that seq.
-// A grant that has not come back shows nothing, since the source may be out of date.
-func (l *Ledger) anyGrantFails(group string, uses []op.GrantRef, seq uint32) bool {
-	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {
-		if l.find(ref.Op) == 0 {
+		if hasGrant = true; !l.isAbove(k, g) {
 			return false
 		}
-		g, isKnown := l.grantByRef(ref)
-		return isKnown && !l.authority.WouldAllow(g.ID, group, seq)
-	})
+	}
+	return hasGrant
+}
+
+// isAbove reports whether one of a key's live grants could revoke a grant.
+func (l *Ledger) isAbove(k op.Key, g authority.Grant) bool {
+	for id := range atMost(limit.ReadableGroups, l.authority.LiveGrants(k)) {
+		if theirs, _ := l.authority.Grant(id); l.catalog().Outranks(theirs.Role, g.Role) && l.catalog().Covers(theirs.Scope, g.Scope) {
+			return true
+		}
+	}
+	return false
 }
 
 // Lingering is what Linger was given last.
@@ -225,27 +171,6 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 	return slices.DeleteFunc(a.Groups, func(group string) bool { return !slices.Contains(only, group) }), false
 }
 
-// SetUnfetched names the groups that the device has left out or dropped, and has not caught up with since.
-// Even if it follows them again, it must not take what it holds of them for their settled work.
-func (l *Ledger) SetUnfetched(groups []string) { l.follower.unfetched = slices.Clone(groups) }
-
-// SetUnmet names the groups that were opened after the device had had them all, and that it has never fetched.
-func (l *Ledger) SetUnmet(groups []string) {
-	l.follower.unmet, l.follower.isUnmetSifted = slices.Clone(groups), false
-}
-
-// groupsUnmet is those groups, but for any whose opening the device has signed, and which it so has known from the beginning.
-func (l *Ledger) groupsUnmet() []string {
-	if l.follower == nil || len(l.follower.unmet) == 0 {
-		return nil
-	}
-	f := l.follower
-	if !f.isUnmetSifted {
-		f.unmet, f.isUnmetSifted = l.OpenedByOthers(f.unmet), true
-	}
-	return f.unmet
-}
-
 // OpenedByOthers is those of some groups whose opening the device has not signed.
 func (l *Ledger) OpenedByOthers(groups []string) []string {
 	openers := l.authority.Openers()
@@ -266,31 +191,23 @@ func (l *Ledger) hasSigned(k op.Key, p Pos) bool {
 	return err == nil && slices.ContainsFunc(o.Cosigs, func(c op.Cosignature) bool { return c.Key == k })
 }
 
-// groupsLeftOut is the groups that the device is narrowed away from, or has not caught up with since it was, ascending.
+// groupsLeftOut is the groups that the device is narrowed away from, or whose settled work it may lack, ascending.
 func (l *Ledger) groupsLeftOut() (groups []string) {
-	if l.follower == nil {
-		return nil
-	}
 	if only := l.Narrowed(); len(only) > 0 {
 		groups = slices.DeleteFunc(l.Groups(), func(group string) bool { return slices.Contains(only, group) })
 	}
-	groups = append(groups, l.follower.unfetched...)
-	slices.Sort(groups)
-	return slices.Compact(groups)
-}
-
-// GroupsLacked is the groups whose settled work the device cannot take itself to hold, ascending.
-func (l *Ledger) GroupsLacked() []string {
-	groups := slices.Concat(slices.DeleteFunc(l.Groups(), l.following().Has), l.groupsLeftOut(), l.groupsUnmet())
+	groups = slices.DeleteFunc(append(groups, l.unsettledPartitions()...), func(partition string) bool { return partition == schema.Root })
 	slices.Sort(groups)
 	return slices.Compact(groups)
 }
 
 // followsAllOf reports whether the device follows every group that exists and that a scope covers,
-// and has caught up with each since it last left it out, or first heard of it.
+// and has all the settled work of those and of the root, as far as its floor can tell.
 func (l *Ledger) followsAllOf(scope string) bool {
-	isCovered := func(group string) bool { return scope == schema.EveryScope || scope == group }
-	if l.follower != nil && slices.ContainsFunc(l.follower.unfetched, isCovered) || slices.ContainsFunc(l.groupsUnmet(), isCovered) {
+	isCovered := func(partition string) bool {
+		return scope == schema.EveryScope || scope == partition || partition == schema.Root
+	}
+	if slices.ContainsFunc(l.unsettledPartitions(), isCovered) {
 		return false
 	}
 	groups, all := l.Followed()

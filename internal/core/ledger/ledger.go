@@ -26,8 +26,6 @@ var (
 	ErrNoDatabase = errors.New("this replica does not hold the database yet")
 	// ErrNotFound marks a request about an operation or a grant that is not here.
 	ErrNotFound = errors.New("not found")
-	// ErrOwnDropped marks a write that would fork the device's key, since its earlier ones there have been dropped.
-	ErrOwnDropped = errors.New("this device's earlier writes there were dropped, and are not back yet")
 	// ErrUpgradeNeeded marks an operation under rules that this build lacks. It may well be valid.
 	ErrUpgradeNeeded = errors.New("the database has moved to rules that this build lacks; install a newer one")
 )

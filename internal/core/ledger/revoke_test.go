@@ -604,7 +604,7 @@ func TestARevokerWhoCannotSeeSomeGrantsMustAcceptAPartialRevocation(t *testing.T
 		volunteer := g.enrol(in("north", g.lead), "volunteer", "volunteer", "north")
 		r := g.replica(t)
 		r.SetFollower(revoker.Key(), c.follow)
-		r.SetUnfetched(c.unfetched)
+		r.SetFloor(unsettled(c.unfetched))
 		_, err := r.PlanRevocation(revoker.Key(), volunteer.Key(), author.Keep{None: true})
 		if errors.Is(err, schema.ErrForbidden) != c.isWarned {
 			t.Errorf("%s: a whole revocation gives %v", name, err)

@@ -214,13 +214,12 @@ const (
 	CostlyVerdicts     = 4096                   // verdicts that change at once and call for every core, and a speculation
 	CostlyGrants       = 16384                  // grants that a barrier makes or unmakes, or row changes that it reads, beyond which that is done on a copy
 
-	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
-	CatchUpOps      = 100              // operations in that time that are more than a trickle
-	CatchUpBytes    = 64 << 10         // and so are fewer that add up to this
-	CatchUpOvertime = time.Minute      // for peers that still deliver, once a member has been caught up with
-	AwaitedPeers    = 256              // peers whose progress is tracked, or that are remembered
-	AckSaveGap      = 10 * time.Second // how long an acknowledgement of an own write may go unsaved
-	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
+	CatchUpPatience = 5 * time.Second         // with a peer that stalls
+	StartPatience   = 4500 * time.Millisecond // with all peers at a start, so that an ordinary one answers within five seconds
+	CatchUpOvertime = time.Minute             // for peers that still deliver, once a member has been caught up with
+	AwaitedPeers    = 256                     // peers whose progress is tracked, or that are remembered
+	AckSaveGap      = 10 * time.Second        // how long an acknowledgement of an own write may go unsaved
+	PeerMemory      = 10 * time.Minute        // a peer that has been gone for this long is not waited for
 
 	CheckpointBytes   = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
 	UnsavedTableBytes = 128 << 20        // while checkpoints fail; beyond this, nothing more is saved

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Notes is what the writer of a file says of how complete that is.
+// Notes is what the end mark of a file with no statement says of how complete that file is. No build writes notes any more.
 type Notes struct {
 	// FinalParts and ProvisionalParts are the partitions of which the writer held only a part,
 	// by the grade of the source that had begun its download.
@@ -29,27 +29,6 @@ const (
 	noteLacked
 	noteMadeFor
 )
-
-func (n Notes) append(b []byte) []byte {
-	add := func(kind byte, values ...string) {
-		for _, value := range values {
-			b = append(binary.AppendUvarint(append(b, kind), uint64(len(value))), value...)
-		}
-	}
-	add(noteFinalPart, n.FinalParts...)
-	add(noteProvisionalPart, n.ProvisionalParts...)
-	if n.RestOf != "" {
-		add(noteRestOf, n.RestOf)
-	}
-	if n.BackupOf != "" {
-		add(noteBackupOf, n.BackupOf)
-	}
-	add(noteLacked, n.Lacked...)
-	if n.MadeFor != "" {
-		add(noteMadeFor, n.MadeFor)
-	}
-	return b
-}
 
 var errBadNote = fmt.Errorf("%w: the end mark has a note that cannot be read", ErrMalformed)
 

@@ -13,7 +13,8 @@ import (
 func TestNotesAreReadBack(t *testing.T) {
 	notes := Notes{FinalParts: []string{"", "north"}, ProvisionalParts: []string{"south"}, RestOf: "digest", BackupOf: "key", Lacked: []string{"east"}, MadeFor: "other"}
 	var file bytes.Buffer
-	if err := NewWriter(&file, op.ID{}).CloseWith(notes); err != nil {
+	w := NewWriter(&file, op.ID{})
+	if err := errors.Join(w.frame([]byte("\x00\x01\x00\x01\x05north\x02\x05south\x03\x06digest\x04\x03key\x05\x04east\x06\x05other")), w.w.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	r := NewReader(&file)

@@ -19,7 +19,11 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-const magic = "tidewatch ops 7\n"
+// A file that begins with statedMagic has its writer's statement before its operations.
+const (
+	magic       = "tidewatch ops 7\n"
+	statedMagic = "tidewatch ops 8\n"
+)
 
 // oldMagics began the files of earlier format versions.
 var oldMagics = []string{"tidewatch ops 1\n", "tidewatch ops 2\n", "tidewatch ops 3\n", "tidewatch ops 4\n", "tidewatch ops 5\n", "tidewatch ops 6\n"}
@@ -38,8 +42,10 @@ type Writer struct {
 	w *bufio.Writer // its errors are sticky, so only the last write's is checked
 }
 
-// NewWriter starts a file of operations of the database db.
-func NewWriter(w io.Writer, db op.ID) *Writer {
+// NewWriter starts a file of operations of the database db, which says nothing of how complete it is.
+func NewWriter(w io.Writer, db op.ID) *Writer { return newWriter(w, magic, db) }
+
+func newWriter(w io.Writer, magic string, db op.ID) *Writer {
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	buffered.WriteString(magic)
 	buffered.Write(db[:])
@@ -58,11 +64,8 @@ func (w *Writer) frame(b []byte) error {
 }
 
 // Close writes the end mark and flushes. It leaves the underlying writer open.
-func (w *Writer) Close() error { return w.CloseWith(Notes{}) }
-
-// CloseWith is Close, with some notes in the end mark.
-func (w *Writer) CloseWith(notes Notes) error {
-	if err := w.frame(notes.append([]byte{0})); err != nil {
+func (w *Writer) Close() error {
+	if err := w.frame([]byte{0}); err != nil {
 		return err
 	}
 	return w.w.Flush()
@@ -81,6 +84,7 @@ type Reader struct {
 	buf     []byte
 	err     error
 	notes   Notes
+	head    *Head
 
 	salvaging bool // see NewSalvageReader
 	skipped   bool // it has passed over damage
@@ -104,11 +108,15 @@ func (r *Reader) header() error {
 	if err == nil && slices.Contains(oldMagics, string(b[:len(magic)])) {
 		return fmt.Errorf("%w: this file was exported by an older build, whose operations this one cannot read", ErrMalformed)
 	}
-	if errors.Is(err, ErrTruncated) || err == nil && string(b[:len(magic)]) != magic {
+	isStated := err == nil && string(b[:len(magic)]) == statedMagic
+	if errors.Is(err, ErrTruncated) || err == nil && string(b[:len(magic)]) != magic && !isStated {
 		return fmt.Errorf("%w: this is not a Tidewatch export file", ErrMalformed)
 	}
 	if err == nil {
 		r.db = op.ID(b[len(magic):])
+	}
+	if isStated {
+		r.head, err = r.readHead()
 	}
 	return err
 }
@@ -133,7 +141,22 @@ func (r *Reader) Next() (*op.Op, error) {
 }
 
 func (r *Reader) next() (*op.Op, error) {
-	head, err := r.take(8)
+	b, err := r.frame()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(b) > 0 && b[0] == 0:
+		if r.notes, err = parseNotes(b[1:]); err != nil {
+			return nil, err
+		}
+		return nil, r.end()
+	}
+	return op.Parse(b)
+}
+
+// frame reads the payload of the next frame, which is valid until the next read.
+func (r *Reader) frame() ([]byte, error) {
+	head, err := r.take(frameHead)
 	if err != nil {
 		return nil, err
 	}
@@ -142,18 +165,10 @@ func (r *Reader) next() (*op.Op, error) {
 		return nil, fmt.Errorf("%w: it claims %d bytes, and may have %d", ErrMalformed, size, limit.OpBytes)
 	}
 	b, err := r.take(int(size))
-	switch {
-	case err != nil:
-		return nil, err
-	case crc32.Checksum(b, castagnoli) != sum:
+	if err == nil && crc32.Checksum(b, castagnoli) != sum {
 		return nil, fmt.Errorf("%w: its checksum is wrong; copy or export the file again", ErrMalformed)
-	case size > 0 && b[0] == 0:
-		if r.notes, err = parseNotes(b[1:]); err != nil {
-			return nil, err
-		}
-		return nil, r.end()
 	}
-	return op.Parse(b)
+	return b, err
 }
 
 // Notes is what the end mark says, once Next has returned io.EOF.

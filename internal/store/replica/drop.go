@@ -39,20 +39,20 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 // So a later drop replaces it only with the same.
 const droppedFormat = "dropped.%s.ops"
 
-// SetAsideChains gives, by group, how long a key's chain is in the files that drops have set aside.
+// SetAsideTips gives, by group, a key's last operation in the files that drops have set aside.
 // If some cannot be read to their ends, it also returns what the rest show.
-func SetAsideChains(folder disk.FS, own op.Key) (lengths map[string]uint32, err error) {
-	lengths = map[string]uint32{}
+func SetAsideTips(folder disk.FS, own op.Key) (tips map[string]Tip, err error) {
+	tips = map[string]Tip{}
 	names, err := folder.List()
 	for _, name := range names {
 		if isSetAside, _ := path.Match(fmt.Sprintf(droppedFormat, "*"), name); isSetAside {
-			err = errors.Join(err, measureChains(folder, name, own, lengths))
+			err = errors.Join(err, readTips(folder, name, own, tips))
 		}
 	}
-	return lengths, err
+	return tips, err
 }
 
-func measureChains(folder disk.FS, name string, own op.Key, lengths map[string]uint32) error {
+func readTips(folder disk.FS, name string, own op.Key, tips map[string]Tip) error {
 	file, err := folder.Open(name)
 	if err != nil {
 		return err
@@ -66,8 +66,8 @@ func measureChains(folder disk.FS, name string, own op.Key, lengths map[string]u
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		if o.Author == own {
-			lengths[o.Partition] = max(lengths[o.Partition], o.Seq)
+		if o.Author == own && o.Seq > tips[o.Partition].Seq {
+			tips[o.Partition] = Tip{own, o.Seq, o.ID}
 		}
 	}
 }

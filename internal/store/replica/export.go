@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
@@ -68,18 +68,6 @@ func (h Holdings) VerifyCredentials() (credentials []op.Verified, err error) {
 // IsZero reports whether the holdings leave nothing out of an export.
 func (h Holdings) IsZero() bool {
 	return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil
-}
-
-// Digest is the SHA-256 of the key, if there is one, and the ids of the tips.
-func (h Holdings) Digest() string {
-	sum := sha256.New()
-	if h.Key != nil {
-		sum.Write(h.Key[:])
-	}
-	for _, tip := range h.Tips {
-		sum.Write(tip.Op[:])
-	}
-	return string(sum.Sum(nil))
 }
 
 // Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
@@ -160,9 +148,10 @@ func checkpoints(end Pos) (marks []Pos) {
 
 // An Export is a file that is yet to be written.
 type Export struct {
-	// Notes goes into the file's end mark.
-	Notes opfile.Notes
+	// Statement goes at the head of the file.
+	Statement coverage.Statement
 
+	signer *op.Signer
 	log    *oplog.Reader
 	tips   []Pos // this log's
 	shared []Pos // what the holdings name, with 0 for what is not here
@@ -177,7 +166,7 @@ type Export struct {
 // PlanExport begins an export of all the saved operations that a replica with
 // these holdings lacks, and of any that they do not prove it to have.
 func (r *Replica) PlanExport(except Holdings) (*Export, error) {
-	e := &Export{log: r.Log.Snapshot(), tips: r.tips()}
+	e := &Export{signer: r.Signer, log: r.Log.Snapshot(), tips: r.tips()}
 	e.last = e.log.Len()
 	for _, id := range slices.Concat(except.Heads, except.Checkpoints) {
 		e.shared = append(e.shared, r.Log.Find(id))
@@ -194,10 +183,6 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 		if err := e.limitTo(r.Ledger, except); err != nil {
 			return nil, err
 		}
-	}
-	hasAllNamed := len(e.shared) == len(except.Heads)+len(except.Checkpoints)+len(except.Tips) && !slices.Contains(e.shared, 0)
-	if hasAllNamed && len(except.Tips) > 0 {
-		e.Notes.RestOf = except.Digest()
 	}
 	return e, r.Log.Err()
 }
@@ -224,8 +209,8 @@ func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
 	return nil
 }
 
-// MayRead reports whether the file may have something of a partition.
-func (e *Export) MayRead(partition string) bool { return e.mayHave(1, partition) }
+// Gives reports whether the file may have all that the log has of a partition.
+func (e *Export) Gives(partition string) bool { return e.mayHave(e.log.Len(), partition) }
 
 // mayHave reports whether the file may have the operation at p.
 func (e *Export) mayHave(p Pos, partition string) bool {
@@ -238,7 +223,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	out := opfile.NewWriter(w, e.log.DB())
+	out := opfile.NewStatedWriter(w, e.log.DB(), e.signer, e.Statement)
 	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
 		if held.has(p) || !e.mayHave(p, e.log.PartitionOf(record.Author)) {
 			continue
@@ -254,7 +239,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	if err := e.log.Err(); err != nil {
 		return err
 	}
-	return out.CloseWith(e.Notes)
+	return out.Close()
 }
 
 // held finds the shared operations and their ancestors, which the other replica

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -18,7 +19,9 @@ import (
 const (
 	keyFile = "key"
 	// newKeyFile has the public half of a key that was made in this folder, until the device learns of a grant to it.
+	// The program follows the key with madeHere. A file without that is the owner's own word, which holds in a copy too.
 	newKeyFile = "new-key"
+	madeHere   = " was made here"
 	// databaseFile names the database, for when damage leaves the log without its genesis.
 	databaseFile = "database-id"
 	// TokenFile holds the API's bearer token.
@@ -58,7 +61,7 @@ func EnsureKey(folder disk.FS) (*op.Signer, error) {
 		return signer, err
 	}
 	signer = op.GenerateSigner()
-	err = disk.WriteFile(folder, newKeyFile, fmt.Appendln(nil, signer.Key()))
+	err = disk.WriteFile(folder, newKeyFile, fmt.Appendln(nil, signer.Key().String()+madeHere))
 	if err == nil {
 		err = disk.WriteFile(folder, keyFile, fmt.Appendf(nil, "%x\n", signer.Seed()))
 	}
@@ -72,7 +75,16 @@ func EnsureKey(folder disk.FS) (*op.Signer, error) {
 // has been put there may have written elsewhere, so a failure to read counts as no.
 func IsNewKey(folder disk.FS, key op.Key) bool {
 	text, err := disk.ReadFile(folder, newKeyFile)
-	return err == nil && string(bytes.TrimSpace(text)) == key.String()
+	return err == nil && strings.TrimSuffix(string(bytes.TrimSpace(text)), madeHere) == key.String()
+}
+
+// ForgetMadeKey is ForgetNewKey for a copied folder. It leaves a file that the owner has written.
+func ForgetMadeKey(folder disk.FS) error {
+	text, err := disk.ReadFile(folder, newKeyFile)
+	if err != nil || !bytes.Contains(text, []byte(madeHere)) {
+		return err
+	}
+	return ForgetNewKey(folder)
 }
 
 // ForgetNewKey has the folder stop saying that, and syncs its names.

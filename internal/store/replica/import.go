@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -73,13 +72,8 @@ func (c Checked) Wait() { c.verified() }
 func (c Checked) Len() int { return len(c.ops) }
 
 // SignedBy lists the batch's well-signed operations that a key has signed alone.
-func (c Checked) SignedBy(k op.Key) (ids []op.ID) {
-	for _, v := range c.verified() {
-		if o := v.Op(); o != nil && o.Author == k && len(o.Cosigs) == 0 {
-			ids = append(ids, o.ID)
-		}
-	}
-	return ids
+func (c Checked) SignedBy(k op.Key) []*op.Op {
+	return slices.DeleteFunc(c.WellSigned(), func(o *op.Op) bool { return o.Author != k || len(o.Cosigs) > 0 })
 }
 
 // AddPartitions adds those of the batch's operations to a set.
@@ -89,27 +83,14 @@ func (c Checked) AddPartitions(set map[string]bool) {
 	}
 }
 
-// AddOpened adds the scopes of the batch's grants in the root to a set.
-func (c Checked) AddOpened(set map[string]bool) {
-	for _, o := range c.ops {
-		if grants, isGrant := o.Body.(op.Grants); isGrant && o.Partition == "" {
-			for _, g := range grants {
-				set[strings.Clone(g.Scope)] = true
-			}
+// WellSigned is those of the batch's operations whose signatures verify.
+func (c Checked) WellSigned() (ops []*op.Op) {
+	for _, v := range c.verified() {
+		if o := v.Op(); o != nil {
+			ops = append(ops, o)
 		}
 	}
-}
-
-// RemoveNamed removes the batch's operations and their parents from some sets, of which each is of one partition.
-func (c Checked) RemoveNamed(sets map[string]map[op.ID]bool) {
-	for _, o := range c.ops {
-		if set := sets[o.Partition]; len(set) > 0 {
-			delete(set, o.ID)
-			for _, parent := range o.Parents {
-				delete(set, parent)
-			}
-		}
-	}
+	return ops
 }
 
 // Founds is the id of the batch's first genesis, or zero.

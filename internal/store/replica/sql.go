@@ -23,7 +23,7 @@ type sqlRunner struct {
 	*sandbox.Box
 	key         op.Key
 	soleFounder atomic.Bool
-	lacksGroup  atomic.Bool     // see Replica.SetUnfetched
+	lacksGroup  atomic.Bool     // see Replica.SetLacksGroup
 	noted       *schema.Catalog // the last that noteFounders has taken in; only the Replica uses this
 }
 
@@ -67,12 +67,9 @@ func (d *sqlDevice) FollowsAll() bool {
 	return !d.snapshot.view.Following.Limited && !d.snapshot.box.lacksGroup.Load()
 }
 
-// SetUnfetched names the groups that the device has left out or dropped, and has not caught up with since.
-// While there are any, it counts as following only some groups wherever a change depends on all of them.
-func (r *Replica) SetUnfetched(groups []string) {
-	r.Ledger.SetUnfetched(groups)
-	r.box.lacksGroup.Store(len(groups) > 0)
-}
+// SetLacksGroup says whether the device follows a group that it has left out or dropped, or has yet to fetch.
+// While it does, it counts as following only some groups wherever a change of rows depends on all of them.
+func (r *Replica) SetLacksGroup(lacks bool) { r.box.lacksGroup.Store(lacks) }
 
 func (d *sqlDevice) HoldsElsewhere(fits func(schema.Held) bool) bool {
 	following := d.snapshot.view.Following

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/feed"
@@ -68,6 +69,8 @@ type Config struct {
 	// Verify, if set, replaces op.Verifier, so that simulated replicas can share its answers.
 	// It is called on the caller's goroutine.
 	Verify func([]*op.Op) []op.Verified
+	// State, if set, gives what this replica says of the partitions in a scope, for a peer that listens.
+	State func(wire.Scope) coverage.Statement
 }
 
 // A LinkID is the caller's name for a link. It is never used again.
@@ -106,13 +109,18 @@ type Engine struct {
 	rounds    uint64 // see SetRounds
 	doubt     uint64 // see SetDoubt
 
-	final, provisional wire.Fill // see SetFill
-	probes             uint64    // the number of the latest Probe
+	waits   bool       // see SetWaiting
+	waitsIn wire.Scope // likewise
+	probes  uint64     // the number of the latest Probe
+
+	listen   wire.Listen // see SetListening
+	revision uint64      // see Restate
+	heard    []Heard     // from links that have ended, for TakeHeard
 
 	handedOver  []string                 // see SetHandedOver
 	dropped     []string                 // see SetDropped
 	retractions map[Retraction]dag.Index // the From of each, for TakeRetractions
-	regained    bool                     // see TakeRegained
+	regained    []string                 // see TakeRegained
 
 	links    []*link // oldest first
 	byNumber [missing.MaxLinks]*link
@@ -202,6 +210,7 @@ func (e *Engine) Disconnect(now time.Time, id LinkID) {
 	}
 	l.charge(now)
 	l.closeQuestion()
+	e.heard = l.appendHeard(e.heard)
 	e.pool.Remove(l.source)
 	e.reader.Remove(l.list)
 	e.uplink.Remove(l.share)
@@ -305,7 +314,7 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 	e.observed = i
 	e.traffic.admitted++
 	entry := e.history.Entry(i)
-	e.regained = e.regained || e.history.KeyOf(entry.Author) == e.config.Key
+	e.noteRegained(entry.Author)
 	e.directory.Update()
 	listers := 0
 	for _, l := range e.links {

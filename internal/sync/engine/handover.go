@@ -37,10 +37,6 @@ type handing struct {
 	kept wire.Scope
 	// offered is the peer's question, until it is answered.
 	offered []op.ID
-	// theirHeads has those of the peer's heads that were saved here when it asked, up to wire.MaxGroups of them.
-	theirHeads map[dag.Index]bool
-	// matched is the groups that it has handed over, and in which each of our heads was then a head of some peer that had done so.
-	matched wire.Scope
 
 	// heads has our heads in the groups that we have left and the peer follows, and whether it has
 	// saved each. They are listed again before the next pass if headsStale is set.
@@ -298,90 +294,8 @@ func (l *link) answerOffer(now time.Time) {
 			i := h.Find(id)
 			isSaved := i != 0 && i <= h.Saved()
 			isInTime := l.permit.until == 0 || i <= l.permit.until
-			isHeld := isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
-			if isHeld {
-				l.noteTheirHead(i)
-			}
-			return isHeld
+			return isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
 		})
 	}
 	l.out.add(&wire.Lacking{IDs: ids})
-}
-
-func (l *link) noteTheirHead(head dag.Index) {
-	if l.theirHeads == nil {
-		l.theirHeads = map[dag.Index]bool{}
-	}
-	if len(l.theirHeads) < wire.MaxGroups {
-		l.theirHeads[head] = true
-	}
-}
-
-// reviewMatched works out in which of the groups that the peer has handed over nothing is held here but what was handed over.
-// This device's own writes do not count, since no leaver fetches them, unless a follower has begun the download and may have brought them.
-func (l *link) reviewMatched() {
-	e, handed := l.engine, l.believed.Handed
-	if len(handed.Groups) == 0 {
-		l.matched = wire.Scope{}
-		return
-	}
-	isAhead := map[string]bool{}
-	for _, head := range e.history.Heads() {
-		group := e.groupOf(head)
-		if !handed.Has(group) || isAhead[group] || e.wasHandedOver(head) {
-			continue
-		}
-		isOwn := e.history.KeyOf(e.history.Entry(head).Author) == e.config.Key
-		isAhead[group] = !isOwn || e.final.Begun.Has(group) || !e.coversNoOtherHead(head)
-	}
-	l.matched = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(handed.Groups), func(group string) bool { return isAhead[group] })}
-}
-
-// wasHandedOver reports whether an operation is a head of some peer that has handed its group over.
-func (e *Engine) wasHandedOver(i dag.Index) bool {
-	group := e.groupOf(i)
-	return slices.ContainsFunc(e.links, func(l *link) bool { return l.theirHeads[i] && l.believed.Handed.Has(group) })
-}
-
-// coverReads is how many records coversNoOtherHead may read before it says no.
-const coverReads = 4096
-
-// coversNoOtherHead reports whether every operation that would be a head without the chain that ends at own was handed over.
-func (e *Engine) coversNoOtherHead(own dag.Index) bool {
-	h, chain, group := e.history, e.history.Entry(own).Author, e.groupOf(own)
-	reads := 0
-	read := func(i dag.Index) (r dag.Record, ok bool) {
-		reads++
-		r, err := h.Record(nil, i) // The history remembers a failure.
-		return r, err == nil && reads <= coverReads
-	}
-	hasOtherChild := func(parent dag.Index) bool {
-		if !slices.Contains(h.Tips(h.Entry(parent).Author), parent) {
-			return true
-		}
-		for i := parent + 1; i <= h.Len(); i++ {
-			r, ok := read(i)
-			if !ok {
-				return false
-			}
-			if r.Author != chain && h.PartitionOf(r.Author) == group && slices.Contains(r.Parents, parent) {
-				return true
-			}
-		}
-		return false
-	}
-	for own != 0 {
-		r, ok := read(own)
-		if !ok {
-			return false
-		}
-		for _, parent := range r.Parents {
-			isOthers := parent != r.Prev && e.groupOf(parent) == group
-			if isOthers && !e.wasHandedOver(parent) && !hasOtherChild(parent) {
-				return false
-			}
-		}
-		own = r.Prev
-	}
-	return true
 }

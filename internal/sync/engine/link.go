@@ -27,6 +27,8 @@ type link struct {
 	sending // in which the peer is the reader
 	reading // in which it is the sender
 	questioning
+	telling
+	listening
 	retracting
 	handing
 
@@ -80,6 +82,10 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.fromReader(now, m)
 	case *wire.WantLost, *wire.Lost, *wire.Confirm, *wire.Confirmed:
 		return l.onQuestion(m)
+	case *wire.Listen:
+		l.onListen(m)
+	case *wire.Statement:
+		l.onStatement(m)
 	case *wire.Dropped:
 		return l.onDropped(m)
 	case *wire.Narrowed:

@@ -293,6 +293,7 @@ func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 	out := &l.out
 	l.showCredentials(now, queued)
 	l.sendProbe()
+	l.sendListen()
 	out.set(l.list.AppendPulls(out.bytes))
 	if inDebt || !l.engine.history.Accepting() {
 		return

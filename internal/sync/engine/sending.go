@@ -202,6 +202,7 @@ func (l *link) answerOpening(now time.Time) {
 	var latest dag.Index
 	start.Yours, latest = l.tipsOfPeer(terms)
 	l.warn()
+	l.sendStatement(now)
 	l.out.add(&start)
 	l.sendSigned(latest, terms)
 	l.answered, l.listedAt, l.quietSent = true, now, false

@@ -96,6 +96,7 @@ func (l *link) serve(now time.Time, queued int) {
 	l.share.Answered(l.out.size() - before)
 	if l.feed.Open() {
 		l.warn()
+		l.restate(now, queued)
 	}
 	if !l.dormant() {
 		l.sendEntries(now, queued)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -16,8 +17,7 @@ import (
 // just started from an old disk, or if it was an hour ago. So the sender also states its standing:
 // whether it has itself caught up, and the latest of the reader's probes that it has seen. It does so
 // after the entries for all that it had by then, and the reader believes it once it holds those.
-// Only word that the sender is further from having caught up counts at once, and so does which groups
-// it has begun, since the reader needs that most if the list is cut off.
+// Only word that the sender is further from having caught up counts at once.
 
 // stating is a sender's part.
 type stating struct {
@@ -65,11 +65,11 @@ func (e *Engine) SetDoubt(doubt int) (changed bool) {
 	return changed
 }
 
-// SetFill says in which groups this replica's first download has begun, and in which of those it has been
-// completed. An Engine starts with none. It reports whether that is a change, which the next Flush sends.
-func (e *Engine) SetFill(final, provisional wire.Fill) (changed bool) {
-	changed = !e.final.Equal(final) || !e.provisional.Equal(provisional)
-	e.final, e.provisional = final, provisional
+// SetWaiting says whether this replica's floor keeps it from being synced in the root, and in which groups it does.
+// An Engine starts with none. It reports whether that is a change, which the next Flush sends.
+func (e *Engine) SetWaiting(inRoot bool, groups []string) (changed bool) {
+	changed = e.waits != inRoot || !slices.Equal(e.waitsIn.Groups, groups)
+	e.waits, e.waitsIn = inRoot, wire.Scope{Groups: groups}
 	return changed
 }
 
@@ -80,49 +80,29 @@ func (e *Engine) Probe() uint64 {
 	return e.probes
 }
 
-// warn tells the reader at once if this replica is further from having caught up than it has said, or has begun other groups.
+// warn tells the reader at once if this replica is further from having caught up than it has said.
 func (l *link) warn() {
-	e := l.engine
-	final, provisional := l.begun(e.final), l.begun(e.provisional)
-	hasBegunOthers := !final.Equal(l.stated.Final.Begun) || !provisional.Equal(l.stated.Provisional.Begun)
-	if e.rounds > l.stated.Rounds || e.doubt > l.stated.Doubt || hasBegunOthers {
-		l.stated.Final.Begun, l.stated.Provisional.Begun = final, provisional
-		l.stated.Rounds = max(l.stated.Rounds, e.rounds)
-		l.stated.Doubt = max(l.stated.Doubt, e.doubt)
+	if worse := worseOf(l.stated, l.standing()); !worse.Equal(l.stated) {
+		l.stated = worse
 		l.out.add(new(l.stated))
 	}
 }
 
-// begun is the groups that this replica has begun, of those that it lists for the reader.
-func (l *link) begun(f wire.Fill) wire.Scope {
-	if l.permit.until != 0 {
-		return wire.Scope{}
-	}
-	return bounded(l.permit.scope.Intersect(l.wants.Intersect(f.Begun)))
+// worseOf is a standing, with whatever a later one says against its sender.
+func worseOf(s, later wire.Standing) wire.Standing {
+	s.Rounds, s.Doubt = max(s.Rounds, later.Rounds), max(s.Doubt, later.Doubt)
+	s.Waits, s.WaitsIn = s.Waits || later.Waits, bounded(s.WaitsIn.Union(later.WaitsIn))
+	return s
 }
 
 // standing is this replica's at present. It names no group that the reader may not read.
 func (l *link) standing() wire.Standing {
 	e := l.engine
-	readable := l.permit.scope.Union(l.handed)
-	told := func(f wire.Fill) wire.Fill {
-		return wire.Fill{Begun: l.begun(f), Whole: bounded(readable.Intersect(f.Whole))}
+	s := wire.Standing{Probe: l.probe, Statements: l.statementsSent, Rounds: e.rounds, Doubt: e.doubt, Waits: e.waits, Handed: l.handed}
+	if l.permit.until == 0 {
+		s.WaitsIn = bounded(l.permit.scope.Intersect(e.waitsIn))
 	}
-	return wire.Standing{Probe: l.probe, Rounds: e.rounds, Doubt: e.doubt, Final: told(e.final), Provisional: told(e.provisional), Handed: l.handed}
-}
-
-// credible cuts what the peer says of its fill down to the groups of which it is a member. Its grant may come after
-// its backlog, so a key that is not known to be revoked may also begin a group of which it has brought something.
-func (l *link) credible(f wire.Fill) wire.Fill {
-	if l.permit.until != 0 {
-		return wire.Fill{}
-	}
-	var granted wire.Scope
-	if l.permit.member {
-		granted = l.permit.scope
-	}
-	brought := wire.Scope{Groups: l.source.FetchedIn}
-	return wire.Fill{Begun: granted.Union(brought).Intersect(f.Begun), Whole: granted.Intersect(f.Whole)}
+	return s
 }
 
 // bounded cuts a scope down to what a message may name.
@@ -163,9 +143,7 @@ func (l *link) onStanding(m *wire.Standing) error {
 		return errors.New("an answer to a probe that was not sent")
 	}
 	l.claimed, l.claimedAfter = *m, l.list.End()
-	l.believed.Rounds = max(l.believed.Rounds, m.Rounds)
-	l.believed.Doubt = max(l.believed.Doubt, m.Doubt)
-	l.believed.Final.Begun, l.believed.Provisional.Begun = m.Final.Begun, m.Provisional.Begun
+	l.believed = worseOf(l.believed, *m)
 	l.engine.news = true
 	return nil
 }
@@ -179,7 +157,7 @@ func (l *link) reviewStanding() {
 	isWhole := l.refusal == "" && !l.outgrown && l.inquiry != inquiryOpen && l.inquiry != inquiryOver
 	if isWhole && !l.claimed.Equal(l.believed) && l.list.Checked() >= l.claimedAfter {
 		l.believed = l.claimed
-		l.reviewMatched()
+		l.reviewStatement()
 		l.engine.news = true
 	}
 }
@@ -235,7 +213,7 @@ func (l *link) onSigned(m *wire.Signed) error {
 	if header.Author != l.engine.config.Key || !(op.Signing{Key: &header.Author, ID: &id, Sig: &header.Sig}).IsGood() {
 		return op.ErrSignature
 	}
-	l.signed = &header
+	l.signed, l.engine.news = &header, true
 	return nil
 }
 
@@ -247,9 +225,17 @@ func (l *link) provedOurs() bool {
 	return l.signed != nil
 }
 
-// TakeRegained reports whether a peer has brought an operation of this device's own key since the last call.
-func (e *Engine) TakeRegained() bool {
-	regained := e.regained
-	e.regained = false
-	return regained
+// TakeRegained lists the partitions in which a peer has brought an operation of this device's own key since the last call.
+func (e *Engine) TakeRegained() (partitions []string) {
+	partitions, e.regained = e.regained, nil
+	return partitions
+}
+
+func (e *Engine) noteRegained(chain dag.Chain) {
+	if e.history.KeyOf(chain) != e.config.Key {
+		return
+	}
+	if partition := e.history.PartitionOf(chain); !slices.Contains(e.regained, partition) {
+		e.regained = append(e.regained, partition)
+	}
 }

@@ -1,10 +1,14 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -46,38 +50,53 @@ func TestAPeerProvesThatADeviceHasLostItsOwnWrite(t *testing.T) {
 	}
 }
 
-func TestAPeerSpeaksOnlyOfTheDownloadsOfItsOwnGroups(t *testing.T) {
-	north, none := wire.Scope{Groups: []string{"north"}}, wire.Scope{}
+func TestAPeerSpeaksOnlyOfItsOwnGroups(t *testing.T) {
+	north := []string{"north"}
 	for name, test := range map[string]struct {
-		access       history.Access
-		bringsNorth  bool
-		begun, whole wire.Scope
+		access      history.Access
+		bringsNorth bool
+		isHeard     bool
 	}{
-		"a member":                  {access: history.Access{Member: true, Groups: north.Groups}, begun: north, whole: north},
-		"a member of another group": {access: history.Access{Member: true, Groups: []string{"south"}}, begun: none, whole: none},
-		"a former member":           {access: history.Access{Until: 1, Groups: north.Groups}, bringsNorth: true, begun: none, whole: none},
-		"a stranger":                {begun: none, whole: none},
-		"an unknown carrier":        {bringsNorth: true, begun: north, whole: none},
+		"a member":                  {access: history.Access{Member: true, Groups: north}, isHeard: true},
+		"a member of another group": {access: history.Access{Member: true, Groups: []string{"south"}}},
+		"a former member":           {access: history.Access{Until: 1, Groups: north}, bringsNorth: true},
+		"a stranger":                {},
+		"an unknown carrier":        {bringsNorth: true, isHeard: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			net := syncnet.New(t, syncnet.Lossless)
-			ops := weave("member", 1, 3)
+			ops := weave("member", 1, 1)
 			if test.bringsNorth {
 				ops = append(ops, syncnet.NewAuthor("clerk").In("north").Next(last(ops)))
 			}
-			sender, reader := net.Add(ops...), net.Add(ops[:1]...)
+			sender, reader := net.Add(ops...), net.Add(weave("member", 1, 1)...)
 			reader.Allow(sender.Author.Key(), test.access)
-			stated := wire.Fill{Begun: north, Whole: north}
-			sender.Engine.SetFill(stated, stated)
-			probe := reader.Engine.Probe()
+			sender.Statement = coverage.Statement{Parts: []coverage.Part{{}, {Partition: "north", Lacks: []op.ID{{1}}}}}
+			reader.Engine.SetListening(wire.Listen{IsOn: true, Scope: wire.Everything})
 			net.Link(sender, reader)
-			net.Until(time.Minute, "the reader has all", func() bool { return reader.Has(last(ops)) && reader.Peer(sender).CaughtUp })
-			settled := net.Now().Add(5 * time.Second)
-			net.Until(time.Minute, "the standing has come", func() bool { return reader.Peer(sender).Probed == probe || net.Now().After(settled) })
-			want := wire.Fill{Begun: test.begun, Whole: test.whole}
-			if p := reader.Peer(sender); !p.Final.Equal(want) || !p.Provisional.Equal(want) {
-				t.Errorf("the reader has %+v and %+v, want %+v", p.Final, p.Provisional, want)
+			net.Until(time.Minute, "the reader has all", func() bool { return reader.Has(last(ops)) && reader.Peer(sender).StatedUpTo != 0 })
+			isOfNorth := func(h engine.Heard) bool { return len(coverage.Statement{Parts: h.Parts}.Part("north").Lacks) > 0 }
+			if isHeard := slices.ContainsFunc(reader.Engine.TakeHeard(), isOfNorth); isHeard != test.isHeard {
+				t.Errorf("its word of the north is heard: %t", isHeard)
 			}
 		})
+	}
+}
+
+func TestAStatementIsHeardBeforeAnyOperationAndOutlastsItsLink(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	ops := weave("member", 3, 10_000)
+	sender, reader := net.Add(ops...), net.Add(ops[:1]...)
+	sender.Statement = coverage.Statement{Parts: []coverage.Part{{Heads: []op.ID{{1}}}}}
+	reader.Engine.SetListening(wire.Listen{IsOn: true, Scope: wire.Everything})
+	net.Link(sender, reader)
+	net.Until(time.Minute, "the first operation has come", func() bool { return reader.Has(ops[1]) })
+	p := reader.Peer(sender)
+	if p.StatedUpTo != 0 {
+		t.Error("the reader is level with the statement, though the list has only begun")
+	}
+	reader.Engine.Disconnect(net.Now(), p.Link)
+	if heard := reader.Engine.TakeHeard(); len(heard) != 1 || heard[0].Source != sender.Author.Key() {
+		t.Errorf("it has heard %v", heard)
 	}
 }

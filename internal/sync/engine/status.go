@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -42,11 +43,14 @@ type PeerStatus struct {
 	CaughtUpIn wire.Scope
 	// Handed is the groups that it has left, and in which it has found that we have all that it holds.
 	Handed wire.Scope
-	// Matched is those of them in which we then had nothing but what it and other such peers had.
-	Matched wire.Scope
-	// These have the groups that it has begun to fetch, and those that it had completed by the time that CaughtUp speaks of. See SetFill.
-	// They name only groups of which it has a right to speak.
-	Final, Provisional wire.Fill
+	// Waits and WaitsIn say where its floor kept it from being synced, by the time that CaughtUp speaks of. See SetWaiting.
+	Waits   bool
+	WaitsIn wire.Scope
+
+	// Statement is its latest, if we listen. The caller must not modify it.
+	Statement coverage.Statement
+	// StatedUpTo is zero until all that it had when it made that statement is admitted. It is then the history's length at that time.
+	StatedUpTo dag.Index
 
 	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
 	Acked dag.Index
@@ -80,8 +84,8 @@ func (l *link) status() PeerStatus {
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
-		Handed: l.permit.scope.Intersect(l.believed.Handed), Matched: l.permit.scope.Intersect(l.matched),
-		Final: l.credible(l.believed.Final), Provisional: l.credible(l.believed.Provisional),
+		Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
+		Statement: l.statement, StatedUpTo: l.statedUpTo,
 	}
 	if l.permit.member {
 		status.Reads = l.permit.scope.Intersect(l.wants)

@@ -93,6 +93,8 @@ var makers = [tagLimit]func() Message{
 	tagGranted:       fresh[Granted],
 	tagProbe:         fresh[Probe],
 	tagStanding:      fresh[Standing],
+	tagListen:        fresh[Listen],
+	tagStatement:     fresh[Statement],
 	tagSigned:        fresh[Signed],
 	tagDropped:       fresh[Dropped],
 	tagNarrowed:      fresh[Narrowed],

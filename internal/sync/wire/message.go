@@ -95,6 +95,8 @@ const (
 	tagNarrowed
 	tagOffer
 	tagLacking
+	tagListen
+	tagStatement
 	tagLimit
 )
 
@@ -472,51 +474,6 @@ type Probe struct{ Number uint64 }
 
 func (m *Probe) Append(b []byte) []byte { return codec.AppendInt(append(b, tagProbe), m.Number) }
 func (m *Probe) read(r *codec.Reader)   { m.Number = readNumber(r) }
-
-// Standing says what the entries so far amount to. A sender that has sent none has caught up.
-type Standing struct {
-	Probe  uint64 // they have all that the sender had when the Probe with this number came
-	Rounds uint64 // zero if it has caught up, and otherwise how far it is from that
-	Doubt  uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
-
-	Final       Fill  // goes by the founder's folder
-	Provisional Fill  // goes by any folder that has something of a group
-	Handed      Scope // the groups that it has left, and in which the reader has saved all that it holds
-}
-
-// A Fill says how far a sender has come with the first download of each group.
-type Fill struct {
-	Begun Scope // the groups that are whole at the sender, or of which it holds a part
-	Whole Scope // the groups in which the download has been completed
-}
-
-// Equal reports whether the two say the same.
-func (f Fill) Equal(other Fill) bool { return f.Begun.Equal(other.Begun) && f.Whole.Equal(other.Whole) }
-
-func (f Fill) append(b []byte) []byte { return f.Whole.append(f.Begun.append(b)) }
-
-func readFill(r *codec.Reader) Fill { return Fill{Begun: readScope(r), Whole: readScope(r)} }
-
-// Equal reports whether the two say the same.
-func (m Standing) Equal(other Standing) bool {
-	return m.Probe == other.Probe && m.Rounds == other.Rounds && m.Doubt == other.Doubt &&
-		m.Final.Equal(other.Final) && m.Provisional.Equal(other.Provisional) && m.Handed.Equal(other.Handed)
-}
-
-func (m *Standing) Append(b []byte) []byte {
-	b = codec.AppendInt(append(b, tagStanding), m.Probe)
-	b = codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
-	return m.Handed.append(m.Provisional.append(m.Final.append(b)))
-}
-
-func (m *Standing) read(r *codec.Reader) {
-	m.Probe = readNumber(r)
-	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
-	m.Doubt = r.AtMost(MaxDoubt, "a doubt")
-	m.Final = readFill(r)
-	m.Provisional = readFill(r)
-	m.Handed = readScope(r)
-}
 
 // Signed has the signed header of an operation of the reader's own that the sender holds.
 type Signed struct{ Header op.SignedHeader }

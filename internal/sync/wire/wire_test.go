@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 )
 
 var (
@@ -32,7 +33,8 @@ func everyMessage() []Message {
 		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{true, [][]byte{{1}}}, &Quiet{8},
 		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.SignedHeader{{Header: op.Header{Seq: 1, Depth: 2}}}}, &Confirmed{true}, &Insider{[32]byte{1}},
 		&Narrowed{Scope{Groups: []string{"a"}}}, &Offer{[]op.ID{{1}}}, &Lacking{[]op.ID{{1}}},
-		&Dropped{"a"}, &Probe{3}, &Standing{3, MaxRounds, MaxDoubt, Fill{Everything, Scope{Groups: []string{"a", "b"}}}, Fill{Begun: Everything}, Scope{Groups: []string{"b"}}},
+		&Dropped{"a"}, &Probe{3}, &Standing{3, 2, MaxRounds, MaxDoubt, true, Scope{Groups: []string{"a", "b"}}, Scope{Groups: []string{"b"}}},
+		&Listen{true, Everything}, &Statement{coverage.Statement{Parts: []coverage.Part{{Follows: true, Heads: []op.ID{{1}}}, {Partition: "a", IsWhole: true, Lacks: []op.ID{{2}}}}}},
 		&Signed{op.SignedHeader{Header: op.Header{Partition: "a", Seq: 1, Depth: 2}, Sig: op.Signature{2}}},
 	}
 }

@@ -24,7 +24,7 @@ func InitUnderRules(dir, schema string, rules uint32, otherFounders ...tidewatch
 	signer := must(replica.ReadKey(folder))
 	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: 1, Schema: schema}
 	id := must(replica.Found(folder, signer, genesis, time.Now()))
-	must(0, node.NoteFounding(folder))
+	must(0, node.NoteFounding(folder, signer.Key()))
 	return id
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
@@ -33,7 +34,9 @@ type Replica struct {
 	*simnet.Host
 	*History
 	Engine *engine.Engine
-	Author *Author
+	// Statement is what it says to a peer that listens.
+	Statement coverage.Statement
+	Author    *Author
 	// Cost is the processor time that each operation takes to verify.
 	Cost time.Duration
 	// Tamper, if set, makes the replica a liar. It returns what to send in place of each message.
@@ -66,7 +69,8 @@ func (n *Net) Start(author *Author, h *History) *Replica {
 		r.Work(time.Duration(len(ops)) * r.Cost)
 		return Verify(ops)
 	}
-	r.Engine = engine.New(engine.Config{Key: author.Key(), Seed: [32]byte{byte(n.replicas), byte(n.replicas >> 8)}, Verify: verify}, h)
+	state := func(wire.Scope) coverage.Statement { return r.Statement }
+	r.Engine = engine.New(engine.Config{Key: author.Key(), Seed: [32]byte{byte(n.replicas), byte(n.replicas >> 8)}, Verify: verify, State: state}, h)
 	if err := r.Engine.RestoreLoans(h.Loans); err != nil {
 		n.t.Fatal(err)
 	}

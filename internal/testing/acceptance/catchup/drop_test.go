@@ -278,10 +278,11 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 				dir = t.TempDir()
 				must(0, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
 			}
-			founder = c.Open(dir, tidewatch.Options{Offline: true})
+			founder = c.Open(dir, tidewatch.Options{Offline: true, TrustOldDisk: true})
 			must(founder.Import(t.Context(), &backup, 0, nil))
 			if strings.Contains(how, "newcomer") {
-				newcomer := c.Open(t.TempDir(), tidewatch.Options{Offline: true})
+				// The newcomer is told that the south has more, and would wait for that.
+				newcomer := c.Open(t.TempDir(), tidewatch.Options{Offline: true, AcceptOldDisk: true})
 				must(founder.Grant(t.Context(), tidewatch.Grant{Key: newcomer.Key(), Role: "lead", Scope: "*"}))
 				Carry(t, founder, newcomer)
 				Link(founder, newcomer)
@@ -392,7 +393,7 @@ func TestADeviceKeepsToItsOwnBranchInAGroupThatItHasDropped(t *testing.T) {
 	must(AddTask(t, laptop, "south", "common"))
 	thiefDir := t.TempDir()
 	must(0, os.WriteFile(filepath.Join(thiefDir, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
-	thief := c.Open(thiefDir, tidewatch.Options{DB: must(laptop.Status()).DB, Offline: true})
+	thief := c.Open(thiefDir, tidewatch.Options{DB: must(laptop.Status()).DB, Offline: true, TrustOldDisk: true})
 	Carry(t, laptop, thief)
 	must(0, thief.Ready(t.Context()))
 	must(AddTask(t, laptop, "south", "honest"))
@@ -504,7 +505,7 @@ func TestAGroupThatWasLeftOutStaysSoWithoutTheListOfPeers(t *testing.T) {
 				dir = t.TempDir()
 				must(0, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
 			}
-			founder = c.Open(dir, tidewatch.Options{Offline: true})
+			founder = c.Open(dir, tidewatch.Options{Offline: true, TrustOldDisk: true})
 			must(founder.Import(t.Context(), &backup, 0, nil))
 			revocation := tidewatch.Revocation{Key: lead.Key(), KeepAll: true}
 			_, err := founder.Revoke(t.Context(), revocation)
@@ -720,7 +721,9 @@ func TestAFileWhoseOperationsAreRefusedFetchesNoGroup(t *testing.T) {
 	revocation := tidewatch.Revocation{Key: south.Key(), KeepAll: true}
 	_, err := lead.Revoke(t.Context(), revocation)
 	WantCode(t, tidewatch.ErrForbidden, err)
-	Carry(t, c.Hub, lead)
+	Carry(t, c.Hub, lead) // The hub lacks the last write, of which the lead has now heard.
+	WantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(t.Context(), revocation)))
+	Carry(t, south, lead)
 	must(lead.Revoke(t.Context(), revocation))
 }
 
@@ -776,9 +779,9 @@ func TestAPartThatWasAcceptedIsNotFetched(t *testing.T) {
 	must(0, half.Close())
 
 	revocation := tidewatch.Revocation{Key: writer.Key(), KeepAll: true}
-	for _, dir := range []string{newDir, halfDir} {
+	for dir, refusal := range map[string]tidewatch.Code{newDir: tidewatch.ErrCatchingUp, halfDir: tidewatch.ErrForbidden} {
 		lead := c.Open(dir, tidewatch.Options{Offline: true})
-		WantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(t.Context(), revocation)))
+		WantCode(t, refusal, second(lead.Revoke(t.Context(), revocation)))
 		Carry(t, c.Hub, lead)
 		must(lead.Revoke(t.Context(), revocation))
 	}

@@ -360,7 +360,10 @@ func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
 				}
 			}
 
-			hq = OpenOffline(t, dir)
+			// Without its journal the folder cannot tell what it had, and no file can end that doubt.
+			isLost := strings.Contains(damage, "the journal")
+			hq = must(tidewatch.Open(dir, tidewatch.Options{Offline: true, AcceptOldDisk: isLost, GiveUpLostWork: isLost}))
+			defer hq.Close()
 			Carry(t, phone, hq)
 			Eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
 			if damage == "the kept times" {

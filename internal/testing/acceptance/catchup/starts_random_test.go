@@ -174,7 +174,8 @@ func prepareStarters(c *County, random *rand.Rand, p past) (devices []*starter, 
 		if p.founderIsRestored {
 			c.Dir = keyOnly(t, c.Dir)
 		}
-		c.Hub = c.Open(c.Dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+		// A restored key writes in a group only once it has met a follower, or its owner has said so.
+		c.Hub = c.Open(c.Dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs, AcceptOldDisk: p.founderIsRestored})
 		wantAnswer(t, c.Hub)
 		must(0, outsider.Close())
 		must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, '')`, 2*bulkNotes))

@@ -33,6 +33,9 @@ func writeInClosedGroup(c *County, role string) (writer *tidewatch.DB) {
 	must(c.Hub.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*opened.Op}}))
 	later := must(c.Hub.Exec(t.Context(), `UPDATE shelters SET capacity = 90`)) // so that the grant is no head
 	must(writer.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*later.Op}}))
+	Eventually(t, "the hub has had all of the east", func() bool {
+		return second(c.Hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: thief.Key(), KeepNone: true}})) == nil
+	})
 	must(0, thief.Close())
 	must(0, writer.Pause())
 	must(AddTask(t, writer, "east", "evacuate"))

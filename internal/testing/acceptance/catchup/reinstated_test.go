@@ -6,12 +6,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The news of the withdrawal comes in a file of the south, so that the north is sure to be later.
-func TestBugAReinstatedDeviceWithAnEmptyDiskWritesBeforeItsOwnWritesAreBack(t *testing.T) {
-	knownbug.Expect(t, "reinstated-empty-disk-forks")
+func TestAReinstatedDeviceWithAnEmptyDiskDoesNotWriteBeforeItsOwnWritesAreBack(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	phone, dir := c.Enrol("clerk", "north")
 	south, _ := c.Enrol("clerk", "south")

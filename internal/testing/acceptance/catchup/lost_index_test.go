@@ -5,11 +5,9 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugAStaleMemberEndsTheRepairOfAHubThatHasLostItsIndex(t *testing.T) {
-	knownbug.Expect(t, "stale-member-ends-unnamed-repair")
+func TestAStaleMemberDoesNotEndTheRepairOfAHubThatHasLostItsIndex(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := newClerk(c, "south"), newClerk(c, "south")
 	stale, staleDir := c.Enrol("clerk", "south")

@@ -7,12 +7,10 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The folder is made as by the command id, and copied to its device. Its owner then says there that the key is new.
-func TestBugACopiedFolderLosesANewKeyFileThatWasWrittenByHand(t *testing.T) {
-	knownbug.Expect(t, "staged-folder-loses-new-key")
+func TestACopiedFolderKeepsANewKeyFileThatWasWrittenByHand(t *testing.T) {
 	staging, dir := t.TempDir(), t.TempDir()
 	key, err := tidewatch.DeviceKey(staging)
 	if err != nil {

@@ -8,12 +8,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A policy change that has not seen the south's last write bars it, after the laptop has dropped the south. No peer offers that write again.
-func TestBugADroppedGroupWhoseLastWriteIsBarredStaysUnsynced(t *testing.T) {
-	knownbug.Expect(t, "barred-head-keeps-group-unsynced")
+func TestADroppedGroupWhoseLastWriteIsBarredIsSyncedAgain(t *testing.T) {
 	c := NewCounty(t)
 	laptop, dir := c.Enrol("lead", "*")
 	keeper, _ := c.Enrol("lead", "*")
@@ -38,8 +36,7 @@ func TestBugADroppedGroupWhoseLastWriteIsBarredStaysUnsynced(t *testing.T) {
 }
 
 // The founder hears of an empty east from a file for the north, and then has a file for its own holdings from the lead who opened it.
-func TestBugAFileForHoldingsLeavesAnEmptyGroupUnfetched(t *testing.T) {
-	knownbug.Expect(t, "holdings-files-leave-empty-group-unmet")
+func TestAFileForHoldingsFetchesAnEmptyGroup(t *testing.T) {
 	c := NewCounty(t)
 	north, _ := c.Enrol("coordinator", "north")
 	lead, _ := c.Enrol("lead", "*")

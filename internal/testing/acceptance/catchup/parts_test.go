@@ -8,12 +8,10 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The hub's damage takes the only row of the south, and the hub knows that.
-func TestBugANewMemberTakesAGroupThatItsHubHasLostForEmpty(t *testing.T) {
-	knownbug.Expect(t, "lost-group-passes-for-empty")
+func TestANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := newClerk(c, "south"), newClerk(c, "south")
 	north, _ := c.Enrol("clerk", "north")
@@ -31,8 +29,7 @@ func TestBugANewMemberTakesAGroupThatItsHubHasLostForEmpty(t *testing.T) {
 }
 
 // One owner goes on from half of the north. The device that imports its export has accepted nothing.
-func TestBugAPartThatWasAcceptedIsExportedAsWhole(t *testing.T) {
-	knownbug.Expect(t, "accepted-part-exported-as-whole")
+func TestAPartThatWasAcceptedIsNotExportedAsWhole(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	addNorthernBulk(c)

@@ -5,12 +5,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A member of the north was filled before the bulk was written, and has been switched off since.
-func TestBugAHalfFilledDiskTakesAStaleMemberForItsSource(t *testing.T) {
-	knownbug.Expect(t, "stale-source-completes-part")
+func TestAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir := newClerk(c, "north")
 	stale, staleDir := c.Enrol("clerk", "north")

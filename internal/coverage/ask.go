@@ -1,0 +1,196 @@
+package coverage
+
+import (
+	"maps"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+func (f *Floor) isOpen(partition string) bool { return f.isAllOpen || f.open[partition] }
+
+// IsOpen reports whether the floor lets the replica answer.
+func (f *Floor) IsOpen() bool {
+	return f.isAllOpen || f.open[Root] && !slices.ContainsFunc(f.following.Groups, func(group string) bool { return !f.open[group] })
+}
+
+// holdsBackAnswers reports whether being old in a partition, or lacking what the log had there, keeps the replica
+// from answering. A hub may never meet some of its groups' members, so it only names such groups as unsynced.
+func (f *Floor) holdsBackAnswers(partition string) bool {
+	return !f.isOpen(partition) && (partition == Root || !f.following.IsHub)
+}
+
+// A Cause is a kind of reason for which the floor refuses something. Where several hold, the first counts.
+type Cause uint8
+
+const (
+	// None means that the floor does not refuse.
+	None Cause = iota
+	// Proved means that a member has shown a write of this device's that the log lacks.
+	Proved
+	// Cut means that the log lacks what it had before it was damaged.
+	Cut
+	// Dropped means that the log lacks what it had before a group was dropped.
+	Dropped
+	// Partial means that the log lacks what a source has had.
+	Partial
+	// Old means that the key may have had more than the folder records.
+	Old
+)
+
+// An Obstacle says why the floor refuses something.
+type Obstacle struct {
+	Cause     Cause
+	Partition string
+	Source    op.Key // who has named what is missing, or zero
+}
+
+var causes = []struct {
+	Cause
+	kind
+}{{Proved, proved}, {Cut, cut}, {Dropped, dropped}, {Partial, named}, {Partial, hearsay}}
+
+// obstacleIn is the first reason among a partition's claims that count, or else its being old. It passes over the excused causes.
+func (f *Floor) obstacleIn(partition string, counts func(origin) bool, excused ...Cause) Obstacle {
+	r := f.rowOf(partition)
+	for _, cause := range causes {
+		for _, c := range r.claims {
+			if c.kind == cause.kind && counts(c.origin) && !slices.Contains(excused, cause.Cause) {
+				return Obstacle{cause.Cause, partition, c.source}
+			}
+		}
+	}
+	if r.isOld && !slices.Contains(excused, Old) {
+		return Obstacle{Cause: Old, Partition: partition}
+	}
+	return Obstacle{}
+}
+
+// ToOpening says what keeps the followed partitions from being opened together, beside the excused causes.
+func (f *Floor) ToOpening(excused ...Cause) (first Obstacle) {
+	consider := func(o Obstacle) {
+		if o.Cause != None && (first.Cause == None || o.Cause < first.Cause) {
+			first = o
+		}
+	}
+	for _, partition := range f.following.Partitions() {
+		switch {
+		case f.holdsBackAnswers(partition):
+			consider(f.obstacleIn(partition, ofKind(awaited), excused...))
+		case !f.isOpen(partition):
+			consider(f.obstacleIn(partition, ofKind(told), Old))
+		}
+	}
+	// A grant that was made in a group comes after the group's history. So a group that is half fetched may yet prove to be followed.
+	if !f.following.isNarrowed() && !f.following.IsHub && !f.isAllOpen {
+		for _, group := range slices.Sorted(maps.Keys(f.rows)) {
+			if !f.following.Has(group) && f.log.Holds(group) {
+				consider(f.obstacleIn(group, func(o origin) bool { return o.kind == named && f.isFirm(o, group) }, Old))
+			}
+		}
+	}
+	if !f.following.IsGranted && f.rowOf(Root).fill != filled {
+		consider(Obstacle{Cause: Partial})
+	}
+	return first
+}
+
+// MayOpen reports whether nothing keeps the followed partitions from being opened.
+func (f *Floor) MayOpen() bool { return f.ToOpening().Cause == None }
+
+// ToWriting says why a write in a partition might fork the device's key, beside the excused causes.
+func (f *Floor) ToWriting(partition string, excused ...Cause) Obstacle {
+	return f.obstacleIn(partition, func(o origin) bool { return o.isOwn }, excused...)
+}
+
+// ToSyncing says why the replica waits in a partition. It is then not synced there, and vouches for nobody.
+func (f *Floor) ToSyncing(partition string) Obstacle {
+	return f.obstacleIn(partition, ofKind(awaited))
+}
+
+// IsSynced reports whether a replica that is level with a follower may say that it is synced in a partition. If the partition
+// is unfilled, the replica first settles with that follower, so that a default cut is not refused where the status says synced.
+func (f *Floor) IsSynced(partition string) bool {
+	r := f.rowOf(partition)
+	return f.ToSyncing(partition).Cause == None && (r.fill == filled || r.isSettled || r.misses(lost))
+}
+
+// IsWhole reports whether a partition lacks nothing that the folder has had or heard of, and has been filled.
+func (f *Floor) IsWhole(partition string) bool { return f.rowOf(partition).isWhole() }
+
+// MayCut reports whether a default cut or a stricter policy may take the log for all the settled work of a partition.
+// To have settled in this run stands in for being filled, since whoever opened a group may be gone.
+func (f *Floor) MayCut(partition string) bool {
+	r := f.rowOf(partition)
+	return f.IsClear(partition) && (r.fill == filled || r.isSettled)
+}
+
+// IsUnmet reports whether a group was opened after the replica had filled every group, and has yet to be filled itself.
+func (f *Floor) IsUnmet(group string) bool { return f.rowOf(group).fill == unmet }
+
+// IsOld reports whether some followed partition is old.
+func (f *Floor) IsOld() bool { return f.anyFollowed(func(r *row) bool { return r.isOld }) }
+
+// IsCut reports whether the replica waits in some followed partition for what was cut from the log.
+func (f *Floor) IsCut() bool { return f.anyFollowed(func(r *row) bool { return r.misses(cut) }) }
+
+// HasAcceptedLoss reports whether some followed partition lacks what it had, and only the owner's word has ended the wait.
+func (f *Floor) HasAcceptedLoss() bool {
+	return f.anyFollowed(func(r *row) bool { return r.misses(accepted) })
+}
+
+// MissesAny reports whether some followed partition has a missing entry.
+func (f *Floor) MissesAny() bool {
+	return f.anyFollowed(func(r *row) bool { return r.misses(anyKind) })
+}
+
+func (f *Floor) anyFollowed(meets func(*row) bool) bool {
+	return meets(f.rowOf(Root)) || slices.ContainsFunc(f.following.Groups, func(group string) bool { return meets(f.rowOf(group)) })
+}
+
+// anyClaim reports whether any row has a claim that meets a condition.
+func (f *Floor) anyClaim(meets func(origin) bool) bool {
+	for _, r := range f.rows {
+		if slices.ContainsFunc(r.claims, func(c claim) bool { return meets(c.origin) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsCutAnywhere is IsCut for the partitions that are not followed too.
+func (f *Floor) IsCutAnywhere() bool { return f.anyClaim(ofKind(cut)) }
+
+// HasLostOwn reports whether an operation that began on this device was cut from the log or given up on, and is not back.
+func (f *Floor) HasLostOwn() bool {
+	return f.anyClaim(func(o origin) bool { return o.isOwn && o.kind&(cut|lost) != 0 })
+}
+
+// WasAccepted reports whether the owner has gone on from this folder though it was old.
+func (f *Floor) WasAccepted() bool { return f.wasAccepted }
+
+// GroupsWithLosses lists the groups in which the log lacks something that it had, ascending. The log may no longer know of such a group.
+func (f *Floor) GroupsWithLosses() (groups []string) {
+	for partition, r := range f.rows {
+		if partition != Root && r.misses(had|lost) {
+			groups = append(groups, partition)
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}
+
+// NarrowingOfPart is the groups from which the replica may answer, if it holds only a part of another. It is otherwise nil.
+func (f *Floor) NarrowingOfPart() []string {
+	if !f.anyClaim(ofKind(told)) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.open)), func(partition string) bool { return partition == Root })
+}
+
+// State is what the replica says of a partition in which its log has some heads.
+func (f *Floor) State(partition string, heads []op.ID) Part {
+	r := f.rowOf(partition)
+	follows := (f.following.Has(partition) || f.following.IsHub) && f.following.IsGranted
+	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), Heads: heads, Lacks: f.missing(r, anyKind)}
+}

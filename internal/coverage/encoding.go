@@ -1,0 +1,113 @@
+package coverage
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// version is the first byte of a floor's encoding.
+const version = 1
+
+const (
+	flagAllOpen = 1 << iota
+	flagAccepted
+)
+
+// Encode gives the floor's durable state. Equal floors give equal bytes.
+func (f *Floor) Encode() []byte {
+	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.wasAccepted, flagAccepted)}
+	b = codec.AppendInt(b, len(f.open))
+	for _, partition := range slices.Sorted(maps.Keys(f.open)) {
+		b = codec.AppendBytes(b, partition)
+	}
+	b = codec.AppendInt(f.other.append(b), len(f.rows))
+	for _, partition := range slices.Sorted(maps.Keys(f.rows)) {
+		b = f.rows[partition].append(codec.AppendBytes(b, partition))
+	}
+	return b
+}
+
+func (r *row) append(b []byte) []byte {
+	b = codec.AppendInt(append(b, byte(r.fill), flagIf(r.isOld, 1)), len(r.claims))
+	for _, c := range r.claims {
+		b = append(append(b, byte(c.kind), flagIf(c.isOwn, 1)), c.source[:]...)
+		b = appendIDs(b, c.ids)
+	}
+	return b
+}
+
+// A Former is what a folder said of its completeness before it had a floor.
+type Former struct {
+	Filled     []string // the partitions whose first downloads were over
+	Unfinished []string // those of which it held a part
+	HadAll     bool     // It had filled every group, at some time.
+	Left       []string // the groups that it had left out or dropped
+
+	// IsWaiting is set if it did not answer, and IsOld if its key may have had more. Neither holds for the Vouched groups, or then for the root.
+	IsWaiting, IsOld bool
+	Vouched          []string
+	WasAccepted      bool
+}
+
+// Derive returns the floor that a Former amounts to. The caller calls Refresh next.
+func Derive(log Log, former Former) *Floor {
+	f := New(log)
+	f.isAllOpen, f.other.isOld, f.wasAccepted = !former.IsWaiting, former.IsOld, former.WasAccepted
+	if former.HadAll {
+		f.other.fill = unmet
+	}
+	for _, group := range former.Vouched {
+		for _, partition := range []string{Root, group} {
+			f.editRow(partition).isOld, f.open[partition] = false, true
+		}
+	}
+	for _, partition := range former.Filled {
+		f.editRow(partition).fill = filled
+	}
+	for _, partition := range slices.Concat(former.Left, former.Unfinished) {
+		f.editRow(partition).fill = unfilled
+	}
+	for _, partition := range former.Unfinished {
+		f.NoteUnfinished(partition)
+	}
+	f.revision++
+	return f
+}
+
+// Decode returns the floor that Encode has saved, as a new run begins with it. The caller calls Refresh next.
+func Decode(log Log, encoded []byte) (*Floor, error) {
+	f, reader := New(log), codec.NewReader(encoded)
+	r := &reader
+	if found := r.Byte(); found != version {
+		r.Failf("its version is %d", found)
+	}
+	flags := r.AtMost(flagAllOpen|flagAccepted, "its flags")
+	f.isAllOpen, f.wasAccepted = flags&flagAllOpen != 0, flags&flagAccepted != 0
+	for range r.Count(math.MaxInt32, 1, "the number of open partitions") {
+		f.open[string(r.Bytes(limit.NameBytes, "a partition's name"))] = true
+	}
+	f.other = readRow(r)
+	for range r.Count(math.MaxInt32, 4, "the number of rows") {
+		partition := string(r.Bytes(limit.NameBytes, "a partition's name"))
+		f.rows[partition] = readRow(r)
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("reading the floor: %w", err)
+	}
+	return f, nil
+}
+
+func readRow(r *codec.Reader) *row {
+	read := &row{fill: fill(r.AtMost(uint64(filled), "a fill")), isOld: r.AtMost(1, "the mark of an old row") == 1}
+	for range r.Count(math.MaxInt32, 3, "the number of claims") {
+		o := origin{kind: kind(r.AtMost(uint64(hearsay), "a kind")), isOwn: r.AtMost(1, "the mark of own writes") == 1}
+		r.Fill(o.source[:])
+		read.add(o, readIDs(r, math.MaxInt32)...)
+	}
+	return read
+}

@@ -1,0 +1,248 @@
+package coverage
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Root is the name of the partition that every device follows.
+const Root = ""
+
+// A Log is what a floor needs to know of its replica. Every answer is as of the last save.
+type Log interface {
+	// Has reports whether an operation is saved.
+	Has(id op.ID) bool
+	// Holds reports whether any operation of a partition is saved.
+	Holds(partition string) bool
+	// IsRevoked reports whether a key has lost its last grant.
+	IsRevoked(k op.Key) bool
+	// IsSuperior reports whether a key could alone revoke all this device's grants in a partition.
+	IsSuperior(k op.Key, partition string) bool
+}
+
+// A Following is what a device follows beside the root.
+type Following struct {
+	Groups    []string // ascending
+	IsHub     bool     // The device follows every group, and Groups has those that it knows of.
+	Narrowing []string // If not empty, the owner has left out all groups but these.
+	IsGranted bool     // The log has a live grant to the device.
+}
+
+// Has reports whether a partition is followed.
+func (f Following) Has(partition string) bool {
+	_, found := slices.BinarySearch(f.Groups, partition)
+	return found || partition == Root
+}
+
+func (f Following) isNarrowed() bool { return len(f.Narrowing) > 0 }
+
+// Partitions is the root, and then the groups.
+func (f Following) Partitions() []string { return append([]string{Root}, f.Groups...) }
+
+// A Floor is all that a folder knows of its own completeness. It is for one goroutine at a time.
+type Floor struct {
+	log       Log
+	following Following // as the last Refresh was told
+
+	rows map[string]*row
+	// other stands for every partition that has no row. A new row begins as a copy of it.
+	other *row
+
+	// open has the partitions that can no longer keep the replica from answering, unless isAllOpen says that none can.
+	// Only a restore or a cut takes a partition out.
+	open      map[string]bool
+	isAllOpen bool
+	// wasAccepted is set from when the owner goes on from an old folder, until the folder is next known to be a copy.
+	wasAccepted bool
+
+	// The remaining fields last for one run, and are not saved.
+
+	// cancelled has the entries that were fetched and found cancelled, since the verdicts last changed.
+	cancelled map[op.ID]bool
+	revision  uint64
+}
+
+// New returns the floor of an empty folder whose key has never been used.
+func New(log Log) *Floor {
+	return &Floor{log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, cancelled: map[op.ID]bool{}}
+}
+
+// Revision grows whenever the encoding or a statement may have changed.
+func (f *Floor) Revision() uint64 { return f.revision }
+
+func (f *Floor) noteChange(changed bool) {
+	if changed {
+		f.revision++
+	}
+}
+
+// rowOf is a partition's row, for reading.
+func (f *Floor) rowOf(partition string) *row {
+	if r := f.rows[partition]; r != nil {
+		return r
+	}
+	return f.other
+}
+
+// editRow is a partition's row, for changing.
+func (f *Floor) editRow(partition string) *row {
+	if f.rows[partition] == nil {
+		f.rows[partition] = f.other.clone()
+	}
+	return f.rows[partition]
+}
+
+// everyRow yields the rows in no order, with the one that stands for the other partitions.
+func (f *Floor) everyRow() iter.Seq[*row] {
+	return slices.Values(append(slices.Collect(maps.Values(f.rows)), f.other))
+}
+
+// Refresh takes in what the log has gained, and what the device now follows. The caller calls it
+// after every save, before any question. Its cost follows the number of claims, and not of entries.
+func (f *Floor) Refresh(following Following) {
+	f.noteChange(!slices.Equal(following.Groups, f.following.Groups) || following.IsGranted != f.following.IsGranted)
+	f.following = following
+	for partition, r := range f.rows {
+		f.trim(r)
+		if following.isNarrowed() && partition != Root && !slices.Contains(following.Narrowing, partition) {
+			f.leave(r)
+		}
+	}
+	isUnfilled := func(group string) bool { return f.rowOf(group).fill != filled }
+	switch {
+	case following.isNarrowed():
+		f.leave(f.other)
+	case following.IsHub && f.other.fill == unfilled && !slices.ContainsFunc(following.Partitions(), isUnfilled):
+		f.other.fill = unmet
+		f.revision++
+	}
+}
+
+// trim removes entries that have arrived, as far as it takes to tell whether a claim misses anything.
+func (f *Floor) trim(r *row) {
+	for i := range r.claims {
+		c := &r.claims[i]
+		for len(c.ids) > 0 && f.log.Has(c.ids[0]) {
+			c.ids = c.ids[1:]
+		}
+		f.noteChange(len(c.ids) == 0)
+	}
+	r.dropEmptyClaims()
+}
+
+// leave notes that the device does not keep up with a partition.
+func (f *Floor) leave(r *row) {
+	f.noteChange(r.fill != unfilled)
+	r.fill, r.isSettled = unfilled, false
+}
+
+// NoteOpened takes in that this device has just opened a partition, and so has had all of it.
+func (f *Floor) NoteOpened(partition string) {
+	r := f.editRow(partition)
+	r.fill, r.isOld = filled, false
+	f.revision++
+}
+
+// NoteVerdictsChanged has the floor listen again to word of operations that were cancelled.
+func (f *Floor) NoteVerdictsChanged() { clear(f.cancelled) }
+
+// MarkCopied takes in that the folder was copied or restored, or began empty with a key that was made elsewhere.
+func (f *Floor) MarkCopied() {
+	f.markOld()
+	f.wasAccepted = false
+}
+
+func (f *Floor) markOld() {
+	for r := range f.everyRow() {
+		r.isOld, r.isSettled = true, false
+	}
+	f.close()
+}
+
+func (f *Floor) close() {
+	clear(f.open)
+	f.isAllOpen = false
+	f.revision++
+}
+
+// MarkLost takes in that the folder has lost its record of what the log had. That also counts as a restore.
+func (f *Floor) MarkLost() {
+	f.editRow(Root)
+	for r := range f.everyRow() {
+		r.add(origin{kind: hearsay}, Unnamed)
+	}
+	f.MarkCopied()
+}
+
+// A Had is a head or an own tip that the log once had.
+type Had struct {
+	Partition string
+	ID        op.ID
+	IsOwn     bool
+}
+
+// NoteCut takes in that the log was damaged, and what it had before.
+func (f *Floor) NoteCut(entries []Had) {
+	f.addHad(cut, slices.DeleteFunc(slices.Clone(entries), func(e Had) bool { return f.log.Has(e.ID) }))
+	f.close()
+}
+
+// NoteDropped takes in what the log has of a group that is about to be dropped. The caller saves the floor, and
+// drops the group, before the next Refresh.
+func (f *Floor) NoteDropped(entries []Had) { f.addHad(dropped, entries) }
+
+func (f *Floor) addHad(k kind, entries []Had) {
+	for _, e := range entries {
+		if !f.rowOf(e.Partition).names(had|lost, e.ID) {
+			f.noteChange(f.editRow(e.Partition).add(origin{kind: k, isOwn: e.IsOwn}, e.ID))
+		}
+	}
+}
+
+// NoteUnfinished takes in that a download of a partition has begun whose end nothing names, and reports whether that is news.
+// A whole follower finishes the download, by a link or by a file that has all that the log has.
+func (f *Floor) NoteUnfinished(partition string) (isNews bool) {
+	isNews = f.editRow(partition).add(unfinished, Unnamed)
+	f.noteChange(isNews)
+	return isNews
+}
+
+// Open lets the replica answer from the followed partitions for good. The caller has found that MayOpen is true.
+// Unless the device is narrowed, a group that it gains later does not stop its answers either.
+func (f *Floor) Open() {
+	for _, partition := range append(f.following.Partitions(), f.following.Narrowing...) {
+		f.open[partition] = true
+	}
+	if f.following.IsGranted && !f.following.isNarrowed() {
+		clear(f.open)
+		f.isAllOpen = true
+	}
+	f.revision++
+}
+
+// Accept is the owner's word that the folder is the latest there is. The replica answers and writes.
+// What is missing stays missing, so no partition becomes whole that lacks anything.
+func (f *Floor) Accept() {
+	for r := range f.everyRow() {
+		f.wasAccepted = f.wasAccepted || r.isOld
+		r.isOld = false
+		r.stopWaitingFor(had|proved, accepted)
+	}
+	clear(f.open)
+	f.isAllOpen = true
+	f.revision++
+}
+
+// GiveUp is the owner's word that what is missing in the followed partitions is gone for good.
+func (f *Floor) GiveUp() {
+	for _, partition := range f.following.Partitions() {
+		if f.rowOf(partition).misses(anyKind) {
+			r := f.editRow(partition)
+			r.fill, r.claims = filled, nil
+			f.revision++
+		}
+	}
+}

@@ -1,0 +1,321 @@
+package coverage_test
+
+import "fmt"
+
+// The judge sees every disk, and asks the rules only what a user could see.
+// It keeps whole sets of operations, and knows nothing of heads, statements or floors.
+
+// A truth is what has really happened to a folder. A backup takes it along.
+type truth struct {
+	shown   set          // what the folder has shown, and has not seen cancelled
+	sources [devices]set // what each honest source had when it took part in a download
+	rumours set          // what those sources knew that they lacked
+	proved  [devices]set // own writes whose signatures each honest member has shown it
+	excused set          // what it has rightly stopped waiting for
+
+	unrooted    scope // no chain of finished downloads leads here from whoever opened these
+	unanswered  scope // it has yet to answer from these, since it was empty, restored or damaged
+	unfetched   scope // it has had these from no follower
+	unconsulted scope // it has been restored, and has since been level with no follower of these
+	nameless    scope // it has lost its record of what it had shown there
+}
+
+func newTruth() truth {
+	return truth{unrooted: everything, unanswered: everything, unfetched: everything}
+}
+
+// A testimony is what a source really has of a partition, and really knows that it lacks.
+type testimony struct {
+	has, lacks set
+	isRooted   bool
+}
+
+type finding struct {
+	promise           string
+	device, partition int
+}
+
+func (f finding) String() string {
+	return fmt.Sprintf("%s (%s, %s)", f.promise, deviceNames[f.device], partitionNames[f.partition])
+}
+
+// The promises.
+const (
+	answersPart     = "answers from a part"
+	answersUnasked  = "a restored folder answers before it has met a follower"
+	goesBack        = "a damaged folder answers before it has caught up"
+	falselyWhole    = "would cut or export as whole without work that it knows of"
+	forks           = "forks its key though it had reason to wait"
+	stopsWorking    = "stops working after an ordinary restart, or on a peer's word"
+	fileIgnored     = "a whole follower's file does not count"
+	groupUnnamed    = "lacks a group's rows, and does not say so"
+	neverRecovers   = "never recovers, though nothing is lost"
+	neverAnswers    = "never answers, though it is linked to whole followers"
+	noWayOut        = "stays stuck after its owner has given up"
+	limitAbsent     = "limit: forks over a write that only an absent peer has"
+	limitStaleEqual = "limit: a stale member outweighs an absent source that is no superior"
+	limitOwner      = "limit: only an owner can end a wait for what is lost"
+	limitAck        = "limit: an absent writer's acked_by outlasts a drop"
+)
+
+type judge struct {
+	findings         []finding
+	hasLied          bool
+	hasWithheld      bool // the liar has shown a device its own signature
+	isDisturbed      bool // this event has shown the device that its disk is old
+	hasLostItsRecord bool
+}
+
+func (w *world) find(promise string, d *device, p int) {
+	if d.id != liar {
+		w.findings = append(w.findings, finding{promise, d.id, p})
+	}
+}
+
+func (t *truth) heardOf() set {
+	return t.rumours | union(t.sources) | union(t.proved)
+}
+
+func union(sets [devices]set) (all set) {
+	for _, s := range sets {
+		all |= s
+	}
+	return all
+}
+
+// lacks is those of some operations in a partition that a device should have, and has not.
+func (w *world) lacks(d *device, p int, some set) set {
+	return some & w.in[p] &^ d.log &^ w.cancelled(d.log)
+}
+
+func (w *world) testimonyOf(s *device, p int) testimony {
+	if s.id == liar {
+		return testimony{isRooted: true}
+	}
+	return testimony{w.history(s.log, p), w.lacks(s, p, s.truth.shown|s.truth.heardOf()), !s.truth.unrooted.has(p)}
+}
+
+// watch judges a device after each save.
+func (w *world) watch(d *device) {
+	t := &d.truth
+	dead := w.cancelled(d.log)
+	t.shown = t.shown&^d.log | d.log&^dead
+	t.rumours &^= dead | d.log
+	t.excused &^= d.log
+	for source := range t.sources {
+		t.sources[source] &^= dead | d.log
+		t.proved[source] &^= d.log
+	}
+	if w.isRevoked(d.log, d.id) {
+		return
+	}
+	answers := w.rules.answers(w, d)
+	for p := range w.follows(d).all() {
+		lacksOwn, lacksHeard := w.lacks(d, p, t.shown) != 0, w.lacks(d, p, t.heardOf()) != 0
+		if answers && t.unanswered.has(p) {
+			isNeeded := p == root || !w.followsAll(d) // A hub only names the groups whose members are away.
+			switch {
+			case lacksHeard:
+				w.find(answersPart, d, p)
+			case isNeeded && t.unconsulted.has(p):
+				w.find(answersUnasked, d, p)
+			case isNeeded && w.lacks(d, p, t.shown&^t.excused) != 0:
+				w.find(goesBack, d, p)
+			}
+		}
+		if (lacksOwn || lacksHeard || (t.unfetched | t.unconsulted).has(p)) && w.rules.mayCut(w, d, p) {
+			w.find(falselyWhole, d, p)
+		}
+	}
+	if answers {
+		t.unanswered &^= d.narrowing
+	}
+}
+
+func (w *world) noteSource(d *device, source, p int, said testimony) {
+	if t := &d.truth; (t.unrooted | t.unconsulted).has(p) {
+		t.sources[source] |= said.has
+		t.rumours |= said.lacks
+	}
+}
+
+// noteLevel has the one excuse that is allowed. A device cannot tell an absent equal from a liar, or what
+// is lost from what is away. So it may go by a follower who seems to have it all, unless a superior has had more.
+func (w *world) noteLevel(d, s *device, p int, follows bool) {
+	t, bit := &d.truth, scope(1)<<p
+	if !follows {
+		return
+	}
+	t.unfetched, t.unconsulted = t.unfetched&^bit, t.unconsulted&^bit
+	if s.id == liar || w.testimonyOf(s, p).lacks == 0 && !(s.truth.unrooted|s.truth.unconsulted).has(p) {
+		t.unrooted &^= bit &^ w.stillOwed(d, p)
+		if t.unanswered.has(p) {
+			t.excused |= t.shown & w.in[p] &^ d.log
+		}
+		t.rumours &^= w.in[p]
+		for source, had := range t.sources {
+			if !w.outranks(source, d.id) || w.isRevoked(d.log, source) {
+				if w.lacks(d, p, had&w.devices[source].log) != 0 && s.id != liar {
+					w.find(limitStaleEqual, d, p)
+				}
+				t.sources[source] &^= w.in[p]
+			}
+			if w.isRevoked(d.log, source) {
+				t.proved[source] &^= w.in[p]
+			}
+		}
+		if t.nameless.has(p) {
+			t.shown &^= w.in[p] &^ d.log
+		}
+	}
+}
+
+// stillOwed has a partition if a superior that took part in its download has had more of it.
+func (w *world) stillOwed(d *device, p int) scope {
+	for source, had := range d.truth.sources {
+		if w.outranks(source, d.id) && !w.isRevoked(d.log, source) && w.lacks(d, p, had) != 0 {
+			return 1 << p
+		}
+	}
+	return 0
+}
+
+func (w *world) noteFile(d *device, f *file) {
+	t := &d.truth
+	for p := range w.wants(d).all() {
+		if f.statements[p].follows && w.lacks(d, p, f.testimony[p].has) == 0 {
+			t.unfetched &^= 1 << p
+			if f.testimony[p].isRooted && w.lacks(d, p, t.heardOf()) == 0 {
+				t.unrooted &^= 1 << p
+			}
+		}
+	}
+}
+
+// noteLink takes in a source that is linked. What it has lost since its last link may be lost for good.
+func (w *world) noteLink(d, s *device, p int, proved set) {
+	t := &d.truth
+	gone := (t.sources[s.id] | t.proved[s.id]) & w.in[p] &^ w.history(s.log, p)
+	t.rumours, t.sources[s.id], t.proved[s.id] = t.rumours|gone, t.sources[s.id]&^gone, t.proved[s.id]&^gone
+	w.noteSource(d, s.id, p, w.testimonyOf(s, p))
+	if s.id != liar {
+		t.proved[s.id] |= proved
+	} else if proved != 0 {
+		w.hasWithheld = true
+	}
+}
+
+func (w *world) noteRestored(d *device) {
+	t := &d.truth
+	t.unanswered, t.unconsulted = everything, everything
+}
+
+func (w *world) noteDamage(d *device, how start) {
+	t := &d.truth
+	t.unanswered = everything
+	if how == floorLost {
+		t.shown, t.sources, t.rumours, t.proved = t.shown|t.heardOf(), [devices]set{}, 0, [devices]set{}
+		t.nameless, w.hasLostItsRecord = everything, true
+	}
+}
+
+func (w *world) noteLeft(d *device, p int) {
+	d.truth.unrooted |= 1 << p
+	d.truth.unfetched |= 1 << p
+}
+
+func (w *world) noteOpened(d *device) {
+	t := &d.truth
+	t.unrooted, t.unfetched, t.unconsulted = t.unrooted&^(1<<east), t.unfetched&^(1<<east), t.unconsulted&^(1<<east)
+}
+
+func (w *world) noteDrop(d *device, p int) {
+	if d.log&w.in[p]&^w.by[d.id] != 0 {
+		w.find(limitAck, d, p)
+	}
+}
+
+func (w *world) noteAccepted(d *device, givesUp bool) {
+	t := &d.truth
+	t.unanswered, t.unconsulted = 0, 0
+	t.shown, t.proved = t.shown|union(t.proved), [devices]set{}
+	t.excused = t.shown &^ d.log
+	for p := range w.follows(d).all() {
+		if givesUp {
+			t.shown, t.rumours = t.shown&^(w.in[p]&^d.log), t.rumours&^w.in[p]
+			t.unrooted, t.unfetched = t.unrooted&^(1<<p), t.unfetched&^(1<<p)
+			for source := range t.sources {
+				t.sources[source] &^= w.in[p]
+			}
+		}
+	}
+}
+
+func (w *world) checkWrite(d *device, p int) {
+	t, lost := &d.truth, w.by[d.id]&w.in[p]&^d.log
+	if tip := (w.by[d.id] & w.in[p] & d.log).last(); tip != 0 {
+		lost &^= tip - 1 // Those are on a branch that it has left already.
+	}
+	switch {
+	case lost == 0:
+	case t.unconsulted.has(p) || lost&(union(t.proved)|t.shown)&^t.excused != 0:
+		w.find(forks, d, p)
+	case lost&w.heldByHonest() != 0:
+		w.find(limitAbsent, d, p)
+	}
+}
+
+// service is where a device takes writes, and what it calls whole. Its top bit says that it answers reads.
+func (w *world) service(d *device) (s set) {
+	for p := range partitions {
+		if w.rules.mayWrite(w, d, p) {
+			s |= 1 << p
+		}
+		if w.rules.isWhole(w, d, p) {
+			s |= 1 << (partitions + p)
+		}
+	}
+	if w.rules.answers(w, d) {
+		s |= fake
+	}
+	if w.isRevoked(d.log, d.id) {
+		return 0
+	}
+	return s
+}
+
+func (w *world) checkService(d *device, e event, before set) {
+	isOrdinary := (e.verb == "restarts" || e.verb == "reads") && !w.isDisturbed && !w.isRevoked(d.log, d.id)
+	if w.isDisturbed = false; isOrdinary && before&^w.service(d) != 0 {
+		w.find(stopsWorking, d, root)
+	}
+}
+
+func (w *world) checkFile(d, s *device, budget int) {
+	t := &d.truth
+	if budget != uncut || w.hasLied || w.hasLostItsRecord || w.isDisturbed {
+		return
+	}
+	for p := range (w.follows(d) & w.follows(s)).all() {
+		hasAllThereIs := w.in[p]&^d.log == 0
+		if hasAllThereIs && !t.unconsulted.has(p) && w.rules.mayWrite(w, d, p) && !w.isRevoked(d.log, s.id) && w.rules.isWhole(w, s, p) && !w.rules.mayCut(w, d, p) {
+			w.find(fileIgnored, d, p)
+		}
+	}
+}
+
+// checkNames judges a hub whose only link is to a device that does not carry the east.
+func (w *world) checkNames(d, s *device) {
+	isSilent := !w.follows(d).has(east) && !w.rules.namesUnknownGroups(w, d)
+	if w.followsAll(d) && !w.followsAll(s) && !w.isRevoked(d.log, d.id) && w.rules.answers(w, d) &&
+		d.log&w.openings != 0 && w.lacks(d, east, w.heldByHonest()) != 0 && isSilent {
+		w.find(groupUnnamed, d, east)
+	}
+}
+
+func (w *world) heldByHonest() (ops set) {
+	for _, d := range w.devices[:liar] {
+		ops |= d.log
+	}
+	return ops
+}

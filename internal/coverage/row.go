@@ -1,0 +1,156 @@
+package coverage
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Unnamed stands for operations that are known to be missing, and whose ids are not known. No operation has this id.
+var Unnamed = op.ID{}
+
+// A kind says how a replica knows of a missing operation. Each is one bit, so that kinds can be joined into a set.
+// The values are saved.
+type kind uint8
+
+const (
+	// cut is what the log had before it was damaged.
+	cut kind = 1 << iota
+	// dropped is what the log had before its group was dropped.
+	dropped
+	// outweighed is what the replica had, and no longer waits for, since a whole follower lacks it too.
+	outweighed
+	// accepted is what the replica had or wrote, and no longer waits for, since its owner has said so.
+	accepted
+	// named is the heads that a source has stated. They are firm while the source is a superior.
+	named
+	// proved is the device's own writes, of which a member has shown the signatures. They are firm until the member is revoked.
+	proved
+	// hearsay is what sources have said that they lack, and what they named before their latest statement.
+	hearsay
+
+	had     = cut | dropped
+	lost    = outweighed | accepted
+	told    = named | proved | hearsay
+	awaited = had | told
+	anyKind = awaited | lost
+)
+
+// An origin is how the replica knows of some missing operations.
+type origin struct {
+	kind   kind
+	isOwn  bool   // The operations began on this device.
+	source op.Key // It is zero unless the kind is named or proved.
+}
+
+// unfinished is the origin of an Unnamed that stands for the rest of a download, and not for anyone's loss.
+var unfinished = origin{kind: named}
+
+// A claim is the entries of one origin. The log lacked the first id at the last Refresh, and may have the others.
+// A row keeps no claim that has no id.
+type claim struct {
+	origin
+	ids []op.ID
+}
+
+// A fill says whether a partition's first download has been finished. The values are saved.
+type fill uint8
+
+const (
+	unfilled fill = iota
+	// unmet is unfilled, for a group that was opened after the replica had filled every group.
+	unmet
+	filled
+)
+
+// A row is what the floor knows of one partition.
+type row struct {
+	fill   fill
+	isOld  bool
+	claims []claim
+
+	// isSettled is set once the replica has settled with a follower in this run. It is not saved.
+	isSettled bool
+}
+
+func (r *row) clone() *row {
+	c := &row{fill: r.fill, isOld: r.isOld}
+	for _, original := range r.claims {
+		c.claims = append(c.claims, claim{original.origin, slices.Clone(original.ids)})
+	}
+	return c
+}
+
+// misses reports whether the row has an entry of one of some kinds.
+func (r *row) misses(kinds kind) bool {
+	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.kind&kinds != 0 })
+}
+
+// names reports whether an id is an entry of one of some kinds.
+func (r *row) names(kinds kind, id op.ID) bool {
+	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.kind&kinds != 0 && slices.Contains(c.ids, id) })
+}
+
+func (r *row) isUnfinished() bool {
+	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.origin == unfinished })
+}
+
+func (r *row) isWhole() bool { return r.fill == filled && !r.isOld && len(r.claims) == 0 }
+
+// add makes entries of some ids, and reports whether any is new.
+func (r *row) add(o origin, ids ...op.ID) (changed bool) {
+	if len(ids) == 0 {
+		return false
+	}
+	at := slices.IndexFunc(r.claims, func(c claim) bool { return c.origin == o })
+	if at < 0 {
+		at, r.claims = len(r.claims), append(r.claims, claim{origin: o})
+	}
+	before := r.claims[at].ids
+	r.claims[at].ids = sorted(slices.Concat(before, ids))
+	return len(r.claims[at].ids) > len(before)
+}
+
+// take removes the claims that meet a condition, and returns them.
+func (r *row) take(meets func(origin) bool) (taken []claim) {
+	r.claims = slices.DeleteFunc(r.claims, func(c claim) bool {
+		if meets(c.origin) {
+			taken = append(taken, c)
+		}
+		return meets(c.origin)
+	})
+	return taken
+}
+
+// remove takes an id out of the claims of some kinds, and returns the origins that had it.
+func (r *row) remove(kinds kind, id op.ID) (origins []origin) {
+	for i := range r.claims {
+		c := &r.claims[i]
+		if at := slices.Index(c.ids, id); at >= 0 && c.kind&kinds != 0 {
+			c.ids, origins = slices.Delete(c.ids, at, at+1), append(origins, c.origin)
+		}
+	}
+	r.dropEmptyClaims()
+	return origins
+}
+
+func (r *row) dropEmptyClaims() {
+	r.claims = slices.DeleteFunc(r.claims, func(c claim) bool { return len(c.ids) == 0 })
+}
+
+// stopWaitingFor gives the entries of some kinds one of the lost kinds, and reports whether there were any.
+func (r *row) stopWaitingFor(kinds, becomes kind) (changed bool) {
+	taken := r.take(ofKind(kinds))
+	for _, c := range taken {
+		r.add(origin{kind: becomes, isOwn: c.isOwn}, c.ids...)
+	}
+	return len(taken) > 0
+}
+
+func ofKind(kinds kind) func(origin) bool { return func(o origin) bool { return o.kind&kinds != 0 } }
+
+// sorted sorts some ids in place, and leaves out repeats.
+func sorted(ids []op.ID) []op.ID {
+	slices.SortFunc(ids, op.ID.Compare)
+	return slices.Compact(ids)
+}

@@ -1,0 +1,253 @@
+package coverage
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// These bound what sources can make a floor hold. A source that finds no room leaves only Unnamed.
+// Superiors have a room of their own, so that no liar can crowd out a firm entry.
+const (
+	mostRows            = 2 * MaxParts
+	mostEntries         = 1 << 14
+	mostSuperiorEntries = 1 << 15
+)
+
+// IsListening reports whether a statement can add entries to a partition's row. A working replica
+// is deaf wherever its first download is over, so that no peer's word can stop it.
+func (f *Floor) IsListening(partition string) bool {
+	r := f.rowOf(partition)
+	return r.fill != filled || r.isOld
+}
+
+// Hear takes in what a source has stated on a link. The floor must be saved before any operation that followed the statement.
+//
+// The source may have lost what it named on an earlier link, so those entries become hearsay.
+func (f *Floor) Hear(source op.Key, parts []Part) {
+	for _, p := range parts {
+		if r := f.rows[p.Partition]; r != nil {
+			for _, c := range r.take(func(o origin) bool { return o.source == source && o.kind&(named|proved) != 0 }) {
+				r.add(origin{kind: hearsay}, f.absent(c.ids)...)
+				f.revision++
+			}
+		}
+	}
+	f.note(source, parts)
+}
+
+// note makes entries of what some parts name and the log lacks.
+func (f *Floor) note(source op.Key, parts []Part) {
+	count := f.countEntries()
+	for _, p := range parts {
+		if !f.IsListening(p.Partition) {
+			continue
+		}
+		heads := f.absent(p.Heads)
+		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] })
+		if len(heads)+len(lacks) == 0 {
+			continue
+		}
+		if f.rows[p.Partition] == nil && len(f.rows) >= mostRows {
+			f.noteChange(f.other.add(origin{kind: hearsay}, Unnamed))
+			continue
+		}
+		room := mostEntries
+		if f.log.IsSuperior(source, p.Partition) {
+			room = mostSuperiorEntries
+		}
+		switch isTooLong := count+len(heads)+len(lacks) > room; {
+		case p.IsWhole && (isTooLong || len(lacks) > 0): // A whole partition lacks nothing, so the statement was cut short.
+			f.NoteUnfinished(p.Partition)
+			lacks = nil
+			if isTooLong {
+				heads = nil
+			}
+		case isTooLong:
+			heads, lacks = nil, []op.ID{Unnamed}
+		}
+		count += len(heads) + len(lacks)
+		r := f.editRow(p.Partition)
+		f.noteChange(r.add(origin{kind: named, source: source}, heads...))
+		f.noteChange(r.add(origin{kind: hearsay}, lacks...))
+	}
+}
+
+func (f *Floor) countEntries() (count int) {
+	for _, r := range f.rows {
+		for _, c := range r.claims {
+			count += len(c.ids)
+		}
+	}
+	return count
+}
+
+// absent returns those of some ids that the log lacks, in a new slice.
+func (f *Floor) absent(ids []op.ID) []op.ID { return slices.DeleteFunc(slices.Clone(ids), f.log.Has) }
+
+// NoteOwnWrite takes in the device's own signature on an operation that the log lacks, from a link or a file.
+// That shows the folder to be old, unless the row has its own account of what is missing.
+func (f *Floor) NoteOwnWrite(partition string) {
+	if r := f.rowOf(partition); !r.isOld && !r.misses(had|lost) {
+		f.markOld()
+	}
+}
+
+// Prove is NoteOwnWrite for a member who has shown the signature, and so has the operation.
+func (f *Floor) Prove(member op.Key, partition string, id op.ID) {
+	if f.log.Has(id) {
+		return
+	}
+	f.NoteOwnWrite(partition)
+	f.noteChange(f.editRow(partition).add(origin{proved, true, member}, id))
+}
+
+// isFirm reports whether no third party's word can excuse the entries of an origin.
+func (f *Floor) isFirm(o origin, partition string) bool {
+	switch o.kind {
+	case proved:
+		return !f.log.IsRevoked(o.source)
+	case named:
+		return o != unfinished && f.log.IsSuperior(o.source, partition)
+	}
+	return false
+}
+
+func (f *Floor) missesFirm(partition string) bool {
+	return slices.ContainsFunc(f.rowOf(partition).claims, func(c claim) bool { return f.isFirm(c.origin, partition) })
+}
+
+// IsClear reports whether a partition is not old and misses nothing. To settle it then excuses nothing, so the caller need not wait for other sources.
+func (f *Floor) IsClear(partition string) bool {
+	r := f.rowOf(partition)
+	return !r.isOld && len(r.claims) == 0
+}
+
+// Settle takes in that the log has saved all that a member listed together with a part of its statement.
+//
+// A whole follower outweighs all that is not firm. A follower that is not whole excuses nothing, but if nothing
+// is missing, the two have all that either knows of, and so the folder is old no longer.
+func (f *Floor) Settle(p Part) {
+	was := f.rowOf(p.Partition)
+	isBlocked := p.IsWhole && f.missesFirm(p.Partition) || !p.IsWhole && was.misses(anyKind)
+	if !p.Follows || !f.following.Has(p.Partition) || isBlocked {
+		return
+	}
+	r := f.editRow(p.Partition)
+	f.noteChange(r.isOld || !r.isSettled)
+	r.isOld, r.isSettled = false, true
+	if !p.IsWhole {
+		return
+	}
+	f.noteChange(r.fill != filled)
+	r.fill = filled
+	f.noteChange(len(r.take(ofKind(told))) > 0)
+	if f.holdsBackAnswers(p.Partition) {
+		f.noteChange(r.stopWaitingFor(had, outweighed))
+	}
+}
+
+// A Wanted is a missing operation, to be asked for by its id, since no list offers a cancelled one.
+type Wanted struct {
+	ID op.ID
+	// IsOwed is set if the device had or wrote the operation. It is then saved even if it is cancelled.
+	IsOwed bool
+}
+
+// Wants lists the missing operations of a partition.
+func (f *Floor) Wants(partition string) (wanted []Wanted) {
+	r := f.rowOf(partition)
+	owed := f.missing(r, had|lost|proved)
+	for _, id := range f.missing(r, anyKind) {
+		if _, isOwed := slices.BinarySearchFunc(owed, id, op.ID.Compare); id != Unnamed {
+			wanted = append(wanted, Wanted{id, isOwed})
+		}
+	}
+	return wanted
+}
+
+// missing is the entries of some kinds that the log lacks, ascending.
+func (f *Floor) missing(r *row, kinds kind) (ids []op.ID) {
+	for _, c := range r.claims {
+		if c.kind&kinds != 0 {
+			ids = append(ids, c.ids...)
+		}
+	}
+	return f.absent(sorted(ids))
+}
+
+// NoteCancelled takes in that an operation which a source has named is cancelled here. The replica saves
+// no such operation on another's word, but its ancestors may be live, so its parents take its place.
+// It reports whether the operation was an entry.
+func (f *Floor) NoteCancelled(partition string, id op.ID, parents []op.ID) bool {
+	r := f.rows[partition]
+	if r == nil {
+		return false
+	}
+	origins := r.remove(named|hearsay, id)
+	for _, o := range origins {
+		r.add(o, f.absent(parents)...)
+		f.cancelled[id] = true
+		f.revision++
+	}
+	f.trim(r)
+	return len(origins) > 0
+}
+
+// An Import is the floor's part in reading one file. A file excuses nothing, and says nothing of how late it is.
+type Import struct {
+	floor *Floor
+	// wasUnfinished says, for each partition of the file, whether it had an unfinished download before the file was read.
+	wasUnfinished map[string]bool
+}
+
+// BeginImport takes in the statement at the head of a file. The floor must be saved before any of the file's operations.
+func (f *Floor) BeginImport(writer op.Key, s Statement) *Import {
+	im := &Import{f, map[string]bool{}}
+	for _, p := range s.Parts {
+		im.wasUnfinished[p.Partition] = f.rowOf(p.Partition).isUnfinished()
+	}
+	f.note(writer, s.Parts)
+	return im
+}
+
+// NoteBrought takes in that the file is about to bring something of a partition. If the file
+// has stated nothing of that partition, its download is unfinished until the file has ended well.
+func (im *Import) NoteBrought(partition string) {
+	if _, isKnown := im.wasUnfinished[partition]; !isKnown && im.floor.IsListening(partition) {
+		im.wasUnfinished[partition] = !im.floor.NoteUnfinished(partition)
+	}
+}
+
+// End takes in that the file has been read to its end and saved. The statement is the one that began the file, or what
+// the end mark of a file that had none amounts to. Covers reports whether the file's writer had all that the log has of a partition.
+// The device's own file is news only to an old row.
+func (im *Import) End(s Statement, isOwnFile bool, covers func(Part) bool) {
+	f := im.floor
+	for partition, wasUnfinished := range im.wasUnfinished {
+		if !wasUnfinished && len(f.absent(s.Part(partition).Heads)) == 0 {
+			f.finish(partition)
+		}
+	}
+	for _, p := range s.Parts {
+		if len(f.absent(p.Heads)) > 0 {
+			continue
+		}
+		was := f.rowOf(p.Partition)
+		isWhole := p.Follows && p.IsWhole && (!isOwnFile || was.isOld)
+		if isWhole && was.isUnfinished() && covers(p) {
+			f.finish(p.Partition)
+		}
+		if r := f.rowOf(p.Partition); isWhole && f.following.Has(p.Partition) && r.fill != filled && !r.misses(told) {
+			f.editRow(p.Partition).fill = filled
+			f.revision++
+		}
+	}
+	f.Refresh(f.following)
+}
+
+func (f *Floor) finish(partition string) {
+	if r := f.rows[partition]; r != nil {
+		f.noteChange(len(r.take(func(o origin) bool { return o == unfinished })) > 0)
+	}
+}

@@ -1,0 +1,359 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// A floorKeeper holds the replica's floor, keeps it up with the log, and saves it. The step's lock guards it, but for writing.
+type floorKeeper struct {
+	*coverage.Floor
+	node *Node
+
+	// wasEmpty is set if the folder held nothing at the start.
+	wasEmpty bool
+	// excused is the causes that keep this run from neither reading nor writing. They stay in the floor.
+	excused []coverage.Cause
+	// excusesUnfilled is set once the owner has accepted an old disk. Such a run may cut where nothing is known to be missing.
+	excusesUnfilled bool
+	// following is what Refresh was last told, in that generation of the ledger.
+	following  coverage.Following
+	generation uint64
+	// dropping is what the log has of a group that is to be dropped once the node has closed.
+	dropping []coverage.Had
+
+	// savedRevision is the latest that is durable.
+	savedRevision uint64
+	isDue         chan struct{} // wakes keepSaved
+
+	// writing is held while the floor is saved, and comes before the step's lock. It guards the fields below.
+	writing sync.Mutex
+	written []byte
+	// afterFirstSave removes the other records that the floor has taken over at the start.
+	afterFirstSave []func() error
+	// saysKeyIsNew is set while the folder says that its key has never been used.
+	saysKeyIsNew bool
+}
+
+// newFloorKeeper reads the floor, and tells it what has happened to the folder since the last run. The repair is nil if the log needs none.
+func newFloorKeeper(n *Node, r *repair) *floorKeeper {
+	k := &floorKeeper{node: n, isDue: make(chan struct{}, 1), savedRevision: 1 << 63}
+	n.floor, k.wasEmpty = k, n.replica.Log.Len() == 0 && r == nil
+	k.saysKeyIsNew = replica.IsNewKey(n.folder, n.key)
+	k.recall(r)
+	n.noteGroups(n.replica.Ledger, nil)
+	k.refresh()
+	k.noteLackedGroups()
+	n.replica.Ledger.SetFloor(k)
+	return k
+}
+
+// floorFact is the floor's name in the folder's journal. Its value is the device's key, and then the floor's encoding.
+const floorFact = "floor"
+
+// readFloor returns the floor in a journal and the key for which it was saved, or nil if there is none.
+func readFloor(journal *local.Journal, log coverage.Log) (f *coverage.Floor, owner op.Key, err error) {
+	if fact := journal.Get(floorFact); fact != nil {
+		f, err = coverage.Decode(log, fact[copy(owner[:], fact):])
+	}
+	return f, owner, err
+}
+
+func writeFloor(journal *local.Journal, owner op.Key, encoded []byte) error {
+	return journal.Put(floorFact, slices.Concat(owner[:], encoded))
+}
+
+// recall sets the floor to what the folder has saved, or else to what its other files amount to, and takes in what the journal has found missing.
+func (k *floorKeeper) recall(r *repair) {
+	n, journal := k.node, k.node.replica.Log.Journal()
+	saved, owner, err := readFloor(journal, k)
+	isLost := err != nil || journal.IsIncomplete()
+	switch k.Floor = saved; {
+	case k.wasEmpty && saved != nil && owner == n.key && !saved.IsOpen() && !saved.IsWhole(schema.Root):
+	case k.wasEmpty:
+		k.Floor = coverage.New(k)
+		if !k.saysKeyIsNew {
+			k.MarkCopied()
+		}
+	case saved == nil && !isLost:
+		k.derive(r)
+	case saved == nil:
+		k.Floor = coverage.New(k)
+	}
+	if isLost {
+		n.logger.Error("the folder has lost its record of what the log had; waiting for a complete member", "error", err)
+		k.MarkLost()
+	}
+	var had []coverage.Had
+	for _, h := range journal.Missing() {
+		had = append(had, coverage.Had{Partition: h.Partition, ID: h.ID, IsOwn: h.IsOwn})
+	}
+	if len(had) > 0 {
+		k.NoteCut(had)
+	}
+	k.afterFirstSave = append(k.afterFirstSave, journal.ForgetMissing, journal.ForgetIncomplete)
+}
+
+// Has, Holds, IsRevoked and IsSuperior make the keeper the floor's log.
+
+func (k *floorKeeper) Has(id op.ID) bool {
+	if id == coverage.Unnamed {
+		return false
+	}
+	p := k.node.replica.Log.Find(id)
+	return p != 0 && p <= k.node.history.Logged()
+}
+
+func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }
+func (k *floorKeeper) IsRevoked(key op.Key) bool   { return k.node.isRevoked(key) }
+
+func (k *floorKeeper) IsSuperior(key op.Key, partition string) bool {
+	return k.node.replica.Ledger.IsSuperior(key, partition)
+}
+
+// CheckWrite and Unsettled make the keeper the ledger's floor.
+
+func (k *floorKeeper) CheckWrite(partition string) error {
+	if o := k.ToWriting(partition, k.excused...); o.Cause != coverage.None {
+		return fmt.Errorf("%w: a write might fork this device's key, since %s; sync with a member first, or start with --accept-old-disk", ErrCatchingUp, describe(o))
+	}
+	return nil
+}
+
+func (k *floorKeeper) Unsettled() []string {
+	return slices.DeleteFunc(k.following.Partitions(), k.isSettled)
+}
+
+func (k *floorKeeper) isSettled(partition string) bool {
+	return k.MayCut(partition) || k.excusesUnfilled && k.IsClear(partition)
+}
+
+// describe says an obstacle in words.
+func describe(o coverage.Obstacle) string {
+	where := "the root"
+	if o.Partition != schema.Root {
+		where = fmt.Sprintf("the group %q", o.Partition)
+	}
+	switch {
+	case o.Cause == coverage.Proved:
+		return fmt.Sprintf("%s has shown a write of this device in %s that this folder lacks", o.Source.Short(), where)
+	case o.Cause == coverage.Cut:
+		return fmt.Sprintf("what was cut from the damaged log in %s is not back", where)
+	case o.Cause == coverage.Dropped:
+		return fmt.Sprintf("what was dropped of %s is not back", where)
+	case o.Cause == coverage.Old:
+		return fmt.Sprintf("it has yet to catch up in %s with a member who follows that, since the folder was copied or restored", where)
+	case o.Source != op.Key{}:
+		return fmt.Sprintf("it has only a part of %s, and %s has had more", where, o.Source.Short())
+	}
+	return fmt.Sprintf("it has only a part of %s", where)
+}
+
+// afterSave takes in a batch that has been saved, or the empty one of a save that has failed.
+func (k *floorKeeper) afterSave(batch ledger.Batch) {
+	n := k.node
+	if was := n.following.Load(); n.noteGroups(n.replica.Ledger, batch.Ops) && was.All {
+		k.noteOpened(batch, was)
+	}
+	if len(batch.Ops) > 0 {
+		k.refresh()
+	}
+}
+
+// noteOpened takes in the groups that this device has just opened.
+func (k *floorKeeper) noteOpened(batch ledger.Batch, before *following) {
+	for i, a := range batch.Ops {
+		grants, isGrant := a.Op.Body.(op.Grants)
+		if !isGrant || a.Op.Partition != schema.Root || !k.node.replica.Ledger.IsLocal(batch.From+replica.Pos(i)+1) {
+			continue
+		}
+		for _, g := range grants {
+			if !before.has(g.Scope) && k.node.following.Load().has(g.Scope) {
+				k.NoteOpened(g.Scope)
+			}
+		}
+	}
+}
+
+func (k *floorKeeper) refresh() {
+	n := k.node
+	l, f := n.replica.Ledger, n.following.Load()
+	if l.Generation() != k.generation || !k.following.IsGranted {
+		k.generation, k.following.IsGranted = l.Generation(), n.history.Logged() > 0 && l.Membership(n.key).Member
+		k.NoteVerdictsChanged()
+	}
+	k.following.Groups, k.following.IsHub = f.groups, f.All
+	k.following.Narrowing = l.Narrowed()
+	before := k.Revision()
+	if k.Refresh(k.following); k.Revision() != before {
+		k.noteLackedGroups()
+	}
+}
+
+// noteLackedGroups tells the replica whether a change of rows may depend on a group that it lacks.
+// Anyone above a group can open one that nobody serves, so one that is only unmet does not count.
+func (k *floorKeeper) noteLackedGroups() {
+	isLacked := func(group string) bool { return !k.isSettled(group) && !k.IsUnmet(group) }
+	k.node.replica.SetLacksGroup(slices.ContainsFunc(k.following.Groups, isLacked))
+}
+
+// state is the replica's statement of the partitions that it follows or holds, and that meet a condition.
+// A hub follows the asked groups too, even if it knows nothing of them.
+func (k *floorKeeper) state(isWanted func(partition string) bool, asked ...string) (s coverage.Statement) {
+	heads := k.node.history.SavedHeads()
+	partitions := slices.AppendSeq(k.following.Partitions(), maps.Keys(heads))
+	if k.following.IsHub {
+		partitions = append(partitions, asked...)
+	}
+	slices.Sort(partitions)
+	canVouch := k.node.catchUp.canSave()
+	for _, partition := range slices.Compact(partitions) {
+		if isWanted(partition) {
+			part := k.State(partition, heads[partition])
+			part.Follows = part.Follows && canVouch
+			s.Parts = append(s.Parts, part)
+		}
+	}
+	return s
+}
+
+func (k *floorKeeper) isSaved() bool { return k.savedRevision == k.Revision() }
+
+// saveSoon has a change saved though no operation is.
+func (k *floorKeeper) saveSoon() {
+	if !k.isSaved() {
+		select {
+		case k.isDue <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// keepSaved saves the floor when saveSoon asks, and keeps trying if that fails.
+func (k *floorKeeper) keepSaved() {
+	for {
+		select {
+		case <-k.isDue:
+		case <-k.node.life.Done():
+			return
+		}
+		for k.save() != nil && k.node.sleep(time.Second) {
+		}
+	}
+}
+
+// save makes the floor durable as it is now. The caller does not hold the step's lock.
+func (k *floorKeeper) save() error {
+	n := k.node
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	n.mu.Lock()
+	revision, encoded := k.Revision(), k.written
+	if !k.isSaved() {
+		encoded = k.Encode()
+	}
+	isKeyInUse := k.saysKeyIsNew && n.history.Logged() > 0 && (k.following.IsGranted || n.isRevoked(n.key))
+	n.mu.Unlock()
+	if !bytes.Equal(encoded, k.written) {
+		if err := writeFloor(n.replica.Log.Journal(), n.key, encoded); err != nil {
+			return fmt.Errorf("saving the floor: %w", err)
+		}
+		k.written = encoded
+	}
+	for ; len(k.afterFirstSave) > 0; k.afterFirstSave = k.afterFirstSave[1:] {
+		if err := k.afterFirstSave[0](); err != nil {
+			return err
+		}
+	}
+	if isKeyInUse {
+		if err := replica.ForgetNewKey(n.folder); err != nil {
+			return err
+		}
+		k.saysKeyIsNew = false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	k.savedRevision = revision
+	return nil
+}
+
+// close saves the floor for the last time. Only a drop depends on that, since every other change that must not be lost has been saved before.
+func (k *floorKeeper) close() error {
+	k.NoteDropped(k.dropping)
+	if err := k.save(); len(k.dropping) > 0 {
+		return err
+	}
+	return nil
+}
+
+// SaveCopied saves what follows from Config.Copied, if the start has failed to.
+func (n *Node) SaveCopied() error {
+	if n.life.Err() != nil {
+		return context.Cause(n.life)
+	}
+	if !n.isCopyUnsaved.Load() {
+		return nil
+	}
+	return n.do(context.Background(), func(context.Context) error {
+		n.networkMu.Lock()
+		hasLatestTickets := n.config.HasLatestTickets
+		n.networkMu.Unlock()
+		var err error
+		if !hasLatestTickets {
+			err = n.invites.NoteRestore()
+		}
+		if err = cmp.Or(err, n.floor.save()); err == nil {
+			n.isCopyUnsaved.Store(false)
+		}
+		return err
+	})
+}
+
+// IsPartlyRestored reports whether the folder may lack writes of this device that its peers have, since it has
+// yet to catch up with them in all its groups after it was copied or restored, or after it began empty.
+func (n *Node) IsPartlyRestored() bool {
+	if n.enter() != nil {
+		return false
+	}
+	defer n.busy.Done()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	k := n.floor
+	isOld := k.IsOld() && (n.catchUp.knowsPeers || !k.WasAccepted())
+	isUnfinished := n.history.Logged() > 0 && !k.IsOpen() && k.ToOpening(coverage.Old, coverage.Cut).Cause != coverage.None
+	return (isOld || isUnfinished) && !n.isRevoked(n.key)
+}
+
+// NoteFounding gives a folder in which a database has just been founded the floor of one that has had everything.
+func NoteFounding(folder disk.FS, founder op.Key) error {
+	journal, err := local.Open(folder, local.Options{})
+	if err != nil {
+		return err
+	}
+	f := coverage.Derive(nil, coverage.Former{Filled: []string{schema.Root}, HadAll: true})
+	return errors.Join(writeFloor(journal, founder, f.Encode()), journal.Close(), replica.ForgetNewKey(folder))
+}
+
+// narrowingOfPart is the groups from which a folder may answer, if it holds only a part of another. It is otherwise nil.
+func narrowingOfPart(r *replica.Replica) []string {
+	f, _, _ := readFloor(r.Log.Journal(), nil) // The start reports a failure.
+	if f == nil {
+		return nil
+	}
+	return f.NarrowingOfPart()
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// An importedFile tells the floor of a file that the device's user has given it.
+type importedFile struct {
+	node  *Node
+	floor *coverage.Import // nil before the first chunk
+
+	head       *opfile.Head // nil if the file has no statement
+	notes      opfile.Notes
+	founds     bool // It has the genesis.
+	partitions map[string]bool
+}
+
+// takeIn comes before a chunk is saved. That save makes the floor durable first.
+func (f *importedFile) takeIn(c chunk) {
+	n := f.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if f.floor == nil {
+		var stated opfile.Head
+		if f.head = c.head; f.head != nil {
+			stated = *f.head
+		}
+		f.floor = n.floor.BeginImport(stated.Writer, stated.Statement)
+		n.catchUp.noteRestored()
+	}
+	f.notes, f.founds = c.notes, f.founds || c.Founds() != op.ID{}
+	c.AddPartitions(f.partitions)
+	for partition := range f.partitions {
+		f.floor.NoteBrought(partition)
+	}
+	for _, o := range c.SignedBy(n.key) {
+		isHere := o.DB == n.replica.Ledger.DB() || n.history.Len() == 0
+		if isHere && n.history.Find(o.ID) == 0 {
+			n.catchUp.noteOwnWrite(o.Partition)
+		}
+	}
+}
+
+// end is for a file that has been saved to its end, and of which nothing was refused. The caller holds the step's lock.
+func (f *importedFile) end(report replica.ImportReport) {
+	n := f.node
+	if f.head == nil {
+		f.endUnstated(report)
+		return
+	}
+	heads := n.history.SavedHeads()
+	f.floor.End(f.head.Statement, f.head.Writer == n.key, func(p coverage.Part) bool {
+		return !slices.ContainsFunc(heads[p.Partition], func(id op.ID) bool { return !slices.Contains(p.Heads, id) })
+	})
+}
+
+// endUnstated goes by the notes of a file that has no statement.
+func (f *importedFile) endUnstated(report replica.ImportReport) {
+	n, notes := f.node, f.notes
+	isPart := func(partition string) bool {
+		return slices.Contains(notes.FinalParts, partition) || slices.Contains(notes.ProvisionalParts, partition) || slices.Contains(notes.FinalParts, schema.Root)
+	}
+	isLacked := func(partition string) bool {
+		return partition != schema.Root && (slices.Contains(notes.Lacked, partition) || slices.Contains(notes.Lacked, schema.EveryScope))
+	}
+	// The file's writer had all that the log has. So a group of which the file has nothing is empty, unless the writer lacked it.
+	covers := f.founds && report.Known+report.Imported >= int(n.history.Len())
+	partitions := slices.Collect(maps.Keys(f.partitions))
+	if covers {
+		partitions = append(partitions, n.floor.following.Groups...)
+	}
+	slices.Sort(partitions)
+	var s coverage.Statement
+	for _, partition := range slices.Compact(partitions) {
+		isWhole := (f.founds || notes.MadeFor == string(n.key[:])) && !isPart(partition) && !isLacked(partition)
+		s.Parts = append(s.Parts, coverage.Part{Partition: partition, Follows: true, IsWhole: isWhole})
+	}
+	f.floor.End(s, notes.BackupOf == string(n.key[:]), func(coverage.Part) bool { return covers })
+	for partition := range f.partitions {
+		if isPart(partition) && n.floor.IsListening(partition) {
+			n.floor.NoteUnfinished(partition)
+		}
+	}
+}

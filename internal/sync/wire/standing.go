@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/coverage"
+)
+
+// Standing says what the entries so far amount to. A sender that has sent none has caught up.
+type Standing struct {
+	Probe      uint64 // they have all that the sender had when the Probe with this number came
+	Statements uint64 // and all that it had when it had sent so many Statements
+	Rounds     uint64 // zero if its start is over and it can vouch, and otherwise how far it is from that
+	Doubt      uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
+
+	Waits   bool  // its floor keeps it from answering, or from being synced in the root
+	WaitsIn Scope // the groups in which its floor keeps it from being synced
+	Handed  Scope // the groups that it has left, and in which the reader has saved all that it holds
+}
+
+// Equal reports whether the two say the same.
+func (m Standing) Equal(other Standing) bool {
+	return m.Probe == other.Probe && m.Statements == other.Statements && m.Rounds == other.Rounds && m.Doubt == other.Doubt &&
+		m.Waits == other.Waits && m.WaitsIn.Equal(other.WaitsIn) && m.Handed.Equal(other.Handed)
+}
+
+func (m *Standing) Append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendInt(append(b, tagStanding), m.Probe), m.Statements)
+	b = codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
+	return m.Handed.append(m.WaitsIn.append(appendFlag(b, m.Waits)))
+}
+
+func (m *Standing) read(r *codec.Reader) {
+	m.Probe = readNumber(r)
+	m.Statements = readNumber(r)
+	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
+	m.Doubt = r.AtMost(MaxDoubt, "a doubt")
+	m.Waits = r.AtMost(1, "the mark of a sender that waits") == 1
+	m.WaitsIn = readScope(r)
+	m.Handed = readScope(r)
+}
+
+// Listen asks for a Statement of a scope now, ahead of each list, and whenever the sender's floor changes. A link begins with none asked for.
+type Listen struct {
+	IsOn  bool
+	Scope Scope
+}
+
+// Equal reports whether the two ask for the same.
+func (m Listen) Equal(other Listen) bool { return m.IsOn == other.IsOn && m.Scope.Equal(other.Scope) }
+
+func (m *Listen) Append(b []byte) []byte {
+	return m.Scope.append(appendFlag(append(b, tagListen), m.IsOn))
+}
+
+func (m *Listen) read(r *codec.Reader) {
+	m.IsOn = r.AtMost(1, "the mark of a reader that listens") == 1
+	m.Scope = readScope(r)
+}
+
+// Statement has the sender's saved heads and missing operations.
+type Statement struct{ coverage.Statement }
+
+func (m *Statement) Append(b []byte) []byte { return m.Statement.Append(append(b, tagStatement)) }
+func (m *Statement) read(r *codec.Reader)   { m.Statement = coverage.ReadStatement(r) }
+
+func appendFlag(b []byte, isSet bool) []byte {
+	if isSet {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
