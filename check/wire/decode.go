@@ -159,7 +159,7 @@ func (r *Reader) change(spelt *[]ID) Change {
 	c := Change{Table: header / 8, Verb: header % 4, Lift: r.Uint()}
 	if c.Lift >= anchoredBit {
 		c.Lift -= anchoredBit
-		c.Anchors = List(r, func() Anchor { return Anchor{r.Uint(), r.ID(), r.Uint()} })
+		c.Anchors = List(r, r.anchor)
 	}
 	if header&extraBit != 0 {
 		r.flagged(&c)
@@ -174,6 +174,14 @@ func (r *Reader) change(spelt *[]ID) Change {
 	c.Key = List(r, r.value)
 	c.Sets = List(r, r.set)
 	return c
+}
+
+func (r *Reader) anchor() Anchor {
+	time := r.Uint()
+	if time >= anchoredBit {
+		return Anchor{Time: time - anchoredBit, Author: [8]byte(r.Take(8))}
+	}
+	return Anchor{Time: time, Op: r.ID(), Excess: r.Uint()}
 }
 
 // flagged reads a change's flags, and the optional fields that they announce.

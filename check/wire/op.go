@@ -155,6 +155,7 @@ type Anchor struct {
 	Time   uint64
 	Op     ID
 	Excess uint64
+	Author [8]byte // zero unless the anchor is on an author, and then it has no Op and no Excess
 }
 
 // A Term of a cause says that an operation is live, or that it is cancelled.
@@ -441,6 +442,10 @@ func (b Buffer) lift(c Change) Buffer {
 	}
 	b = b.Uint(anchoredBit + c.Lift).Count(len(c.Anchors))
 	for _, a := range c.Anchors {
+		if a.Author != [8]byte{} {
+			b = append(b.Uint(anchoredBit+a.Time), a.Author[:]...)
+			continue
+		}
 		b = append(b.Uint(a.Time), a.Op[:]...).Uint(a.Excess)
 	}
 	return b

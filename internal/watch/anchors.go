@@ -3,6 +3,7 @@ package watch
 import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -16,6 +17,12 @@ type anchorFinder struct {
 	// writes has what some operations wrote, so that a large one is not read for each anchor on it.
 	writes map[oplog.Pos]map[signedWrite]bool
 	size   int
+
+	// These keep the times of one row's writes, by position and place, under one generation of verdicts. See times.go.
+	findTimes  timeFinder
+	times      map[merge.Stamp]int64
+	timesOf    merge.RowKey
+	timesUnder uint64
 }
 
 // A signedWrite is a row, and the time of a change to it without its anchors.
@@ -26,7 +33,7 @@ type signedWrite struct {
 }
 
 func newAnchorFinder(s Source) *anchorFinder {
-	return &anchorFinder{find: func(id op.ID) oplog.Pos {
+	return &anchorFinder{findTimes: timesIn(s), find: func(id op.ID) oplog.Pos {
 		return inspect(s, func(r *replica.Replica) oplog.Pos { return r.Log.Find(id) })
 	}}
 }

@@ -334,20 +334,26 @@ func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.
 			continue // A marker is no write.
 		}
 		table := catalog.TableByNumber(raw.Table)
-		visit(table, raw, merge.Stamp{Time: w.timeOf(table, raw, timeMs), Depth: record.Depth, Pos: p, Place: place})
+		visit(table, raw, w.stampOf(table, raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place}))
 	}
 	return nil
 }
 
-// timeOf is the time that the present verdicts give a change.
-func (w *overwriteWatch) timeOf(table *schema.Table, raw *op.RawChange, opTimeMs int64) int64 {
-	timeMs := opTimeMs + raw.Lift
+// stampOf gives a change the time that it has under the present verdicts. Write has its operation's time.
+func (w *overwriteWatch) stampOf(table *schema.Table, raw *op.RawChange, write merge.Stamp) merge.Stamp {
+	write.Time += raw.Lift
+	if slices.ContainsFunc(raw.Anchors, op.Anchor.NamesAuthor) {
+		if len(w.byKey[string(raw.Key)]) == 0 && !w.isOwn(write.Pos) {
+			return write // Only its claims matter, in which time plays no part.
+		}
+		return w.placed(write, table.ID, raw.Key)
+	}
 	for _, anchor := range raw.Anchors {
-		if anchor.To > timeMs && w.anchors.holds(w.log, w.view, anchor, table.ID, raw.Key) {
-			timeMs = anchor.To
+		if anchor.To > write.Time && w.anchors.holds(w.log, w.view, anchor, table.ID, raw.Key) {
+			write.Time = anchor.To
 		}
 	}
-	return timeMs
+	return write
 }
 
 // scan takes in the next operations of the log, and returns what they overwrite, in order.
@@ -394,7 +400,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 			return nil, err
 		}
 		table := catalog.TableByNumber(raw.Table)
-		stamp := merge.Stamp{Time: w.timeOf(table, raw, timeMs), Depth: record.Depth, Pos: p, Place: place}
+		stamp := w.stampOf(table, raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place})
 		beaten = w.appendOverwritten(beaten, table, raw, stamp)
 		beaten = w.appendDispossessed(beaten, table, raw, stamp)
 		if isOwn {

@@ -37,7 +37,8 @@ const (
 	Columns     = 1024      // a column's number is below this
 	KeyBytes    = 1024      // the TEXT and BLOB values of a primary key together, and each value in a foreign key or an index
 	KeyColumns  = 16        // columns in a primary key
-	Anchors     = 128       // anchors of one change
+	Anchors     = 128       // anchors of one change on single writes
+	AllAnchors  = 1 << 16   // anchors of one change, with those on authors
 	Lives       = 128       // lives that one change names
 
 	CauseAlternatives = 16      // alternatives in an insert's cause

@@ -13,7 +13,7 @@ import (
 //
 // A row's history keeps the signed times, with the anchors, and a walk works out the rest.
 // Whenever a write that has an anchor, or that one may name, is applied or cancelled,
-// Resolve chooses all the row's winners again. follow.go has the writer's side.
+// Resolve chooses all the row's winners again. authoranchor.go has the anchors of rules 2, and follow.go the writer of rules 1.
 
 // An entry is a write as a row's history has it.
 type entry struct {
@@ -30,7 +30,9 @@ func (e *entry) ceiling() int64 {
 }
 
 // mayReorder reports whether a write may have an anchor, or be named by one.
-func (r *Row) mayReorder(write Stamp) bool { return r.anchored != 0 && write.Time <= r.anchored }
+func (r *Row) mayReorder(write Stamp) bool {
+	return r.anchored != 0 && write.Time <= r.anchored || write.Depth < r.anchoredDepth
+}
 
 // IsReordered reports whether Resolve may change slots that no write has touched since the last call.
 func (r *Row) IsReordered() bool { return r.reordered }
@@ -51,6 +53,16 @@ func (r *Row) place(e *entry, a Archive, log Log) (Stamp, error) {
 	write := e.Stamp
 	for _, anchor := range e.anchors {
 		if anchor.To <= write.Time {
+			continue
+		}
+		if anchor.NamesAuthor() {
+			peak, found, err := r.peakBefore(e.Stamp, anchor.Author, a, log)
+			if err != nil {
+				return Stamp{}, err
+			}
+			if found {
+				write.Time = max(write.Time, min(anchor.To, successor(peak)))
+			}
 			continue
 		}
 		named, err := r.findNamed(anchor, a, log)

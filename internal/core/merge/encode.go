@@ -12,7 +12,7 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored]  [first life]  [lives]  chunk  count  {slot}  tail
+//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored  depth]  [first life]  [lives]  chunk  count  {slot}  tail
 //	lives = entered  count  {name  birth}
 //	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [trail] [trail]
 
@@ -63,7 +63,7 @@ func (r *Row) Append(b []byte) []byte {
 	b = appendStamp(b, r.last, Stamp{})
 	b = binary.AppendVarint(b, r.ceiling-r.last.Time)
 	if flags&hasAnchors != 0 {
-		b = codec.AppendInt(b, r.anchored)
+		b = codec.AppendInt(codec.AppendInt(b, r.anchored), r.anchoredDepth)
 	}
 	if flags&hasNewLife != 0 {
 		b = binary.LittleEndian.AppendUint64(b, uint64(r.first))
@@ -128,6 +128,7 @@ func (r *Row) Decode(encoded []byte) error {
 	r.ceiling = r.last.Time + in.Varint()
 	if flags&hasAnchors != 0 {
 		r.anchored = int64(in.AtMost(limit.Time, "time"))
+		r.anchoredDepth = uint32(in.AtMost(math.MaxUint32, "a depth"))
 	}
 	if flags&hasNewLife != 0 {
 		r.first = op.Life(in.Uint64())

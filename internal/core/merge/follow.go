@@ -9,7 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// This file chooses the lift and the anchors of an honest change. It must follow every write to
+// This file chooses the lift and the anchors of an honest change under rules 1. It must follow every write to
 // its row that the writer holds, whichever of those end up live, and yet keep nothing of the time of
 // one that ends up cancelled. No mistake here can split replicas: they only evaluate the anchors.
 

@@ -16,7 +16,10 @@ type chainWorld struct {
 }
 
 func (w chainWorld) Author(p bitmap.Pos) uint32 { return w.authors[p] }
-func (chainWorld) IsLeftover(bitmap.Pos) bool   { return false }
+func (w chainWorld) Origin(p bitmap.Pos) op.Origin {
+	return op.Origin{Author: uint64(w.authors[p]), Op: uint64(p), Depth: uint32(p)}
+}
+func (chainWorld) IsLeftover(bitmap.Pos) bool { return false }
 
 func (w chainWorld) Value(s Stamp, _ int) (op.Value, error) { return op.Int(int64(s.Pos)), nil }
 
@@ -32,6 +35,11 @@ func (w chainWorld) cut(r *Row, author uint32, last bitmap.Pos) {
 // Two thieves sign any time and any anchors, and are cut anywhere. An honest device's clock is a minute fast.
 // In the end nothing is left of the thieves' clocks.
 func TestAnHonestWriteFollowsAllThatItHasSeenUnderAnyVerdicts(t *testing.T) {
+	t.Run("rules 1", func(t *testing.T) { searchClocks(t, (*Row).Follow, false) })
+	t.Run("rules 2", func(t *testing.T) { searchClocks(t, (*Row).FollowAuthors, true) })
+}
+
+func searchClocks(t *testing.T, follow func(*Row, int64, int, Archive, AuthorLog) (Timing, error), hasAnchorsOnAuthors bool) {
 	const honest, fast, thief, accomplice = 1, 2, 3, 4
 	for seed := range uint64(150) {
 		rng := rand.New(rand.NewPCG(seed, 1))
@@ -50,9 +58,11 @@ func TestAnHonestWriteFollowsAllThatItHasSeenUnderAnyVerdicts(t *testing.T) {
 			var err error
 			switch {
 			case author == honest:
-				timing, err = r.Follow(now, 128, w, w)
+				timing, err = follow(r, now, 128, w, w)
 			case author == fast:
-				timing, err = r.Follow(now+60_000, 128, w, w)
+				timing, err = follow(r, now+60_000, 128, w, w)
+			case hasAnchorsOnAuthors && rng.IntN(3) == 0:
+				timing = Timing{now, []op.Anchor{op.AnchorOn(1+rng.Uint64N(4), ahead())}}
 			case pos > 1 && rng.IntN(2) == 0:
 				named := w.writes[rng.IntN(len(w.writes))]
 				timing = Timing{now, []op.Anchor{{Time: named.Time, Op: w.ID(named.Pos), To: max(named.Time, ahead())}}}

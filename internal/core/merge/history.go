@@ -82,10 +82,13 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, lives op.Lives, items []I
 		base = Stamp{}
 	}
 	ceiling := (&entry{write, anchors}).ceiling()
-	r.ceiling, r.index = max(r.ceiling, ceiling), nil
+	r.ceiling, r.index, r.authors = max(r.ceiling, ceiling), nil, nil
 	b := codec.AppendInt(appendStamp(r.tail, write, base), uint64(len(items))<<2|flag(spellsLives, 2)|flag(len(anchors) > 0, 1))
 	if len(anchors) > 0 {
 		b, r.anchored = op.AppendAnchors(b, anchors), max(r.anchored, ceiling)
+	}
+	if slices.ContainsFunc(anchors, op.Anchor.NamesAuthor) {
+		r.anchoredDepth = max(r.anchoredDepth, write.Depth)
 	}
 	if spellsLives {
 		b = codec.AppendBytes(b, lives)

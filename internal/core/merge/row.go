@@ -133,9 +133,11 @@ type Row struct {
 	slots []slot
 
 	// These are explained in anchor.go.
-	ceiling  int64 // the greatest of any write, live or not
-	anchored int64 // the greatest ceiling of a write that has anchors, or 0
-	index    *anchorIndex
+	ceiling       int64 // the greatest of any write, live or not
+	anchored      int64 // the greatest ceiling of a write that has anchors, or 0
+	index         *anchorIndex
+	anchoredDepth uint32 // the greatest depth of a write that has an anchor on an author, or 0
+	authors       *authorIndex
 
 	// These say what has been recorded, live or not. Most rows have had neither, and need no walk.
 	reused   bool // a delete, or an insert of a key that had been used
@@ -237,7 +239,7 @@ func (r *Row) Cancel(write Stamp, lives op.Lives, items []Item, log Log) {
 }
 
 func (r *Row) change(write Stamp, lives op.Lives, items []Item, isCancelled bool, log Log) {
-	r.reordered, r.index = r.reordered || r.mayReorder(write), nil
+	r.reordered, r.index, r.authors = r.reordered || r.mayReorder(write), nil, nil
 	isTaken := r.surelyTakes(write, lives, log)
 	for _, it := range items {
 		if it.isInsert() || it.isDelete() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"reflect"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -17,7 +18,8 @@ var (
 		{Verb: Insert, Key: emptyKey, Sets: nullSet},
 		{Verb: Insert, Key: emptyKey, Sets: nullSet, Entry: Replace, Lives: MakeLives(7), OwnLife: 2},
 	}
-	settling = Rows{
+	anchoredOnAuthors = Rows{{Verb: Delete, Key: emptyKey, Sets: []Set{}, Anchors: []Anchor{AnchorOn(7, 5), AnchorOn(9, limit.Time)}}}
+	settling          = Rows{
 		{Verb: Update, Key: emptyKey, Sets: nullSet, Lives: MakeLives(7), Saved: []Set{{Column: 2, Value: Int(40)}}},
 		{Verb: Update, Key: emptyKey, Sets: nullSet, Settles: 9},
 		{Verb: Insert, Key: emptyKey, Sets: nullSet, Settles: 7},
@@ -63,5 +65,18 @@ func TestALifeIsNamedAsDocumented(t *testing.T) {
 	want := sha256.Sum256([]byte("tidewatch life\x00" + raw(early) + "\x00\x00\x01\x02"))
 	if got := MakeLives(LifeOf(early, 258)); string(got) != string(want[:8]) {
 		t.Errorf("got %x, want %x", got, want[:8])
+	}
+}
+
+// top is 2^63 plus a small number, by hand.
+func top(n byte) string { return string([]byte{0x80 + n}) + strings.Repeat("\x80", 8) + "\x01" }
+
+func TestAnchorsOnAuthorsAreEncodedAsDocumented(t *testing.T) {
+	want := byHand{body: "\x01\x01\x02" + top(0) + "\x02" + top(5) + name(7) + strings.Repeat("\xff", 9) + "\x01" + name(9) + "\x01\x03\x00"}.bytes()
+	if got := signed(anchoredOnAuthors).Encode(); !bytes.Equal(got, want) {
+		t.Errorf("\n got %x\nwant %x", got, want)
+	}
+	if o := must(Parse(want)); !reflect.DeepEqual(o.Body, anchoredOnAuthors) {
+		t.Errorf("parsed as %+v", o.Body)
 	}
 }

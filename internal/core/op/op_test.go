@@ -61,7 +61,7 @@ var movedRows = Rows{
 }
 
 var anchored = Rows{
-	{Verb: Delete, Lift: 3, Key: []Value{Text("")}, Sets: []Set{}, Anchors: []Anchor{{5000, early, 5000}, {6000, late, limit.Time}}},
+	{Verb: Delete, Lift: 3, Key: []Value{Text("")}, Sets: []Set{}, Anchors: []Anchor{{Time: 5000, Op: early, To: 5000}, {Time: 6000, Op: late, To: limit.Time}}},
 }
 
 // forks is some of alice's headers in the group north, all with one prev.
@@ -171,6 +171,7 @@ func goodSamples() []sample {
 		{"row changes with a trace and a receipt", must(alice.Sign(receipted)).Op().Encode()},
 		{"changes that name lives", signed(namedLives).Encode()},
 		{"a counter that is saved back, and a settlement", signed(settling).Encode()},
+		{"a delete with anchors on authors", signed(anchoredOnAuthors).Encode()},
 		{"a schema change with row changes", signed(Schema{Text: "ALTER TABLE t ADD n;\nTHEN;\nDROP TABLE u", Rows: everyValue}).Encode()},
 	}
 }
@@ -350,6 +351,7 @@ func malformedSamples() []sample {
 		{"lives in a delete", byHand{body: "\x01\x01\x06\x00\x08\x02" + name(1) + "\x00\x01\x03\x00"}},
 		{"an empty list of saved counters", updateWith("\x10\x00")},
 		{"a saved counter that is NULL", updateWith("\x10\x01\x04\x00")},
+		{"an anchor on the author 0", byHand{body: "\x01\x01\x02" + top(0) + "\x01" + top(5) + name(0) + "\x01\x03\x00"}},
 		{"a settlement of 0", updateWith("\x20" + name(0))},
 		{"a delete that settles", byHand{body: "\x01\x01\x06\x00\x20" + name(9) + "\x00\x01\x03\x00"}},
 		{"a schema change with an empty list of row changes", byHand{body: "\x05\x00\x00\x01;\x00\x00"}},

@@ -176,11 +176,11 @@ func (d *decoder) term() Term {
 }
 
 // nonzero reads eight bytes that are not all zero.
-func (d *decoder) nonzero(what string) uint64 {
+func nonzero(r *codec.Reader, what string) uint64 {
 	var spelt [8]byte
-	d.Fill(spelt[:])
+	r.Fill(spelt[:])
 	if spelt == [8]byte{} {
-		d.Failf("a change spells %s of 0", what)
+		r.Failf("a change spells %s of 0", what)
 	}
 	return binary.BigEndian.Uint64(spelt[:])
 }
@@ -206,7 +206,7 @@ func (d *decoder) changeOpening(time int64, place int) RawChange {
 	c.Entry = Entry(extras & entryMask)
 	d.checkExtras(c.Verb, extras)
 	if extras&flagSource != 0 {
-		c.Source = d.nonzero("a source")
+		c.Source = nonzero(&d.Reader, "a source")
 	}
 	if extras&flagLives != 0 {
 		c.Lives, c.OwnLife = d.lives(place)
@@ -215,7 +215,7 @@ func (d *decoder) changeOpening(time int64, place int) RawChange {
 		c.Saved = d.saved()
 	}
 	if extras&flagSettles != 0 {
-		c.Settles = Life(d.nonzero("a settlement"))
+		c.Settles = Life(nonzero(&d.Reader, "a settlement"))
 	}
 	if c.Entry != First {
 		c.Ends = d.seen(limit.EndsDots)

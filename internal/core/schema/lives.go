@@ -26,11 +26,11 @@ func (t *Table) SetsForeignKey(sets []op.Set) bool {
 
 // misfitRules says which field of a change the catalog's rules do not have, or is empty.
 func (c *Catalog) misfitRules(ch *op.Change) string {
-	needsRules2 := ch.NamesLives() || len(ch.Saved) > 0 || ch.Settles != 0
+	needsRules2 := ch.NamesLives() || len(ch.Saved) > 0 || ch.Settles != 0 || slices.ContainsFunc(ch.Anchors, op.Anchor.NamesAuthor)
 	needsRules1 := ch.Source != 0 || ch.Entry == op.Again && ch.Ends != ""
 	switch {
 	case needsRules2 && !c.HasLives():
-		return "lives, saved counters and settlements need rules 2"
+		return "lives, saved counters, settlements and anchors on authors need rules 2"
 	case needsRules1 && c.HasLives():
 		return "only rules 1 have causes and sources"
 	}

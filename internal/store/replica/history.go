@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -151,6 +152,11 @@ type RowSet struct {
 // Inserts describes the inserts of a row, given its encoded primary key. S must come from Flush.
 func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) (tables.KeyInserts, error) {
 	return tables.Inserts(ctx, s.state, s.log, table, key)
+}
+
+// Stamps lists the writes to a row with their times, given its encoded primary key. S must come from Flush.
+func (s *Snapshot) Stamps(ctx context.Context, table schema.TableID, key []byte) ([]merge.Stamp, error) {
+	return tables.Stamps(ctx, s.state, s.log, table, key)
 }
 
 // History lists the latest writes to a row, in the order in which they take

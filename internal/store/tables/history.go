@@ -69,12 +69,7 @@ type KeyInserts struct {
 
 // Inserts describes the inserts of a row, given its encoded primary key. S must be flushed.
 func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (found KeyInserts, err error) {
-	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
-		return found, ErrNoTable
-	}
-	err = onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		prefix := f.tableOf(s.Catalog.TableByID(table)).layout.appendKey(nil, nil)
-		row := f.own.decode(f.rows.peek(string(append(prefix, key...))))
+	err = onRow(ctx, s, log, table, key, func(f *fold, row *merge.Row) {
 		inserts, err := row.Inserts(&f.own.archive, f.own)
 		f.db.ok(asDamage(err))
 		for _, insert := range inserts {
@@ -84,10 +79,31 @@ func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 			found.Shown, found.Hidden = f.livesOf(row)
 		}
 	})
-	if err != nil {
-		return found, fmt.Errorf("read a row's inserts: %w", err)
+	return found, err
+}
+
+// Stamps lists the writes to a row, with the times that the present verdicts give them. Its arguments are those of Inserts.
+func Stamps(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (stamps []merge.Stamp, err error) {
+	err = onRow(ctx, s, log, table, key, func(f *fold, row *merge.Row) {
+		var err error
+		stamps, err = row.History(&f.own.archive, f.own, math.MaxInt)
+		f.db.ok(asDamage(err))
+	})
+	return stamps, err
+}
+
+// onRow is onFork for work on one row, given its encoded primary key.
+func onRow(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte, work func(*fold, *merge.Row)) error {
+	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
+		return ErrNoTable
 	}
-	return found, nil
+	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		work(f, f.own.decode(f.stateOf(merge.RowKey{Table: table, Key: string(key)})))
+	})
+	if err != nil {
+		return fmt.Errorf("read a row's history: %w", err)
+	}
+	return nil
 }
 
 // livesOf divides the present lives of a row that shows.

@@ -247,8 +247,11 @@ func (s *stamper) withOwn(seen op.Seen, depth uint32) op.Seen {
 	return op.MakeSeen(append(slices.DeleteFunc(seen.AppendDots(nil), isNeedless), own)...)
 }
 
-// mostAnchors is how many anchors a transaction may have. They take a fifth of an operation's room.
-const mostAnchors = 4096
+// These are how many anchors a transaction may have. They take a fifth of an operation's room.
+const (
+	mostAnchors          = 4096
+	mostAnchorsOnAuthors = 12_000
+)
 
 // timing has a change follow the writes to its row.
 func (s *stamper) timing(k merge.RowKey, known stagedRow) merge.Timing {
@@ -257,8 +260,12 @@ func (s *stamper) timing(k merge.RowKey, known stagedRow) merge.Timing {
 		return known.timing.NotBefore(s.tx.TimeMs)
 	}
 	row := s.stored(k)
-	share := max(1, mostAnchors/len(s.tx.Edits))
-	timing, err := row.Follow(s.tx.TimeMs, min(limit.Anchors, share, mostAnchors-s.anchors), &f.own.archive, f.own)
+	follow, inAll, each := row.FollowAuthors, mostAnchorsOnAuthors, limit.AllAnchors
+	if s.old != nil {
+		follow, inAll, each = row.Follow, mostAnchors, limit.Anchors
+	}
+	share := max(1, inAll/len(s.tx.Edits))
+	timing, err := follow(s.tx.TimeMs, min(each, share, inAll-s.anchors), &f.own.archive, f.own)
 	s.anchors += len(timing.Anchors)
 	f.db.ok(asDamage(err))
 	return timing

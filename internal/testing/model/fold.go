@@ -2,7 +2,9 @@ package model
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -48,6 +50,19 @@ func liftByAnchors(writes []write) {
 			}
 			if slices.ContainsFunc(writes, isNamed) {
 				writes[i].time = max(writes[i].time, anchor.To)
+			}
+		}
+	}
+	based := slices.Clone(writes)
+	for i, w := range writes {
+		for _, anchor := range w.Anchors {
+			for _, other := range based {
+				if !anchor.NamesAuthor() || binary.BigEndian.Uint64(other.by.Author[:]) != anchor.Author || other.by.depth >= w.by.depth {
+					continue
+				}
+				if other.table().ID == w.table().ID && spell(other.Key) == spell(w.Key) {
+					writes[i].time = max(writes[i].time, min(other.time, anchor.Time, math.MaxInt64-1)+1)
+				}
 			}
 		}
 	}

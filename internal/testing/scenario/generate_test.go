@@ -239,6 +239,9 @@ func (t *turn) anchors(c op.Change) (anchors []op.Anchor) {
 				time := o.Time + other.Lift
 				anchor := op.Anchor{Time: time, Op: o.ID, To: pick(t.rng, time, max(time, t.clock+500), math.MaxInt64)}
 				anchor.Op[0] ^= pick[byte](t.rng, 0, 0, 0, 0, 1)
+				if t.catalog.HasLives() && t.chance(0.5) {
+					anchor = op.AnchorOn(op.OriginOf(o.Author, o.ID, o.Depth).Author, anchor.To)
+				}
 				anchors = append(anchors, anchor)
 			}
 		}
