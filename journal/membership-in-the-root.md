@@ -68,6 +68,38 @@ What is not closed:
 - **[revocations-carry-branches](bugs/revocations-carry-branches.md) now reaches further.** Two stolen coordinators could already carry cancelled branches of 1 MB into the
   root. Each branch can now have 5 MB. Where a role with an allowance is above another that can grant, one stolen key can do it with its puppets. This was reasoned, and not run.
 
+## What it costs a phone
+
+A founder made 40,000 grants in 600 other groups, one to an operation, and revoked 4,000. A volunteer then joined over loopback:
+
+    go test ./internal/testing/acceptance/groups -run TakeNoRoom -v -outsiders 40000
+
+| | with no other members | at first | now |
+| --- | --- | --- | --- |
+| download | 5 KB | 6.4 MB | 6.4 MB |
+| folder | 1.4 MB | 38.8 MB | 14.1 MB |
+| of which `tables.db` | 0.2 MB | 26.8 MB | 0.2 MB |
+
+The tables held each grant as hex text, with two indexes. Blobs and fewer indexes would have halved that, by an estimate. But a group that is not followed had always read as empty, its grants included,
+so a device now lists only its own groups' grants, and the rows are gone altogether. What is left is the log (7.1 MB), its indexes (3.9 MB) and the local journal (2.9 MB, of which the empty folder has 1).
+
+The heap grew by 12.4 MB during that join. The guess was that the members took it, and that was wrong. By a profile, most was buffers that any download of 44,000 operations fills:
+the log's recent records and index entries (4 MB), and a map of missing operations that never shrank (1.7 MB). That map is now freed when it empties. No live grant is on the heap.
+
+The same folder, opened by a process of its own on a busy machine:
+
+| | an empty database | with the members |
+| --- | --- | --- |
+| heap | 0.5 MB | 3.2 MB: about 1.3 for the 4,000 revocations, and 1.1 for the positions of the operations |
+| resident, mappings included | 7 MB | 30 MB |
+| processor time to open | 0.02 s | 0.41 s |
+
+Opening first took 0.9 s. By a profile, 0.31 s of that was the tables' reading every other group's grants to find that they list none, and 0.15 s was the copy of the members for choosing peers, which read them all again.
+The first now skips what it has seen, and the second copies from memory.
+
+So the members are off the heap, and not out of memory. Five flat tables have an entry for each, about 300 bytes in all. To get rid of those, a phone would have to look other groups' grants up on disk, on the path that judges
+each operation and each caller. That was not built.
+
 ## Grants in groups stay valid
 
 Rules 2 could have forbidden them. But a granter whose own grant was made in a group has to go on working after the raise, and a thief gains nothing: such a grant counts only
@@ -75,6 +107,8 @@ with the group's followers, who hear of its revocation.
 
 That one rule, that a replica disregards a grant from a group which it does not sync, is also all that rules 1 need. They leak less than they did, and pay in reach:
 a volunteer no longer reads the root from other groups' phones.
+
+`renew` makes them again in the root. It could have run by itself after the raise, but a device that was behind would then have let revoked keys back in. So a person asks, and the device must be synced in the group.
 
 ## Two promises that were traded
 

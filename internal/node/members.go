@@ -75,27 +75,38 @@ func (m *members) update(l *ledger.Ledger) (done bool) {
 	}
 	// A thief's puppets can leave many scopes behind, which only starting afresh removes.
 	const spareScopes = 1024
-	afresh := m.places == nil || len(m.scopes) > m.byKey.Len()+spareScopes
-	if afresh {
-		m.view = ledger.View{}
-	}
 	since := m.view
 	m.view = l.View()
+	if m.places == nil || len(m.scopes) > m.byKey.Len()+spareScopes {
+		m.refill(l)
+		return true
+	}
 	changed, count := changedKeys{}, 0
 	for g := range m.view.ChangedGrants(since) {
 		count++
-		if count > limit.CostlyGrants && !afresh {
+		if count > limit.CostlyGrants {
 			return false
 		}
 		changed.add(g)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if afresh {
-		m.byKey, m.scopes, m.places = flat.Map[op.Key, uint32]{}, nil, map[string]uint32{}
-	}
 	m.apply(l, slices.Collect(maps.Keys(changed)), changed)
 	return true
+}
+
+// refill starts afresh, from what the ledger has in memory. The caller holds the step's lock.
+func (m *members) refill(l *ledger.Ledger) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.byKey, m.scopes, m.places = flat.Map[op.Key, uint32]{}, nil, map[string]uint32{}
+	roster := l.Roster()
+	for key := range roster.Authority().Holders() {
+		if _, isSet := m.byKey.Get(key); !isSet {
+			m.set(key, roster.Scope(key))
+		}
+	}
+	m.apply(l, nil, nil)
 }
 
 // apply looks some keys up. The caller holds both locks.

@@ -268,6 +268,17 @@ func (s *State) isMade(id GrantID) bool { return id == Founders || s.grants.get(
 // Maker is the position of the live operation with that id, if it makes grants, or else zero.
 func (s *State) Maker(id op.ID) Pos { return s.makers.get(id) }
 
+// Holders yields the key of each grant that is made, revoked or not. A key comes once for each.
+func (s *State) Holders() iter.Seq[op.Key] {
+	return func(yield func(op.Key) bool) {
+		for _, g := range s.grants.entries.All() {
+			if !yield(g.key) {
+				return
+			}
+		}
+	}
+}
+
 // LiveGrants yields a key's grants that are neither revoked nor cancelled, in no particular order.
 func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] { return s.current.all(k) }
 

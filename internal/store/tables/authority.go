@@ -53,7 +53,7 @@ const createAuthority = `
 
 const (
 	findAct      literal = `SELECT 1 FROM tidewatch_local_acts WHERE pos = ?`
-	listVerdicts literal = `SELECT pos, status, ends FROM tidewatch_local_acts WHERE status IS NOT NULL OR ends`
+	listVerdicts literal = `SELECT pos, status, ends FROM tidewatch_local_acts`
 	putVerdict   literal = `UPDATE tidewatch_local_acts SET status = nullif(?, ''), ends = ? WHERE pos = ?`
 	putAct       literal = `INSERT INTO tidewatch_local_acts VALUES (?, NULL, 0, ?, ?, ?)`
 	putCut       literal = `INSERT INTO tidewatch_local_cuts VALUES (?, ?)`
@@ -93,15 +93,27 @@ func (f *fold) showAuthority(since, v ledger.View) {
 		if !v.Follows(p) {
 			continue
 		}
+		if _, isStored := stored[p]; stored != nil && !isStored && f.isUnlisted(p) {
+			continue
+		}
 		if stored[p] != verdict || since.Catalog != nil {
 			f.storeAct(v, p)
 			showVerdict(d, p, verdict)
 		}
 		delete(stored, p)
 	}
-	for p := range stored {
-		showVerdict(d, p, ledger.Verdict{})
+	for p, verdict := range stored {
+		if verdict != (ledger.Verdict{}) {
+			showVerdict(d, p, ledger.Verdict{})
+		}
 	}
+	f.hasForgottenActs = false
+}
+
+// isUnlisted reports whether an operation that is not stored has been found to have no grant that is listed. It spares
+// each start the reading of every other group's grants.
+func (f *fold) isUnlisted(p Pos) bool {
+	return f.following.Limited && !f.hasForgottenActs && p <= f.position && !f.cancelled.Has(p)
 }
 
 // resumeAuthority returns the stored verdicts. It first forgets the operations beyond the

@@ -28,13 +28,15 @@ type fold struct {
 	own     *merger // on db
 
 	// What a checkpoint saves beside the rows: see meta.go.
-	position   Pos
-	cancelled  bitmap.Set
-	following  ledger.Following
-	hash       rowHash
-	referenced *parentFilter
-	savedSums  sums // as _tw_sums has them
-	layouts    []*layout
+	position  Pos
+	cancelled bitmap.Set
+	following ledger.Following
+	// hasForgottenActs is set from a change of following until the grants have been stored afresh.
+	hasForgottenActs bool
+	hash             rowHash
+	referenced       *parentFilter
+	savedSums        sums // as _tw_sums has them
+	layouts          []*layout
 
 	unsaved int // rows visited, or their like in other work, since the last checkpoint began
 

@@ -23,7 +23,9 @@ func (f *fold) showGroups(next ledger.Following) {
 		return
 	}
 	f.following = next
-	forgetActsAfter(f.db, 0) // Which of an operation's grants are listed depends on the groups, so showAuthority stores them afresh.
+	// Which of an operation's grants are listed depends on the groups, so showAuthority stores them afresh.
+	forgetActsAfter(f.db, 0)
+	f.hasForgottenActs = true
 	partitioned := map[*layout]bool{}
 	for _, t := range f.tables {
 		mayBeInGroups := inGroups(t.Table) || t.Table == f.catalog.Names

@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
-	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/core/flat"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
@@ -18,39 +15,17 @@ import (
 var outsiders = flag.Int("outsiders", 1000, "how many volunteers the other groups have; journal/membership-in-the-root.md has 40000")
 
 // A footprint is what a phone takes, in bytes.
-type footprint struct {
-	dir                      string
-	download, folder, tables int64
-}
+type footprint struct{ download, folder, tables int64 }
 
 func joinAndMeasure(c *County) (f footprint) {
 	phone, dir := c.Enrol("volunteer", "north")
-	f.dir, f.download = dir, int64(must(phone.Status()).Peers[0].BytesIn)
+	f.download = int64(must(phone.Status()).Peers[0].BytesIn)
 	must(0, phone.Close())
 	for _, file := range must(os.ReadDir(dir)) {
 		f.folder += must(file.Info()).Size()
 	}
 	f.tables = must(os.Stat(filepath.Join(dir, "tables.db"))).Size()
 	return f
-}
-
-func memoryInUse() (heap, mapped int64) {
-	live := int64(flat.LiveBytes())
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc), live - int64(stats.HeapAlloc)
-}
-
-// logRestart goes by the memory of the whole process, so its figures mean something only if no other test is running.
-func logRestart(c *County, f footprint) {
-	heapBefore, mappedBefore := memoryInUse()
-	began := time.Now()
-	phone := c.Open(f.dir, tidewatch.Options{Offline: true})
-	must(phone.Read(c.T.Context(), tidewatch.Query{SQL: `SELECT 1`, Stale: true}))
-	took := time.Since(began)
-	heap, mapped := memoryInUse()
-	c.T.Logf("download %d, folder %d, tables %d; a restart takes %v, %d of heap and %d of mappings",
-		f.download, f.folder, f.tables, took, heap-heapBefore, mapped-mappedBefore)
 }
 
 // Each grant has an operation of its own, and a tenth of them are revoked.
@@ -65,9 +40,7 @@ func TestOtherGroupsMembersTakeNoRoomInAPhonesTables(t *testing.T) {
 		}
 	}
 	after := joinAndMeasure(c)
-	must(0, c.Hub.Close())
-	logRestart(c, before)
-	logRestart(c, after)
+	t.Logf("without them %+v, and with them %+v", before, after)
 	// A listed grant takes over 600 bytes.
 	if grown := after.tables - before.tables; grown > int64(*outsiders)*30 {
 		t.Errorf("the tables have grown by %d bytes", grown)
@@ -95,6 +68,19 @@ func TestADeviceListsTheGrantsOfItsOwnGroups(t *testing.T) {
 
 	c.Grant(phone.Key(), "volunteer", "south")
 	Eventually(t, "the phone follows both groups", Follows(t, phone, "north", "south"))
+	wantListed(`[["north"] ["south"]]`)
+
+	// An operation that was cancelled when the phone stopped is listed once it is live again.
+	lead, _ := c.Enrol("lead", "north")
+	recruit := tidewatch.Key(ledgertest.Signer("recruit").Key())
+	must(0, phone.Pause())
+	Await(t, c.Hub, must(lead.Grant(t.Context(), tidewatch.Grant{Key: recruit, Role: "observer", Scope: "north"})))
+	dismissal := must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: lead.Key(), KeepNone: true}))
+	Carry(t, c.Hub, phone)
+	must(0, phone.Close())
+	phone = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	Await(t, phone, must(c.Hub.Do(t.Context(), tidewatch.Action{Withdraw: dismissal.Op})))
+	WantRows(t, `[["live"]]`, must(phone.Query(t.Context(), `SELECT status FROM tidewatch_grants WHERE key = ?`, recruit)))
 	wantListed(`[["north"] ["south"]]`)
 
 	phone = OnlyNorth(c, phone, dir, c.Hub)
