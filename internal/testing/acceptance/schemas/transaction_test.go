@@ -154,7 +154,7 @@ func TestASchemaChangeIsInvalidWithRowsThatItMayNotHave(t *testing.T) {
 	}
 }
 
-const family = `CREATE TABLE spare (k INT PRIMARY KEY);
+const family = `CREATE TABLE spare (unused INT PRIMARY KEY);
 	CREATE TABLE p (k INT PRIMARY KEY, a INT, n COUNTER, b INT UNIQUE);
 	CREATE TABLE c (k INT PRIMARY KEY, a INT, keeper INT REFERENCES p ON DELETE SET NULL, p INT REFERENCES p ON DELETE CASCADE, n COUNTER);
 	CREATE ROLE clerk GRANTED BY founder; CREATE POLICY work ON p USING (has_role('clerk')); CREATE POLICY work ON c USING (has_role('clerk'))`
@@ -169,7 +169,7 @@ var (
 	randomDefinitions = []string{
 		`ALTER TABLE $ ADD @ INT DEFAULT #`, `ALTER TABLE $ ADD @ COUNTER`, `ALTER TABLE c ADD @ INT REFERENCES p ON DELETE CASCADE`, `ALTER TABLE $ ADD @ INT`,
 		`ALTER TABLE $ DROP a`, `ALTER TABLE $ DROP @`, `ALTER TABLE $ RENAME a TO @`, `ALTER TABLE c DROP keeper`, `ALTER TABLE p DROP UNIQUE (b)`,
-		`CREATE UNIQUE INDEX u# ON $ (a, @)`, `DROP TABLE spare`, `CREATE TABLE spare (k INT PRIMARY KEY)`,
+		`CREATE UNIQUE INDEX u# ON $ (a, @)`, `DROP TABLE spare`, `CREATE TABLE spare (unused INT PRIMARY KEY)`,
 	}
 )
 
