@@ -86,7 +86,7 @@ func (db *database) isStranded(r *row, w write) bool {
 	}
 	for above, isCascade := range db.keysAbove(r) {
 		hasRemoved := func(by write) bool {
-			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && by.hasSeen(w)
+			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && r.isKnownTo(by, w)
 		}
 		if db.isRestorable(above) || slices.ContainsFunc(above.writes, hasRemoved) {
 			return false

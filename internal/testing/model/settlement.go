@@ -68,3 +68,28 @@ func (db *database) counts(application write) bool {
 	isSettled := func(w write) bool { return db.settlementOf(w) == application.by && !source.isInRow(w) }
 	return !slices.ContainsFunc(application.Sets, canHide) && slices.ContainsFunc(source.writes, isSettled)
 }
+
+// Applications says how many of the live settlements' applications count, and how many do not.
+func (v *View) Applications() (counting, idle int) {
+	for _, marker := range v.database.markers {
+		rows := op.RowsOf(marker.by.Body)
+		switch {
+		case len(rows) == 1:
+		case v.database.counts(write{Change: &rows[1], by: marker.by, place: 1}):
+			counting++
+		default:
+			idle++
+		}
+	}
+	return counting, idle
+}
+
+// MostLives is the greatest number of lives that show under one key.
+func (v *View) MostLives() (most int) {
+	for _, rows := range v.database.rows {
+		for _, r := range rows {
+			most = max(most, len(r.shownLives()))
+		}
+	}
+	return most
+}

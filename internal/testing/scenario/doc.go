@@ -16,5 +16,6 @@
 //	go test ./internal/testing/scenario -run Random -first 1000 -seeds 5000
 //
 // TestRowsAreAsIfThievesHadNeverWritten takes the same flags. Its judge is not the model, but
-// a book of what honest people did.
+// a book of what honest people did. So do the searches in amounts_test.go, which judge the writer
+// under rules 2, and TestCrowdedHistories, whose every seed is ten short histories of a few keys.
 package scenario

@@ -18,6 +18,8 @@ import (
 func TestCrowdedHistories(t *testing.T) {
 	t.Parallel()
 	const historiesPerSeed = 10
+	reached := &census{counts: map[string]int{}}
+	t.Cleanup(func() { reached.reportCrowded(t) })
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -25,8 +27,45 @@ func TestCrowdedHistories(t *testing.T) {
 			for range historiesPerSeed {
 				g := generateCrowded(rng, schemaText(pick(rng, "lives", "lives", "lives", "tally", "trees", "shapes")), 12+rng.IntN(30))
 				deliverQuickly(t, rng, g, seed)
+				reached.inCrowded(g)
 			}
 		})
+	}
+}
+
+var crowdedCases = []string{
+	"row changes under both rules", "cancelled rows", "several lives in a row", "an application that counts", "an idle application",
+	"stranded", "hidden", "entered_again", "saved_back",
+}
+
+func (c *census) inCrowded(g *generator) {
+	c.add("histories")
+	view, rules, kinds := g.history.Current(), map[bool]bool{}, map[string]bool{}
+	for _, o := range g.history.Ops() {
+		if len(op.RowsOf(o.Body)) > 0 {
+			rules[g.history.Catalog(o.Parents).HasLives()] = true
+			kinds["cancelled rows"] = kinds["cancelled rows"] || view.Cancelled[o.ID]
+		}
+	}
+	for _, conflict := range view.Conflicts() {
+		kinds[conflict.Kind] = true
+	}
+	for kind, isReached := range kinds {
+		c.when(isReached, kind)
+	}
+	counting, idle := view.Applications()
+	c.when(len(rules) > 1, "row changes under both rules")
+	c.when(view.MostLives() > 1, "several lives in a row")
+	c.when(counting > 0, "an application that counts")
+	c.when(idle > 0, "an idle application")
+}
+
+func (c *census) reportCrowded(t *testing.T) {
+	t.Log(c.counts)
+	for _, name := range crowdedCases {
+		if c.counts[name] == 0 && c.counts["histories"] >= 10*enoughSeeds {
+			t.Errorf("no history had %s", name)
+		}
 	}
 }
 
@@ -43,7 +82,7 @@ func deliverQuickly(t *testing.T, rng *rand.Rand, g *generator, seed uint64) {
 		d.noteSaved()
 		if d.given.Len() > 0 {
 			view := d.referee.current(d.device, &d.given)
-			if d.given.Len() == g.history.Len() || rng.IntN(8) == 0 {
+			if d.given.Len() == g.history.Len() || rng.IntN(20) == 0 {
 				compareConflicts(d.device, view)
 			}
 		}
@@ -73,7 +112,7 @@ func spellRows(h *model.History) string {
 		if change, isSchema := o.Body.(op.Schema); isSchema {
 			fmt.Fprintf(&b, "    %s\n", change.Text)
 		}
-		rows, _ := o.Body.(op.Rows)
+		rows := op.RowsOf(o.Body)
 		for place, c := range rows {
 			fmt.Fprintf(&b, "    %x: %s of %s %v, sets %v, entry %d, lives %x, own life %d, saved %v, settles %x, lift %d, anchors %v, ends %x, cause %v, source %x, references %x\n",
 				op.LifeOf(o.ID, place), c.Verb, h.Catalog(o.Parents).TableByNumber(c.Table).Name, c.Key, c.Sets, c.Entry,

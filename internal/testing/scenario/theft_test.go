@@ -102,7 +102,7 @@ func (h *heist) play(schemaName string) {
 		}
 	}
 	d := h.shown(h.witness)
-	h.referee.current(d, &h.history)
+	compareConflicts(d, h.referee.current(d, &h.history))
 	for _, table := range h.tables() {
 		for _, place := range places {
 			r := rowName{table, place}
