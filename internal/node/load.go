@@ -91,7 +91,7 @@ func (n *Node) overload(now time.Time, lacking int) (lag time.Duration, why Bott
 	lag = max(n.history.Lag(now), n.load.diskLag(now), tablesLag)
 	switch {
 	case n.saves.failing:
-		return lag, Disk
+		return max(lag, n.saves.trouble.lag(now)), Disk
 	case lag > 0 || lacking > limit.BehindOps:
 		return lag, n.load.bottleneck(now, tablesLag)
 	}

@@ -31,14 +31,14 @@ func (n *Node) Resume() error {
 		}
 		c := &n.config
 		n.mu.Lock()
-		db, known, lost := n.replica.Ledger.DB(), n.peers.addrs, n.peers.lost
+		db, known, lost, absent := n.replica.Ledger.DB(), n.peers.addrs, n.peers.lost, n.peers.absent()
 		n.mu.Unlock()
 		if db == (op.ID{}) {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
 		config := transport.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Secret: n.members.secret, Interest: n.interest, Enrol: n.enrol,
-			Listen: c.Listen, Peers: c.Peers, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
+			Listen: c.Listen, Peers: c.Peers, Absent: absent, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
 			AwaitTurn: n.inbox.awaitTurn, Credentials: n.credentialsFor, Vouch: n.vouch,
 		}
 		if c.NoDialling {

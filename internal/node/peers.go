@@ -46,13 +46,14 @@ type peerWatch struct {
 	changed  bool // a link has come or gone
 	reviewed time.Time
 
-	seen    map[op.Key]time.Time // when each member last had a link
-	keepers map[op.Key]bool      // those of them that have acknowledged something, and so may have what a copy lacks
-	addrs   []transport.Addr
-	lost    []transport.LostPeer
-	added   []transport.Addr // given to AddPeer; the key is zero until a member has answered
-	unsaid  bool             // seen has changed since it was saved
-	saving  chan struct{}    // wakes rememberPeers
+	seen     map[op.Key]time.Time // when each member last had a link
+	keepers  map[op.Key]bool      // those of them that have acknowledged something, and so may have what a copy lacks
+	addrs    []transport.Addr
+	lost     []transport.LostPeer
+	added    []transport.Addr // given to AddPeer; the key is zero until a member has answered
+	answered []op.Key         // see addresses.go
+	unsaid   bool             // seen has changed since it was saved
+	saving   chan struct{}    // wakes rememberPeers
 
 	join join
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
@@ -97,7 +98,7 @@ func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	for _, k := range saved.Keepers {
 		n.peers.keepers[k] = true
 	}
-	n.recallAdded(saved.Added)
+	n.recallAdded(n.peers.recallAnswered(saved.Added, n.isRevoked))
 	if l := n.replica.Ledger; !l.Membership(n.key).Member && !l.Roster().IsFormerMember(n.key) {
 		n.recallAdded(n.config.inviter) // the join was cut before the grant had arrived
 	}
@@ -149,14 +150,12 @@ func (n *Node) noteAdded() {
 			w.added[i].Key, w.unsaid = k, true
 		}
 	}
+	w.noteAnswered()
 }
 
-// toSave keeps an added address for as long as its member is waited for. So one that
-// was mistyped, or whose owner has gone for good, does not slow every start.
 func (w *peerWatch) toSave() savedPeers {
-	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
 	saved := savedPeers{
-		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
+		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: w.addedToSave(), Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Dropped: slices.Clone(w.dropped),
 		LastWrite: w.lastWrite,
 	}

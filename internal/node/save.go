@@ -212,6 +212,7 @@ type saveCounts struct {
 	heard             time.Time // when another's fresh row change last was
 	time              time.Duration
 	failing           bool
+	trouble           saveTrouble
 
 	rate       float64 // operations a second, over the last whole window
 	windowOps  int
@@ -252,11 +253,13 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 		}
 		s.failures++
 		s.failing = true
+		s.trouble.noteFailure(now, err, n.history.Len() > n.history.Saved() || n.history.Deferred())
 	case ops > 0:
 		if s.failing {
 			n.logger.Info("saving again")
 		}
 		s.commits++
+		s.trouble.noteSuccess()
 		s.failing, s.time = false, s.time+took
 	}
 }

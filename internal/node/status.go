@@ -152,8 +152,12 @@ func (n *Node) soonOrCurrent(ctx context.Context, w *watcher) (*replica.Snapshot
 // lacking is about how many operations the peers have that the replica lacks. Any peer can
 // claim a backlog, so unless one is being delivered or awaited, it takes half of them.
 func (n *Node) lacking(now time.Time, peers []engine.PeerStatus) int {
+	var unsaved int
+	if n.saves.failing {
+		unsaved, _ = n.history.Waiting()
+	}
 	if len(peers) == 0 {
-		return 0
+		return unsaved
 	}
 	claims := make([]int, len(peers))
 	for i, p := range peers {
@@ -161,9 +165,9 @@ func (n *Node) lacking(now time.Time, peers []engine.PeerStatus) int {
 	}
 	slices.Sort(claims)
 	if n.history.Lag(now) > 0 || !n.readiness.get().waited {
-		return claims[len(claims)-1]
+		return unsaved + claims[len(claims)-1]
 	}
-	return claims[len(claims)/2]
+	return unsaved + claims[len(claims)/2]
 }
 
 func (n *Node) describePeers(linked []engine.PeerStatus) []Peer {

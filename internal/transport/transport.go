@@ -49,6 +49,8 @@ type Config struct {
 	Listen []string
 	// Peers are dialled for ever. See ParseAddr.
 	Peers []string
+	// Absent is the keys among Peers that have long been away. Unreached does not count their addresses.
+	Absent []op.Key
 	// Discovery finds more peers through members and on the local network, and
 	// relays for members. Without it only Peers and those passed to Add are dialled.
 	//
@@ -355,7 +357,7 @@ func (m *Mesh) Unreached() int {
 	defer m.mu.Unlock()
 	n := 0
 	for _, g := range m.given {
-		if !m.reached(g) {
+		if !m.reached(g) && !slices.Contains(m.config.Absent, g.key) {
 			n++
 		}
 	}

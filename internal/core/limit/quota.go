@@ -31,6 +31,8 @@ const (
 	ShowAfter = 500 * time.Millisecond
 	// BehindAfter is how long a list must have been stuck for what it brings to count as a backlog.
 	BehindAfter = time.Second
+	// StalledAfter is how long a list must have had no credit for its sender to say how its backlog grows.
+	StalledAfter = 2 * time.Second
 	// ShownHeads is the most heads that a busy replica shows. It holds back operations that would make more.
 	ShownHeads = 1000
 	// BehindHeads is the least that this falls to as the replica falls behind.

@@ -19,6 +19,7 @@ import (
 
 // The kinds of alert.
 const (
+	CannotSave      = "cannot_save"
 	UpgradeNeeded   = "upgrade_needed"
 	Disowned        = "disowned"
 	Suspended       = "suspended"
@@ -34,7 +35,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{UpgradeNeeded, Disowned, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, UpgradeNeeded, Disowned, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {
@@ -82,6 +83,11 @@ func Disputed(key op.Key, sinceMs int64, ops int) Alert {
 		Kind: DisputedCut, Key: key, SinceMs: sinceMs, Command: fmt.Sprintf("tidewatch recut %s --since %s", key.Short(), since),
 		Message: fmt.Sprintf("was revoked from a time that may have cut its work in the wrong place: the clocks disagree about %d of its changes. Confirm or move the cut", ops),
 	}
+}
+
+// Unsaved is the alert for this device while its last save has failed.
+func Unsaved(own op.Key, failure error) Alert {
+	return Alert{Kind: CannotSave, Key: own, Message: fmt.Sprintf("cannot save, so it takes no write and falls behind its peers. Free or mend its disk (%v)", failure)}
 }
 
 // Add puts an alert among those of its kind.

@@ -72,7 +72,8 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.onHello(hello)
 	}
 	switch m := m.(type) {
-	case *wire.Extension: // of a later build
+	case *wire.Extension:
+		l.onExtension(m)
 	case *wire.Ping:
 		l.pong = &wire.Pong{Nonce: m.Nonce}
 	case *wire.Pong:

@@ -102,6 +102,7 @@ func (l *link) serve(now time.Time, queued int) {
 		l.sendEntries(now, queued)
 		l.sendStanding()
 		l.sendQuiet(now)
+		l.sendStalled(now)
 	}
 	l.sendAnswers(now, queued)
 	for l.owesAncestors() && l.closing == nil && l.room(now, queued, true) > 0 {

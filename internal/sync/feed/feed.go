@@ -96,6 +96,8 @@ type list struct {
 	owed   uint64 // the entries in pulls
 	// demand is for how many more entries the list counts as being of use. Each pull adds to it.
 	demand int
+
+	stall stall
 }
 
 // A phase says how far a list has come.

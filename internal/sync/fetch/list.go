@@ -62,6 +62,7 @@ type listing struct {
 	levelled bool   // Level has come
 	level    uint64 // the number of entries before it
 	backlog  uint64 // as the sender last claimed
+	stalled  uint64 // as it has claimed since then for want of credit, or zero; this is only reported
 
 	// indexes has the low bits of each entry's Index, for as far back as a parent may lie. It has
 	// zero for an entry that was not held when it was listed or checked.
@@ -176,7 +177,7 @@ func (l *List) OnEntries(now time.Time, m *wire.Entries) error {
 	}
 	b.end = l.cells.End()
 	l.batches.Push(b)
-	l.backlog = m.Backlog
+	l.backlog, l.stalled = m.Backlog, 0
 	l.noteLength()
 	return nil
 }
@@ -203,7 +204,7 @@ func (l *List) OnLevel() error {
 	if !l.CaughtUp() {
 		l.levelled, l.level = true, l.cells.End()
 	}
-	l.backlog = 0
+	l.backlog, l.stalled = 0, 0
 	l.noteLength()
 	return nil
 }
@@ -406,6 +407,12 @@ func (l *List) Unconfirmed() bool { return l.guessed && !l.CaughtUp() }
 
 // Behind is about how many of the sender's operations remain to be settled. The sender may lie.
 func (l *List) Behind() uint64 { return l.cells.End() - l.head + l.backlog }
+
+// OnStalled takes in a backlog that has grown since the last entries.
+func (l *List) OnStalled(m wire.Stalled) { l.stalled = m.Backlog }
+
+// Remaining is Behind, with what the sender has claimed while it had no credit.
+func (l *List) Remaining() uint64 { return l.cells.End() - l.head + max(l.backlog, l.stalled) }
 
 // StraySum is the sum of the hashes of the stray proofs on the list.
 func (l *List) StraySum() uint64 { return l.straySum }

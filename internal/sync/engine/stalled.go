@@ -1,0 +1,24 @@
+package engine
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// sendStalled tells a reader that gives no credit how far behind it has fallen.
+func (l *link) sendStalled(now time.Time) {
+	stalled, again := l.feed.Stalled(now)
+	if stalled != nil {
+		l.out.set(stalled.Extension().Append(l.out.bytes))
+	} else if !again.IsZero() {
+		l.engine.wakeBy(again)
+	}
+}
+
+// onExtension ignores the messages of later builds.
+func (l *link) onExtension(m *wire.Extension) {
+	if stalled, is := m.Stalled(); is {
+		l.list.OnStalled(stalled)
+	}
+}
