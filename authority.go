@@ -207,7 +207,7 @@ func (db *DB) TopUp(ctx context.Context, device Key) (Result, error) {
 // enrolment, from this device or from the founders, since one that a thief gave would outlast
 // the thief. TopUp warns of any that are left out. If either of two grants may be the enrolment, it fails with [ErrConstraint]: see [Action.Role].
 func (db *DB) Renewals(ctx context.Context, device Key) ([]Grant, error) {
-	grants, _, err := db.node.Load().Renewals(ctx, author.RenewalRequest{Target: device, Limited: true})
+	grants, _, err := db.node.Load().Inviter.Renewals(ctx, author.RenewalRequest{Target: device, Limited: true})
 	return mapped(grants, func(g replica.Grant) Grant { return Grant(g) }), db.wrap(err)
 }
 

@@ -8,8 +8,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/enrol"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/node"
-	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -106,7 +107,7 @@ var codes = []struct {
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},
-	{node.ErrUnreachable, ErrTimeout},
+	{enrol.ErrUnreachable, ErrTimeout},
 	{context.DeadlineExceeded, ErrTimeout},
 	{context.Canceled, ErrTimeout},
 	{disk.ErrLocked, ErrLocked},

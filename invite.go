@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/author"
-	"tidewatch.example/tidewatch/internal/node/invite"
-	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
 )
 
 // An Invitation is what a ticket is good for.
@@ -62,13 +60,13 @@ func (t Ticket) ID() ID { return invite.Secret(t.Secret).ID() }
 // device's reach, when it is used. It fails with [ErrAllowanceSpent] unless this device can pay for all the ticket's uses.
 func (db *DB) Invite(ctx context.Context, in Invitation) (Ticket, error) {
 	offer := invite.Offer{Rights: []invite.Right{{Role: in.Role, Scope: in.Scope}}, Uses: in.Uses, Label: in.Label, Name: in.Name}
-	t, err := db.node.Load().Invite(ctx, offer, in.Life, in.Addrs)
+	t, err := db.node.Load().Inviter.Invite(ctx, offer, in.Life, in.Addrs)
 	return ticketOf(t), db.wrap(err)
 }
 
 // Affords is how many devices this one's allowance can pay to enrol in a role, or [math.MaxInt] if it has no limit.
 func (db *DB) Affords(ctx context.Context, role, scope string) (int, error) {
-	devices, err := db.node.Load().Affords(ctx, invite.Right{Role: role, Scope: scope})
+	devices, err := db.node.Load().Inviter.Affords(ctx, invite.Right{Role: role, Scope: scope})
 	return devices, db.wrap(err)
 }
 
@@ -88,14 +86,14 @@ type IssuedTicket struct {
 
 // Tickets lists the tickets that this device has issued, newest first.
 func (db *DB) Tickets() ([]IssuedTicket, error) {
-	all, err := db.node.Load().Tickets()
+	all, err := db.node.Load().Inviter.Tickets()
 	return mapped(all, func(l invite.Listing) IssuedTicket {
 		return IssuedTicket{l.ID, l.Label, l.Rights[0].Role, l.Rights[0].Scope, l.Name, l.Uses, l.Joined, l.Issued, l.Expires, l.Status}
 	}), db.wrap(err)
 }
 
 // VoidTicket stops a ticket from letting in any more devices. Those that have joined stay.
-func (db *DB) VoidTicket(id ID) error { return db.wrap(db.node.Load().VoidTicket(id)) }
+func (db *DB) VoidTicket(id ID) error { return db.wrap(db.node.Load().Inviter.VoidTicket(id)) }
 
 // A Replacement revokes a lost device, and invites its successor.
 type Replacement struct {
@@ -133,7 +131,7 @@ func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error
 
 // replacedBefore answers a retry. The revocation is saved, so the lack of a ticket is no failure.
 func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (Result, Ticket, error) {
-	t, found, err := db.node.Load().TicketOf(ctx, r.RequestID, r.Addrs)
+	t, found, err := db.node.Load().Inviter.TicketOf(ctx, r.RequestID, r.Addrs)
 	switch {
 	case err != nil:
 		first.Warning += "; the device is revoked, but its ticket could not be given again: " + err.Error()
@@ -148,31 +146,14 @@ func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (
 
 func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
 	n := db.node.Load()
-	grants, leftOut, err := n.Renewals(ctx, author.RenewalRequest{Target: r.Key, Role: r.Role, Scope: r.Scope})
+	offer, leftOut, err := n.Inviter.OfferToReplace(ctx, author.RenewalRequest{Target: r.Key, Role: r.Role, Scope: r.Scope})
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
-	}
-	names, err := db.Names(ctx, r.Key)
-	if err != nil {
-		return Result{}, Ticket{}, err
-	}
-	rights := mapped(grants, func(g replica.Grant) invite.Right { return invite.Right{Role: g.Role, Scope: g.Scope} })
-	offer := invite.Offer{Rights: rights, Label: "replaces " + r.Key.Short(), Replaces: r.Key}
-	if replica.CheckName(names[r.Key]) == nil { // a liar may have written one that will not do
-		offer.Name = names[r.Key]
-		namesakes, err := db.Named(ctx, offer.Name)
-		if err != nil {
-			return Result{}, Ticket{}, err
-		}
-		// The list is short, and a thief may have crowded the device out of it.
-		namesakes = slices.DeleteFunc(namesakes, func(n Namesake) bool { return n.Key != r.Key })
-		isOthersChoice := func(n Namesake) bool { return n.Asked || n.NamedBy != db.Key() }
-		offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, isOthersChoice)
 	}
 	if r.RequestID != "" {
 		offer.ForRequest(r.RequestID)
 	}
-	t, err := n.Invite(ctx, offer, r.Life, r.Addrs)
+	t, err := n.Inviter.Invite(ctx, offer, r.Life, r.Addrs)
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}
@@ -182,7 +163,7 @@ func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if err := db.wrap(err); err != nil {
 		// After a failure of the disk, the revocation may yet turn up, and a retry needs the ticket.
 		if mayTurnUp := errors.Is(err, ErrInternal) || errors.Is(err, ErrDiskFull); !mayTurnUp || r.RequestID == "" {
-			n.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
+			n.Inviter.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
 		}
 		return Result{}, Ticket{}, err
 	}
@@ -208,7 +189,7 @@ func (db *DB) Join(ctx context.Context, t Ticket) (Enrolment, error) { return db
 // JoinAs is Join for a device that asks for a name. It gets it unless the ticket
 // was made out to one named device.
 func (db *DB) JoinAs(ctx context.Context, t Ticket, name string) (Enrolment, error) {
-	e, err := db.node.Load().Join(ctx, t.internal(), name)
+	e, err := db.node.Load().Joiner.Join(ctx, t.internal(), name)
 	return Enrolment(e), db.wrap(err)
 }
 

@@ -29,6 +29,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
@@ -91,7 +92,7 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 		return ID{}, wrap(err)
 	}
 	defer lock.Close()
-	if node.HasJoined(folder) {
+	if enrol.ReadJoined(folder).DB != (ID{}) {
 		return ID{}, errorf(ErrBadRequest, "the folder has joined a database already; found this one in another")
 	}
 	genesis := op.Genesis{Founders: append([]Key{signer.Key()}, others...), Threshold: threshold, Schema: schema}

@@ -169,7 +169,7 @@ func (p *proposer) survivingOn(chain oplog.Author, suspended []authority.Grant) 
 // checkUnfollowed is for a grant that reaches into groups of which the device can keep nothing. The default
 // cut is for someone who is leaving, and so is refused. Any other is a person's choice, and only warns.
 func (p *proposer) checkUnfollowed() {
-	reason := fmt.Sprintf("this device does not follow every group in which key %s could write, and keeps none of its work in those; "+
+	reason := fmt.Sprintf("this device does not follow every group in which key %s could write, or is known to lack some work there (see its status), and keeps none that it lacks; "+
 		"to keep that, revoke it from a device that follows them and has fetched them, by a sync or a whole export", p.target.Short())
 	isChosen := p.keep.Live || p.keep.SinceMs != nil || len(p.keep.Through) > 0
 	if isChosen {

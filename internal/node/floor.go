@@ -315,7 +315,7 @@ func (n *Node) SaveCopied() error {
 		n.networkMu.Unlock()
 		var err error
 		if !hasLatestTickets {
-			err = n.invites.NoteRestore()
+			err = n.Inviter.NoteRestore()
 		}
 		if err = cmp.Or(err, n.floor.save()); err == nil {
 			n.isCopyUnsaved.Store(false)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -20,7 +20,7 @@ func TestARepeatedJoinHandsOverRowsOnlyWhileItsGrantAndItsTicketStand(t *testing
 			date := time.Now().Add(-time.Hour).UnixMilli()
 			offer := invite.Offer{Rights: []invite.Right{{Role: "clerk", Scope: "*"}}, Uses: 1}
 			claim := invite.Claim{Offer: offer, Key: next, Date: date, FirstDate: date}
-			_, _, err := h.honour(claim)
+			_, _, err := h.Inviter.Honour(claim)
 			must(0, err)
 
 			claim.Replaces = lost
@@ -33,7 +33,7 @@ func TestARepeatedJoinHandsOverRowsOnlyWhileItsGrantAndItsTicketStand(t *testing
 			default:
 				want = next
 			}
-			_, _, err = h.honour(claim)
+			_, _, err = h.Inviter.Honour(claim)
 			must(0, err)
 			h.wantNotes(want.String())
 		})

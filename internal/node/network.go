@@ -37,7 +37,7 @@ func (n *Node) Resume() error {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
 		config := transport.Config{
-			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Secret: n.members.secret, Interest: n.interest, Enrol: n.enrol,
+			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Secret: n.members.secret, Interest: n.interest, Enrol: n.Inviter.Answer,
 			Listen: c.Listen, Peers: c.Peers, Absent: absent, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
 			AwaitTurn: n.inbox.awaitTurn, Credentials: n.credentialsFor, Vouch: n.vouch,
 		}

@@ -33,6 +33,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -47,8 +48,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/enrol"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/history"
-	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -110,6 +112,9 @@ type Config struct {
 
 // A Node is a running replica. Its methods are safe on any goroutine.
 type Node struct {
+	Inviter *enrol.Inviter
+	Joiner  *enrol.Joiner
+
 	logger  *slog.Logger
 	folder  disk.FS
 	scratch string
@@ -163,11 +168,9 @@ type Node struct {
 	members     members
 	following   atomic.Pointer[following]
 	sizes       partitionSizes
-	invites     *invite.Book
 	alertCache  alertCache
 	streams     atomic.Int64
 	verifying   sync.Mutex
-	joining     sync.Mutex // orders changes to joinedFile, and comes before mu
 	vouching    sync.Mutex // so that only one caller at a time competes with the steps for mu
 
 	// isCopyUnsaved is set if the start has failed to save what follows from Config.Copied, until SaveCopied has.
@@ -180,7 +183,8 @@ type Node struct {
 
 // Start opens the folder, shows all that it holds, and joins the network.
 func Start(c Config) (*Node, error) {
-	c.recallJoin()
+	joined := enrol.ReadJoined(c.Folder)
+	c.DB, c.inviter, c.enrolments = cmp.Or(c.DB, joined.DB), joined.Inviter, joined.Enrolments
 	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow}
 	o.Log.AfterOwnSave = c.AfterOwnSave
 	o.Log.NowMs = time.Now().UnixMilli()
@@ -202,7 +206,7 @@ func Start(c Config) (*Node, error) {
 	}
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {
-		if err := n.invites.NoteRestore(); err != nil {
+		if err := n.Inviter.NoteRestore(); err != nil {
 			n.isCopyUnsaved.Store(true)
 			n.logger.Warn("cannot note that the tickets are from a backup; delete invites.json, or a later run may honour a used one", "error", err)
 		}
@@ -217,7 +221,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	c.rebuildTables = false
 	n := &Node{
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
-		replica: r, links: map[engine.LinkID]*transport.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
+		replica: r, links: map[engine.LinkID]*transport.Link{}, inbox: newInbox(),
 		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
 		writers:   writers{left: make(chan struct{}, 1)},
 		saves:     saveCounts{since: time.Now()},
@@ -238,7 +242,9 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.engine.SetLeaf(c.leaf)
 	n.restoreLoans()
 	n.members.update(r.Ledger)
-	n.accept(c.enrolments...)
+	host := enrolling{n, watched{n}}
+	host.noteTickets(c.enrolments...)
+	n.Inviter, n.Joiner = enrol.NewInviter(host, c.Folder, c.Logger), enrol.NewJoiner(host, c.Folder)
 	n.following.Store(&following{})
 	n.groups.everSynced = map[string]bool{}
 	return n

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -95,7 +96,7 @@ func (n *Node) Status() (Status, error) {
 		if n.peers.lastSyncMs != 0 {
 			s.LastSyncMs = new(n.peers.lastSyncMs)
 		}
-		s.Home = n.home()
+		s.Home = cmp.Or(n.ticketScope, n.replica.Author.Home(n.key))
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.engine.Orphans()
 		s.Peers, s.Behind = n.describePeers(peers), n.lacking(now, peers)
 		lag, why := n.overload(now, s.Behind)

@@ -40,12 +40,14 @@ func (r *Replica) tellConsent() {
 	r.Author.SetConsent(author.Consent{Tickets: r.tickets, Accepted: r.choices.Accepted, Held: r.choices.Held})
 }
 
-// NoteTicket accepts, until the folder is closed, the grants that a ticket came to.
-func (r *Replica) NoteTicket(maker op.ID) {
-	if !slices.Contains(r.tickets, maker) {
-		r.tickets = append(r.tickets, maker)
+// NoteTicket accepts, until the folder is closed, the grants that a ticket came to. It reports whether that is news.
+func (r *Replica) NoteTicket(maker op.ID) bool {
+	if slices.Contains(r.tickets, maker) {
+		return false
 	}
+	r.tickets = append(r.tickets, maker)
 	r.tellConsent()
+	return true
 }
 
 // Accept lets the device use the grants that an operation has made for it, from now on. Nothing may be staged.

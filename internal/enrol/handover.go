@@ -1,9 +1,10 @@
-package node
+package enrol
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -39,7 +40,8 @@ type keyCell struct {
 
 // A handover moves rows from one key to another.
 type handover struct {
-	node       *Node
+	host       Host
+	logger     *slog.Logger
 	from, to   op.Value
 	columns    []keyColumn // children before their parents, so that no ON UPDATE action finds a child left
 	references []keyReference
@@ -47,11 +49,11 @@ type handover struct {
 
 // handOver gives a new device the rows that the policies reserve for a lost one,
 // by ordinary writes. Repeating it does no harm.
-func (n *Node) handOver(ctx context.Context, from, to op.Key) error {
-	latest := n.shown.current()
+func (in *Inviter) handOver(ctx context.Context, from, to op.Key) error {
+	latest := in.host.Latest()
 	catalog := latest.View().Catalog
 	latest.Release()
-	h := handover{node: n, from: op.Text(from.String()), to: op.Text(to.String())}
+	h := handover{host: in.host, logger: in.logger, from: op.Text(from.String()), to: op.Text(to.String())}
 	seen := map[keyColumn]bool{}
 	for _, table := range catalog.Tables {
 		for _, number := range table.OwnerColumns() {
@@ -127,7 +129,7 @@ func (h *handover) moveColumns(ctx context.Context, columns []keyColumn) error {
 			err = h.execute(ctx, withFellows)
 		}
 		if isRefusal(err) {
-			h.node.logger.Warn("a row stays with the device that was replaced", "error", err)
+			h.logger.Warn("a row stays with the device that was replaced", "error", err)
 		} else if err != nil {
 			return err
 		}
@@ -195,14 +197,13 @@ func (h *handover) update(c keyColumn, row []op.Value, fellows []keyColumn) sand
 // execute runs some updates as one transaction, which checks foreign keys only at its end.
 func (h *handover) execute(ctx context.Context, updates []sandbox.Statement) error {
 	deferral := []sandbox.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
-	_, err := h.node.Execute(ctx, append(deferral, updates...), nil, "")
+	_, err := h.host.Execute(ctx, append(deferral, updates...), nil, "")
 	return err
 }
 
 // query runs SQL whose one parameter is the lost key.
 func (h *handover) query(ctx context.Context, sql string) ([][]op.Value, error) {
-	found, err := h.node.Query(ctx, Query{Statement: sandbox.Statement{SQL: sql, Params: []op.Value{h.from}}})
-	return found.Rows, err
+	return h.host.Rows(ctx, sandbox.Statement{SQL: sql, Params: []op.Value{h.from}})
 }
 
 // isRefusal reports whether a write has failed for what it would do, so that a smaller one may succeed.

@@ -1,4 +1,4 @@
-package node
+package enrol
 
 import (
 	"context"
@@ -7,29 +7,30 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // Affords is how many devices the allowance can pay to give a right, or math.MaxInt if there is no limit.
-func (n *Node) Affords(ctx context.Context, right invite.Right) (int, error) {
-	return ready(ctx, n, nil, func(context.Context) (int, error) {
-		return locked(n, func() (int, error) {
-			return n.replica.Author.TimesAffordable(n.key, op.Grants{{Key: op.GenerateSigner().Key(), Role: right.Role, Scope: right.Scope}})
+func (in *Inviter) Affords(ctx context.Context, right invite.Right) (int, error) {
+	return ready(ctx, in.host, func(context.Context) (int, error) {
+		return inspect(in.host, func(r *replica.Replica) (int, error) {
+			return r.Author.TimesAffordable(in.key, op.Grants{{Key: op.GenerateSigner().Key(), Role: right.Role, Scope: right.Scope}})
 		})
 	})
 }
 
 // checkPlaces refuses a ticket for several devices unless the allowance can pay for them all, besides those that open tickets expect.
-func (n *Node) checkPlaces(ctx context.Context, offer invite.Offer) error {
+func (in *Inviter) checkPlaces(ctx context.Context, offer invite.Offer) error {
 	if offer.Uses == 1 {
 		return nil // Its grant has been tried.
 	}
 	right := offer.Rights[0]
-	affords, err := n.Affords(ctx, right)
+	affords, err := in.Affords(ctx, right)
 	if err != nil {
 		return err
 	}
-	tickets, err := n.Tickets()
+	tickets, err := in.Tickets()
 	promised, besides := 0, ""
 	for _, t := range tickets {
 		if t.Status == "open" && slices.Contains(t.Rights, right) {

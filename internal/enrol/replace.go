@@ -1,0 +1,45 @@
+package enrol
+
+import (
+	"context"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/author"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// Renewals is the replica's, once that has caught up.
+func (in *Inviter) Renewals(ctx context.Context, request author.RenewalRequest) (grants []replica.Grant, warning string, err error) {
+	grants, err = ready(ctx, in.host, func(context.Context) ([]replica.Grant, error) {
+		return inspect(in.host, func(r *replica.Replica) (grants []replica.Grant, err error) {
+			grants, warning, err = r.Renewals(request)
+			return grants, err
+		})
+	})
+	return grants, warning, err
+}
+
+// OfferToReplace is what a ticket for a lost device's successor is good for: the same roles and name. It warns of any roles that it leaves out.
+func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalRequest) (_ invite.Offer, warning string, _ error) {
+	offer := invite.Offer{Label: "replaces " + lost.Target.Short(), Replaces: lost.Target}
+	grants, warning, err := in.Renewals(ctx, lost)
+	if err != nil {
+		return offer, "", err
+	}
+	for _, g := range grants {
+		offer.Rights = append(offer.Rights, invite.Right{Role: g.Role, Scope: g.Scope})
+	}
+	names, err := in.host.Names(ctx, []op.Key{lost.Target})
+	if err != nil || replica.CheckName(names[lost.Target]) != nil { // A liar may have written a name that will not do.
+		return offer, warning, err
+	}
+	offer.Name = names[lost.Target]
+	namesakes, err := in.host.Named(ctx, offer.Name)
+	// The list is short, and a thief may have crowded the device out of it.
+	namesakes = slices.DeleteFunc(namesakes, func(other replica.Namesake) bool { return other.Key != lost.Target })
+	isOthersChoice := func(naming replica.Namesake) bool { return naming.Asked || naming.NamedBy != in.key }
+	offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, isOthersChoice)
+	return offer, warning, err
+}
