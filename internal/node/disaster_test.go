@@ -416,7 +416,7 @@ func (d *disaster) peek(fs *disktest.FS) (length oplog.Pos, isDamaged bool) {
 // decayNotes inverts a bit in one of the small files in which the replica notes its peers and its losses.
 func (d *disaster) decayNotes() {
 	d.stop()
-	name := []string{peersFile, "salvage.json", "journal.times", "journal.facts"}[d.rng.IntN(4)]
+	name := []string{peersFile, "journal.facts.copy", "journal.times", "journal.facts"}[d.rng.IntN(4)]
 	if text, _ := disk.ReadFile(d.fs.Kill(), name); len(text) > 0 {
 		d.t.Log("decay:", name)
 		d.fs.Flip(name, d.rng.Int64N(int64(len(text))), d.rng.UintN(8))

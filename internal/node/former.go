@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -81,7 +82,7 @@ func (k *floorKeeper) derive(r *repair) {
 		}
 	}
 	if r != nil && r.needs == 0 && len(n.replica.Log.Journal().Missing()) == 0 {
-		k.deriveCut(r)
+		k.deriveCut()
 	}
 	for member, write := range peers.Proofs {
 		k.Prove(member, write.Partition, write.Op)
@@ -122,8 +123,8 @@ func (k *floorKeeper) former(s formerState, peers formerPeers) coverage.Former {
 }
 
 // deriveCut takes in a repair that the former build had begun. Its record does not say which operation was in which partition.
-func (k *floorKeeper) deriveCut(r *repair) {
-	loss := r.loss
+func (k *floorKeeper) deriveCut() {
+	loss, isKnown := oplog.ReadEarlierLoss(k.node.folder)
 	if loss.Mended && !loss.IsPutOff {
 		return
 	}
@@ -132,7 +133,7 @@ func (k *floorKeeper) deriveCut(r *repair) {
 		for _, id := range slices.Concat(loss.Own, loss.Others) {
 			had = append(had, coverage.Had{Partition: partition, ID: id, IsOwn: slices.Contains(loss.Own, id)})
 		}
-		if !r.knowsLoss || len(loss.Prefixes) > 0 {
+		if !isKnown || len(loss.Prefixes) > 0 {
 			k.NoteUnfinished(partition)
 		}
 	}

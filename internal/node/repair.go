@@ -57,9 +57,8 @@ func scrubStart(length replica.Pos) replica.Pos {
 //
 // Only the seeker's goroutine changes it.
 type repair struct {
-	node      *Node
-	loss      oplog.Loss
-	knowsLoss bool
+	node *Node
+	own  oplog.CutOwn
 	// needs is how many bytes the disk must have free before the log can be cut, or zero if it has been.
 	needs int64
 
@@ -86,8 +85,8 @@ func (n *Node) newRepair() (*repair, error) {
 		r.needs = damage.Needs
 	}
 	if r.needs == 0 {
-		r.loss, r.knowsLoss = oplog.ReadLoss(n.folder)
-		n.replica.Ledger.Desk().Own().Recall(r.loss.Branch)
+		r.own = n.replica.Log.CutOwn()
+		n.replica.Ledger.Desk().Own().Recall(r.own.Branch)
 	}
 	return r, nil
 }
@@ -127,7 +126,7 @@ func (r *repair) importSalvage() error {
 	chunks, stop := readChunks(file, opfile.NewSalvageReader)
 	defer stop()
 	im := n.replica.NewImporter()
-	im.Local = r.loss.Submitted
+	im.Local = r.own.Submitted
 	err = n.importFile(n.life, im, chunks, 0, replica.NewMeter(time.Now, nil), func(chunk) {})
 	isSpoilt := errors.Is(err, op.ErrMalformed)
 	if err != nil && !isSpoilt {

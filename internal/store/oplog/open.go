@@ -47,7 +47,7 @@ type Options struct {
 
 	Journal local.Options
 
-	// IsOnOwnBranch, if set, tells by its mark whether an operation of Own's belongs in Loss.Branch.
+	// IsOnOwnBranch, if set, tells by its mark whether an operation of Own's belongs in CutOwn.Branch.
 	IsOnOwnBranch func(Mark) bool
 
 	// AfterOwnSave, if set, is called by each Sync that has made operations of the device's own durable.

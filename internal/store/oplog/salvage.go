@@ -95,7 +95,8 @@ type salvager struct {
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
 	count int
-	loss  Loss
+	own   CutOwn
+	had   Pos // how long the log has been, at least
 	next  Pos // the operations before this one are salvaged, or noted as lost
 }
 
@@ -109,13 +110,13 @@ type cachedID struct {
 
 func (r *recovery) salvagerOfTail() *salvager {
 	s := r.newSalvager(func(visit func(frame) error) error { return r.file.survivors(r.end, r.saved, visit) })
-	s.loss.Had = r.damage.Had
+	s.had = r.damage.Had
 	return s
 }
 
 func (r *recovery) newSalvager(frames func(visit func(frame) error) error) *salvager {
 	s := &salvager{recovery: r, frames: frames, newKeys: map[Author]op.Key{}, newContexts: map[Context]context{}}
-	s.loss, s.next = Loss{Kept: r.saved, Had: r.saved}, r.saved+1
+	s.had, s.next = r.saved, r.saved+1
 	s.db, s.before = r.db, r.saved
 	if r.saved == 0 {
 		s.db = s.indexed(1).ID
@@ -137,13 +138,13 @@ func (s *salvager) saveAll() (err error) {
 	return s.save()
 }
 
-// save writes the salvage file, and before that is in place, the record of what it lacks.
+// save writes the salvage file, and before that is in place, the record of which operations are the device's.
 func (s *salvager) save() error {
 	return disk.Replace(s.fs, SalvageFile, func(out io.Writer) error {
 		if err := s.fill(out); err != nil {
 			return err
 		}
-		return s.loss.addTo(s.fs)
+		return s.addCutOwn(s.own)
 	})
 }
 
@@ -153,63 +154,31 @@ func (s *salvager) fill(out io.Writer) error {
 	if err := s.frames(s.rescue); err != nil {
 		return err
 	}
-	s.noteLost(s.loss.Had + 1)
+	s.noteLost(s.had + 1)
 	if err := s.keepEarlier(); err != nil {
 		return err
 	}
 	return cmp.Or(s.idErr, s.Err(), s.writer().Close())
 }
 
-// noteLost records the operations that have been passed over before a position.
+// noteLost looks for the device's own among the operations that have been passed over before a position.
 func (s *salvager) noteLost(end Pos) {
-	for ; s.next < min(end, s.loss.Had+1); s.next++ {
+	for ; s.next < min(end, s.had+1); s.next++ {
 		e, had := s.indexed(s.next), s.hadAt(s.next)
-		if had.ID != (op.ID{}) && had.ID != e.ID {
-			s.loss.addGroup(had.Partition)
-			if had.IsOwn {
-				s.loss.Own = appendLatest(s.loss.Own, had.ID)
-				s.loss.Branch = appendLatest(s.loss.Branch, had.ID) // Its mark is lost.
-			} else {
-				s.loss.Others = appendLatest(s.loss.Others, had.ID)
-			}
-			continue
-		}
-		s.noteGroup(e)
-		if e.ID == (op.ID{}) {
-			continue
-		}
 		switch {
-		case s.keyOf(e.Author) == s.opts.Own || had.IsOwn:
-			s.loss.Own = appendLatest(s.loss.Own, e.ID)
+		case had.IsOwn && had.ID != e.ID:
+			s.own.Branch = appendLatest(s.own.Branch, had.ID) // Its mark is lost.
+		case had.IsOwn || e.ID != (op.ID{}) && s.keyOf(e.Author) == s.opts.Own:
 			s.noteBranch(e.ID, e.Mark)
-		case s.idFile != nil: // Otherwise the disk has no room for a long list.
-			s.loss.Others = appendLatest(s.loss.Others, e.ID)
 		}
-	}
-}
-
-// noteGroup records the group of a lost operation, as far as the old index and checkpoint tell it.
-func (s *salvager) noteGroup(e Entry) {
-	isIndexed := e.ID != op.ID{}
-	switch {
-	case isIndexed && s.KeyOf(e.Author) != op.Key{}:
-		s.loss.addGroup(s.PartitionOf(e.Author))
-	case isIndexed && s.old != nil && uint64(e.Author) < uint64(s.old.keys.Len()):
-		s.loss.addGroup(s.contextOf(s.old.keys.Get(int(e.Author)).partition).partition)
-	default:
-		s.loss.HasUnplaced = true
 	}
 }
 
 // noteBranch is told of each operation of the device's that is cut.
 func (s *salvager) noteBranch(id op.ID, mark Mark) {
 	if s.opts.IsOnOwnBranch != nil && s.opts.IsOnOwnBranch(mark) {
-		s.loss.Branch = appendLatest(s.loss.Branch, id)
+		s.own.Branch = appendLatest(s.own.Branch, id)
 	}
-}
-
-func appendLatest[T any](list []T, id T) []T {
-	return append(list[max(len(list)+1-mostLost, 0):], id)
 }
 
 func (s *salvager) writer() *opfile.Writer {
@@ -299,7 +268,7 @@ func (s *salvager) rebuildOwn(record *stored, p Pos) *op.Op {
 		s.noteBranch(o.ID, record.Mark)
 	}
 	if o.Author != s.opts.Own && s.wasSubmitted(o, record.Author, p) {
-		s.loss.Submitted = appendLatest(s.loss.Submitted, o.ID)
+		s.own.Submitted = appendLatest(s.own.Submitted, o.ID)
 	}
 	return o
 }

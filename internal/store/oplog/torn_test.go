@@ -191,26 +191,37 @@ func TestALogOutlivesItsJournal(t *testing.T) {
 	}
 }
 
-func TestTheRecordOfALossOutlastsAnyBadBit(t *testing.T) {
-	folder, want := disktest.New(), Loss{Kept: 1, Had: 3, Own: []op.ID{{1}}, Others: []op.ID{{2}}}
-	check(t, errors.Join(disk.WriteFile(folder, SalvageFile, nil), want.Save(folder)))
-	text, err := disk.ReadFile(folder, lossFile)
-	check(t, err)
-	for bit := range uint(8 * len(text)) {
-		decayed := folder.Kill()
-		decayed.Flip(lossFile, int64(bit/8), bit%8)
-		got, _ := ReadLoss(decayed)
-		equal(t, "the loss with the bad bit", bit, got, want)
+// A second cut adds to the record of the first, and the end of the repair ends it.
+func TestTheDevicesOwnCutOperationsAreKnownUntilTheRepairEnds(t *testing.T) {
+	s, options := newSpecimen(t, 4), tiny
+	options.IsOnOwnBranch = func(Mark) bool { return true }
+	folder := s.folder.Kill()
+	for _, hit := range []Pos{s.len() * 2 / 3, s.len() / 3} {
+		folder.Flip(logFile, s.frames[hit], 0)
+		check(t, mustOpen(t, folder, options).Close())
+		l := mustOpen(t, folder.Crash(nil), options)
+		for _, p := range s.where(func(p Pos) bool { return p > l.Len() && s.isOwn(p) }) {
+			expectAmong(t, l.CutOwn().Branch, []op.ID{s.op(p).ID})
+		}
 	}
+	check(t, EndRepair(folder))
+	equal(t, "CutOwn", "after the repair", mustOpen(t, folder, options).CutOwn(), CutOwn{})
 }
 
-func TestTheRecordOfALossOutlastsAnUnreadableSector(t *testing.T) {
-	folder, want := disktest.New(), Loss{Kept: 1, Had: 3, Own: []op.ID{{1}}, Others: []op.ID{{2}}}
-	check(t, errors.Join(disk.WriteFile(folder, SalvageFile, nil), want.Save(folder)))
-	text, err := disk.ReadFile(folder, lossFile)
-	check(t, err)
-	for sector := int64(0); sector < int64(len(text)); sector += sectorBytes {
-		got, _ := ReadLoss(&badPart{folder, lossFile, sector})
+func TestAnEarlierRecordOfALossOutlastsABadBitOrSector(t *testing.T) {
+	id := op.ID{1}
+	loss := fmt.Appendf(nil, `{"kept":1,"had":3,"own":["%s"],"branch":["%[1]s"]}`, id)
+	half := fmt.Appendf(nil, "%-*s", sectorBytes, fmt.Sprintf(`{"sum":%d,"loss":%s}`, checksum(loss, 0), loss))
+	folder, want := disktest.New(), EarlierLoss{Own: []op.ID{id}, CutOwn: CutOwn{Branch: []op.ID{id}}}
+	check(t, disk.WriteFile(folder, earlierLossFile, slices.Concat(half, half)))
+	for bit := range uint(2 * 8 * sectorBytes) {
+		decayed := folder.Kill()
+		decayed.Flip(earlierLossFile, int64(bit/8), bit%8)
+		got, _ := ReadEarlierLoss(decayed)
+		equal(t, "the loss with the bad bit", bit, got, want)
+	}
+	for _, sector := range []int64{0, sectorBytes} {
+		got, _ := ReadEarlierLoss(&badPart{folder, earlierLossFile, sector})
 		equal(t, "the loss with the bad sector at", sector, got, want)
 	}
 }
