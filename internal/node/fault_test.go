@@ -31,6 +31,27 @@ CREATE POLICY anything ON notes FOR ALL USING (has_role('clerk', id));`
 // A save writes both files, and fsyncs the second.
 const logFile, journalFile = "ops.log", "journal"
 
+// A saveWatch tells the fsync that ends a save of operations from the journal's others, which save facts such as the floor.
+type saveWatch struct {
+	mu            sync.Mutex
+	hasFrames     bool // the log has been written, and that save has not had its fsync
+	awaitsReceipt bool // the next write to the log only marks the end of the last save
+}
+
+// isFsync must be given every call.
+func (w *saveWatch) isFsync(c disktest.Call) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case c == disktest.Call{Kind: disktest.Write, Name: logFile}:
+		w.hasFrames, w.awaitsReceipt = !w.awaitsReceipt, false
+	case c == disktest.Call{Kind: disktest.Sync, Name: journalFile} && w.hasFrames:
+		w.hasFrames, w.awaitsReceipt = false, true
+		return true
+	}
+	return false
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -165,8 +186,9 @@ func TestNothingLeavesBeforeItsFsync(t *testing.T) {
 	a := foundHost(t)
 	b := a.enrol()
 	var failed atomic.Bool
+	var saves saveWatch
 	b.fs.SetHook(func(c disktest.Call) error {
-		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) && !failed.Swap(true) {
+		if saves.isFsync(c) && !failed.Swap(true) {
 			time.Sleep(200 * time.Millisecond) // time for a leak to travel
 			b.wantNotes("")
 			return disktest.ErrInjected

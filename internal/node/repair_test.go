@@ -34,11 +34,12 @@ func refuseChanges(c disktest.Call) error {
 // fillAtNextFsync has the next save's fsync fail, and from then on refuses changes. It reports whether that has happened.
 func fillAtNextFsync(fs *disktest.FS) (isFull func() bool) {
 	var full atomic.Bool
+	var saves saveWatch
 	fs.SetHook(func(c disktest.Call) error {
 		if full.Load() {
 			return refuseChanges(c)
 		}
-		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) {
+		if saves.isFsync(c) {
 			full.Store(true)
 			return disk.ErrFull
 		}
@@ -398,8 +399,9 @@ func tearImitation(t *testing.T, a *host, frame func(member *host) []byte) (vict
 
 	blob := imitationFrames(frame(member), int64(len(before)), 1000, uint64(victim.shown.position()))
 	cut := make(chan *disktest.FS, 1)
+	var saves saveWatch
 	victim.fs.SetHook(func(c disktest.Call) error {
-		if c == (disktest.Call{Kind: disktest.Sync, Name: journalFile}) && len(cut) == 0 {
+		if saves.isFsync(c) && len(cut) == 0 {
 			cut <- victim.fs.Kill()
 		}
 		return nil
@@ -460,8 +462,9 @@ func TestARepairEndsThoughItsLastStepFailsOnce(t *testing.T) {
 func TestAWriteWhoseFsyncFailsIsNotToldThatNothingWasSaved(t *testing.T) {
 	h := foundHost(t)
 	var once sync.Once
+	var saves saveWatch
 	h.fs.SetHook(func(c disktest.Call) error {
-		if c != (disktest.Call{Kind: disktest.Sync, Name: journalFile}) {
+		if !saves.isFsync(c) {
 			return nil
 		}
 		once.Do(func() { h.fail(oplog.ErrDamaged) })
