@@ -6,7 +6,7 @@ Four bugs came of that: [returned](bugs/returned-rowid-names-other-row.md), [sto
 
 | option | outcome |
 | --- | --- |
-| Refuse statements that give out an unsaved rowid, by reading their words | It was 225 lines. It missed `search_content` and some stars, and refused sound joins. Each mend of one kind widened the other |
+| Refuse statements that give out an unsaved rowid, by reading their words | It was 228 lines. It missed `search_content` and some stars, and refused sound joins. Each mend of one kind widened the other |
 | Derive the rowid from the key, alike on every device | Not built. SQLite cannot be told how to number an insert, so every insert and change of key would be rewritten, with keys that come from defaults. A liar could make numbers collide |
 | Give the writer's rows random numbers, as generated keys have | Not built. `ORDER BY rowid` on one device would no longer be as in SQLite |
 | **Hand the writer's numbers to the fold, and number all other rows downwards** | Chosen |

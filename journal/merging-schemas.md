@@ -5,8 +5,8 @@
 **The problem.** A view or a trigger is a text, and a concurrent change can give its names other meanings. Rules 1 respell the text, and have SQLite compare programs to find out whether that went well.
 That is about 2,400 lines, and each fix added a case. Two bugs were open: [one text shifted values](bugs/offset-stars-shift-values.md), and [one failed for no reason](bugs/second-migration-fails-text.md).
 
-**The rule now.** A text's *basis* is a hash of its words, in which each stands for the ids of all that it can name. Each version records the bases that its author saw, except for the texts that were failing in its past. A text works if its present
-basis has been recorded. That is 130 lines in `schema/basis.go`, with no parser and no call of SQLite. A text that fails raises an alert, which it did not before.
+**The rule now.** A text's *basis* is a hash of its words, in which each stands for the ids of all that it can name. Each version records the bases that its author saw, and marks the texts that were failing in its past. A text works if its present
+basis has been recorded, and it has no mark. That is 160 lines in `schema/basis.go`, with no parser and no call of SQLite. A text that fails raises an alert, which it did not before.
 
 | option | outcome |
 | --- | --- |
@@ -21,10 +21,11 @@ A migration's `RENAME` is still checked by SQLite's programs under both rules, o
 **What it costs.** More texts fail than under rules 1. A `SELECT *` view fails if two founders each add a column to its table, and so does a trigger whose new column has lost its name to another founder's.
 
 **Evidence.** The random histories of three founders, which compare every answer with plain SQLite, now run under rules 1, under rules 2, and with a raise in mid-history that the others hear of late.
-The scripted merges that run in both orders do so under rules 2 as well, where each must give the answer of rules 1 or fail clearly.
+All three passed on 700 seeds. The scripted merges that run in both orders do so under rules 2 as well, where each must give the answer of rules 1 or fail clearly.
 
 **Wrong guesses.** The first basis hashed the names themselves. Two founders who each renamed another column then stopped every trigger that used both, though SQLite had rewritten it rightly for each.
 A story of the independent check found that, and hashing ids in the place of names mends it.
+A text at first had no mark, and so worked again once a later change undid the cause. That gave no wrong answer, but 4 of 1,800 random histories found it, and "until it is created again" is the simpler promise.
 The first build also refused to record a basis wherever the old code suspected that a migration's `RENAME` had missed a name. That refused a sound migration on one device, in which
 the name only seemed to be the column's. Only the test of `UPDATE OF` was kept, since SQLite does not check those names.
 

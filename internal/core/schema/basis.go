@@ -3,7 +3,6 @@ package schema
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -102,7 +101,15 @@ func (c *Catalog) Stale() map[[16]byte]bool {
 		return stale
 	}
 	bases := c.bases()
-	maps.DeleteFunc(bases, func(id [16]byte, b basis) bool { return slices.Contains(c.dependent(id).provenanceOf().seen, b) })
+	for _, d := range c.dependents() {
+		p := d.provenanceOf()
+		if p.wasStale {
+			stale[d.id()] = true
+		}
+		if p.wasStale || slices.Contains(p.seen, bases[d.id()]) {
+			delete(bases, d.id())
+		}
+	}
 	if len(bases) == 0 {
 		return stale
 	}
@@ -123,7 +130,7 @@ func (c *Catalog) underRules1() *Catalog {
 	return Merge(slices.DeleteFunc(slices.Clone(c.versions), func(v *Version) bool { return v.rules >= 2 }))
 }
 
-// keepBases is for the end of a stage. It records the bases that the text's author has seen.
+// keepBases is for the end of a stage. It records the bases that the text's author has seen, and the texts that were stale.
 func (c *compiler) keepBases() {
 	if c.version.IsEmpty() {
 		return
@@ -134,13 +141,21 @@ func (c *compiler) keepBases() {
 		id, seen := d.id(), bases[d.id()]
 		// SQLite does not check the names in UPDATE OF, so a RENAME that has missed one would silence the trigger.
 		isMissed := slices.ContainsFunc(c.referents[id], func(r referent) bool { return c.catalog.hasRenamed(r) && firesOn(d, r) })
-		if c.stale[id] || isMissed || slices.Contains(d.provenanceOf().seen, seen) {
-			continue
+		switch p := d.provenanceOf(); {
+		case p.wasStale:
+		case c.stale[id]:
+			c.editProvenance(id, func(p *provenance) { p.wasStale = true })
+		case !isMissed && !slices.Contains(p.seen, seen):
+			c.editProvenance(id, func(p *provenance) { p.seen = append(p.seen, seen) })
 		}
-		c.edit(func(c *Catalog) {
-			if d := c.dependent(id); d != nil {
-				d.provenanceOf().seen = append(d.provenanceOf().seen, seen)
-			}
-		})
 	}
+}
+
+// editProvenance edits a view or a trigger in every catalog that has it.
+func (c *compiler) editProvenance(id [16]byte, edit func(*provenance)) {
+	c.edit(func(c *Catalog) {
+		if d := c.dependent(id); d != nil {
+			edit(d.provenanceOf())
+		}
+	})
 }

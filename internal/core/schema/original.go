@@ -37,6 +37,8 @@ type provenance struct {
 	renamed []referent
 	// seen has the bases that authors under rules 2 have seen. The fields above serve rules 1.
 	seen []basis
+	// wasStale says that an author has seen the text stale. It then stays so, even if its basis returns to one in seen.
+	wasStale bool
 }
 
 // isInDoubt reports whether d, with its present referents, differs from its original.

@@ -158,6 +158,12 @@ func TestAStaleTextFailsWithAnAlertUntilItIsCreatedAgain(t *testing.T) {
 	}
 }
 
+func TestAStaleTextStaysSoWhenItsCauseIsUndone(t *testing.T) {
+	for db := range mergedInEitherOrder(t, 2, twoColumns, `CREATE VIEW v AS SELECT * FROM t`, `ALTER TABLE t ADD c`) {
+		Play(t, db, "ALTER TABLE t DROP c\nSELECT * FROM v => !"+staleText)
+	}
+}
+
 func TestATextOutlivesConcurrentChangesToWhatItDoesNotUse(t *testing.T) {
 	const older = twoColumns + `; CREATE VIEW everything AS SELECT * FROM t; CREATE VIEW logged AS SELECT m FROM log`
 	const texts = `CREATE VIEW v AS SELECT a FROM t
