@@ -18,6 +18,10 @@ type Census struct {
 	archive Archive
 	log     Log
 
+	since Stamp   // the last delete, if the census leaves out what precedes that
+	whole *Census // see complete
+	err   error
+
 	lives   map[op.Life]*Life // all that a live insert begins or keeps
 	inserts []*Insert         // in order
 	deletes []Stamp           // in order
@@ -40,6 +44,7 @@ func (s Stamp) at() changeAt { return changeAt{s.Pos, s.Place} }
 type Life struct {
 	Name op.Life
 
+	census  *Census
 	inserts []*Insert // in order
 	present []*Insert // those that follow every delete
 	isBegun bool      // by a live insert. Otherwise only a REPLACE keeps it
@@ -51,48 +56,77 @@ type Life struct {
 
 // A cell is what one life has in one slot.
 type cell struct {
-	slot   int
-	winner Stamp     // the last write to set it, or the life's last insert if that is later
-	isSet  bool      // by winner
-	value  op.Value  // if isSet
-	named  []op.Seen // by the life's inserts, if the slot is that of a foreign key inside the primary key
-	nulled bool
+	slot        int
+	winner      Stamp     // the last write to set it, or the life's last insert if that is later
+	isSet       bool      // by winner
+	value       op.Value  // if isSet
+	named       []op.Seen // by the life's inserts, if the slot is that of a foreign key inside the primary key
+	hasAllNamed bool      // named has those that precede the last delete too
+	nulled      bool
 }
 
-// Census counts the key's lives. It reads the history of the inserts and the deletes.
+// Census counts the key's lives. Unless a present life may be older, it reads the history only back to the last delete.
 func (r *Row) Census(a Archive, log Log) (*Census, error) {
-	c := &Census{row: r, archive: a, log: log, lives: map[op.Life]*Life{}, keepers: map[changeAt]bool{}}
-	err := r.walkInserts(a, log, &Stamp{}, func(insert Insert) {
-		if log.Live(insert.Pos) {
-			c.inserts = append(c.inserts, &insert)
-		}
-	})
+	c, err := r.censusSince(r.Winner(deletes), a, log)
 	if err != nil {
 		return nil, err
 	}
-	err = r.walk(a, log, laneOf(deletes, Set), &Stamp{}, func(write Stamp, _ Item) {
-		if log.Live(write.Pos) {
-			c.deletes = append(c.deletes, write)
+	mayBeOlder := func(life *Life) bool { return life.Name == op.OldLife || life.present[0].Entry == op.Replace }
+	if c.since.Pos != 0 && slices.ContainsFunc(c.Present, mayBeOlder) {
+		if c, err = r.censusSince(Stamp{}, a, log); err != nil {
+			return nil, err
+		}
+	}
+	return c, c.findBirths()
+}
+
+// censusSince counts the lives that have inserts after the last delete, or all if it is given zero. It finds no births.
+func (r *Row) censusSince(deleted Stamp, a Archive, log Log) (*Census, error) {
+	c := &Census{row: r, archive: a, log: log, since: deleted, lives: map[op.Life]*Life{}, keepers: map[changeAt]bool{}}
+	err := r.walkInserts(a, log, &deleted, func(insert Insert) {
+		if insert.After(deleted, log) && log.Live(insert.Pos) {
+			c.inserts = append(c.inserts, new(insert))
 		}
 	})
+	switch {
+	case err != nil:
+	case deleted.Pos != 0:
+		c.deletes = []Stamp{deleted}
+	default:
+		err = r.walk(a, log, laneOf(deletes, Set), &deleted, func(write Stamp, _ Item) {
+			if log.Live(write.Pos) {
+				c.deletes = append(c.deletes, write)
+			}
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(c.inserts, func(a, b *Insert) int { return a.Compare(b.Stamp, log) })
 	slices.SortFunc(c.deletes, func(a, b Stamp) int { return a.Compare(b, log) })
 	c.gatherLives()
-
-	old := c.lives[op.OldLife]
-	if old != nil {
+	if c.lives[op.OldLife] != nil {
 		c.ended, err = r.Ended(a, log)
 	}
+	return c, err
+}
+
+func (c *Census) findBirths() (err error) {
 	for _, life := range c.Present {
 		life.birth = c.birthOf(life)
 	}
-	if old != nil && err == nil {
-		c.repeats, err = r.repeats(old.birth, c.ended, a, log)
+	if old := c.lives[op.OldLife]; old != nil {
+		c.repeats, err = c.row.repeats(old.birth, c.ended, c.archive, c.log)
 	}
-	return c, err
+	return err
+}
+
+// complete is the census of all the key's lives. After a failure, which is kept in c.err, it is c.
+func (c *Census) complete() *Census {
+	if c.since.Pos != 0 && c.whole == nil && c.err == nil {
+		c.whole, c.err = c.row.censusSince(Stamp{}, c.archive, c.log)
+	}
+	return cmp.Or(c.whole, c)
 }
 
 func (c *Census) gatherLives() {
@@ -104,7 +138,7 @@ func (c *Census) gatherLives() {
 		for name := range insert.Lives.All() {
 			life := c.lives[name]
 			if life == nil {
-				life = &Life{Name: name, reused: len(c.deletes) > 0}
+				life = &Life{Name: name, census: c, reused: len(c.deletes) > 0}
 				c.lives[name] = life
 			}
 			life.inserts = append(life.inserts, insert)
@@ -195,6 +229,8 @@ func (c *Census) reachOf(write Stamp, named op.Lives, it Item) (_ op.Lives, isAl
 		isKept = isKept || life != nil
 	}
 	switch {
+	case c.complete() != c:
+		return c.whole.reachOf(write, named, it)
 	case c.keepers[write.at()]:
 		return named, false
 	case it.Effect != Set || !c.log.Constrains(write, it.Slot):
@@ -221,7 +257,7 @@ func (c *Census) Elect(slots []int) error {
 		}
 	}
 	for i, slot := range slots {
-		if err := cmp.Or(c.electCell(i, slot), c.gatherNotes(i, slot)); err != nil {
+		if err := cmp.Or(c.electCell(i, slot), c.gatherNotes(slot, c.since), c.err); err != nil {
 			return err
 		}
 	}
@@ -248,7 +284,7 @@ func (c *Census) electCell(i, slot int) error {
 	floor := earliest()
 	var common Stamp // the last write that belongs to every life
 	err := c.row.walk(c.archive, c.log, laneOf(slot, Set), &floor, func(write Stamp, it Item) {
-		if !c.log.Live(write.Pos) {
+		if write.rank().compare(floor.rank()) < 0 || !write.After(c.since, c.log) || !c.log.Live(write.Pos) {
 			return
 		}
 		names, isAll := c.reachOf(write, c.row.livesOf(it), it)
@@ -270,13 +306,20 @@ func (c *Census) electCell(i, slot int) error {
 	return err
 }
 
-func (c *Census) gatherNotes(i, slot int) error {
-	return c.row.walk(c.archive, c.log, laneOf(slot, Note), &Stamp{}, func(write Stamp, it Item) {
-		if !c.log.Live(write.Pos) {
+// gatherNotes finds what each present life names, by its inserts after some write, for a foreign key inside the primary key.
+func (c *Census) gatherNotes(slot int, since Stamp) error {
+	for _, life := range c.Present {
+		cell := life.cell(slot)
+		cell.named, cell.hasAllNamed = nil, since.Pos == 0
+	}
+	return c.row.walk(c.archive, c.log, laneOf(slot, Note), &since, func(write Stamp, it Item) {
+		if !write.After(since, c.log) || !c.log.Live(write.Pos) {
 			return
 		}
-		for life := range c.hostsOf(write, c.row.livesOf(it), it) {
-			life.cells[i].named = append(life.cells[i].named, op.Seen(it.Note))
+		for name := range c.row.livesOf(it).All() {
+			if life := c.lives[name]; life != nil && len(life.present) > 0 {
+				life.cell(slot).named = append(life.cell(slot).named, op.Seen(it.Note))
+			}
 		}
 	})
 }
@@ -314,7 +357,14 @@ func (l *Life) Winner(slot int) Stamp { return l.cell(slot).winner }
 // NamesAny is Row.NamesAny for an elected slot.
 func (l *Life) NamesAny(slot int, admits func(op.Seen) bool, _ Archive, _ Log) (bool, error) {
 	cell := l.cell(slot)
-	return admits(op.Seen(cell.value.Text())) || slices.ContainsFunc(cell.named, admits), nil
+	if admits(op.Seen(cell.value.Text())) || slices.ContainsFunc(cell.named, admits) {
+		return true, nil
+	}
+	if cell.hasAllNamed {
+		return false, nil
+	}
+	err := l.census.gatherNotes(slot, Stamp{})
+	return slices.ContainsFunc(cell.named, admits), err
 }
 
 // Nulled is Row.Nulled for an elected slot.
@@ -344,5 +394,5 @@ func (c *Census) Claimants(claim *Row, slot int) (map[op.Life]bool, error) {
 			keepers[life.Name] = true
 		}
 	}
-	return keepers, err
+	return keepers, cmp.Or(err, c.err)
 }

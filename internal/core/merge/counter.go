@@ -87,7 +87,7 @@ func (r *Row) resolveCounters(a Archive, log Log) (err error) {
 	for _, i := range counters {
 		s := &r.slots[i]
 		if err == nil && (s.lost || endsDiffer) {
-			err = r.electRecount(i, counts, a, log)
+			err = r.electRecount(i, Stamp{}, counts, a, log)
 		}
 		needsTotal := s.moved || endsDiffer || r.birth != former
 		if err == nil && needsTotal && repeats == nil {
@@ -155,12 +155,12 @@ func (r *Row) birthAfter(from Stamp, ended op.Seen, a Archive, log Log) (birth S
 	return birth, isReused, err
 }
 
-func (r *Row) electRecount(slot int, counts func(Stamp, Item) bool, a Archive, log Log) error {
+func (r *Row) electRecount(slot int, floor Stamp, counts func(Stamp, Item) bool, a Archive, log Log) error {
 	s := &r.slots[slot]
 	s.winner, s.value = Stamp{}, op.Value{}
-	return r.walk(a, log, laneOf(slot, Recount), &s.winner, func(write Stamp, it Item) {
+	return r.walk(a, log, laneOf(slot, Recount), &floor, func(write Stamp, it Item) {
 		if log.Live(write.Pos) && write.After(s.winner, log) && counts(write, it) {
-			s.winner, s.value = write, it.Value
+			s.winner, s.value, floor = write, it.Value, write
 		}
 	})
 }

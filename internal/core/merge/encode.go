@@ -27,6 +27,7 @@ const (
 	hasNewLife
 	isDivided
 	isUnjoined
+	hasOtherLives
 )
 
 // A slot's flags. The usual ones come first, and fit one byte.
@@ -51,6 +52,7 @@ func flag(set bool, bit uint64) uint64 {
 func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
 	flags |= flag(r.movedIn, isMovedIn) | flag(r.first != op.OldLife, hasNewLife) | flag(r.divided, isDivided) | flag(r.unjoined, isUnjoined)
+	flags |= flag(r.hasOthers, hasOtherLives)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = binary.AppendUvarint(b, flags)
 	if flags&hasEndings != 0 {
@@ -133,7 +135,7 @@ func (r *Row) Decode(encoded []byte) error {
 	if flags&hasNewLife != 0 {
 		r.first = op.Life(in.Uint64())
 	}
-	r.divided, r.unjoined = flags&isDivided != 0, flags&isUnjoined != 0
+	r.divided, r.unjoined, r.hasOthers = flags&isDivided != 0, flags&isUnjoined != 0, flags&hasOtherLives != 0
 	if r.divided {
 		r.entered = readStamp(&in, r.last)
 		for range in.Count(in.Len(), 8, "the number of lives") {

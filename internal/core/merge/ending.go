@@ -128,6 +128,10 @@ func Covers(seen op.Seen, write Stamp, log Log) bool {
 
 // noteExistence is told of each item of an insert or a delete that is applied or cancelled.
 func (r *Row) noteExistence(write Stamp, lives op.Lives, it Item, isCancelled bool, log Log) {
+	if !isCancelled && r.isOnlyKept(write, lives, it, log) {
+		r.entered, r.shift.Gained, r.shift.Lost.Cascading = write, true, true
+		return
+	}
 	r.shift.Gained, r.unjoined = true, r.divided
 	beginsOldLife := !it.keeps() && lives == oldLife
 	switch {

@@ -19,6 +19,7 @@ type Write struct {
 // Writes lists the key's live writes in order. It reads the whole history.
 func (c *Census) Writes() ([]Write, error) {
 	r := c.row
+	c.complete()
 	var recorded []entry
 	var writes []Write
 	err := r.scanAll(c.archive, func(e *entry) {
@@ -43,28 +44,10 @@ func (c *Census) Writes() ([]Write, error) {
 	}
 	writes = slices.DeleteFunc(writes, func(w Write) bool { return !c.log.Live(w.Pos) })
 	slices.SortFunc(writes, func(a, b Write) int { return a.Compare(b.Stamp, c.log) })
-	return writes, err
+	return writes, cmp.Or(err, c.err)
 }
 
-// Takes reports whether a present life has one item of an insert or an update. A later write may have replaced the item.
-func (c *Census) Takes(life *Life, w Write, it Item) bool {
-	names, isAll := c.reachOf(w.Stamp, w.lives, it)
-	return (isAll || names.Has(life.Name)) && c.counts(life, w.Stamp, it)
-}
-
-// Has reports whether a present life has the whole of an insert or an update.
-func (c *Census) Has(life *Life, w Write) bool {
-	if w.Verb == op.Insert && !w.lives.Has(life.Name) {
-		return false
-	}
-	return !slices.ContainsFunc(w.Items, func(it Item) bool { return !c.Takes(life, w, it) })
-}
-
-// RowTakes reports whether one of the row's members has one item of an insert or an update.
-func (c *Census) RowTakes(w Write, it Item) bool {
-	return c.membersTake(w.Stamp, w.lives, it)
-}
-
+// membersTake reports whether one of the row's members has one item of a write that names those lives.
 func (c *Census) membersTake(write Stamp, named op.Lives, it Item) bool {
 	for life := range c.hostsOf(write, named, it) {
 		if c.row.IsMember(life.Name) && c.counts(life, write, it) {
@@ -80,7 +63,10 @@ func (r *Row) VoidAdditions(a Archive, log Log) (map[Stamp]bool, error) {
 	if !r.divided && !r.reused && !r.movedIn {
 		return void, nil
 	}
-	c, err := r.Census(a, log)
+	c, err := r.censusSince(Stamp{}, a, log)
+	if err == nil {
+		err = c.findBirths()
+	}
 	for i := FirstSlot; i < len(r.slots) && err == nil; i++ {
 		err = r.walk(a, log, laneOf(i, Add), &r.birth, func(write Stamp, it Item) {
 			isVoid := Covers(c.ended, write, log) || c.repeats[write]

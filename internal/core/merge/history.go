@@ -266,7 +266,7 @@ func (r *Row) Entries(a Archive, log Log, slot int, e Effect) (entries []Entry, 
 
 // LastLive is the greatest live write that the row takes, or zero.
 func (r *Row) LastLive(a Archive, log Log) (last Stamp, err error) {
-	last, sieve := r.lastInsert(), sieve{row: r, archive: a, log: log}
+	last, sieve := r.LastInsert(), sieve{row: r, archive: a, log: log}
 	for i := FirstSlot; i < len(r.slots); i++ {
 		if winner := r.slots[i].winner; winner.After(last, log) && log.Live(winner.Pos) {
 			last = winner

@@ -44,6 +44,11 @@ func (r *Row) IsDivided() bool { return r.divided }
 // NeedsJoin reports whether the row's values are out of date until the next Join.
 func (r *Row) NeedsJoin() bool { return r.unjoined }
 
+// IsOneLife reports whether the row's values are those of its key's only present life. Constraints can then judge the row itself.
+func (r *Row) IsOneLife() bool {
+	return !r.divided || !r.unjoined && len(r.members) == 1 && !r.hasOthers
+}
+
 // MemberCount is how many lives a divided row consists of.
 func (r *Row) MemberCount() int { return len(r.members) }
 
@@ -90,8 +95,14 @@ func (r *Row) surelyTakes(write Stamp, lives op.Lives, log Log) bool {
 	return false
 }
 
-// lastInsert is the last of the members' inserts, if the row exists.
-func (r *Row) lastInsert() Stamp {
+// isOnlyKept reports whether a REPLACE that is applied changes nothing about the key's lives.
+func (r *Row) isOnlyKept(write Stamp, lives op.Lives, it Item, log Log) bool {
+	return it.keeps() && r.divided && r.IsOneLife() && r.endedReach == 0 &&
+		lives.Len() == 1 && lives.At(0) == r.members[0].name && write.After(r.entered, log)
+}
+
+// LastInsert is the last of the members' inserts, if the row exists.
+func (r *Row) LastInsert() Stamp {
 	if r.divided {
 		return r.entered
 	}
@@ -107,7 +118,7 @@ func (r *Row) Join(c *Census, lives []*Life) (hasLeft bool, err error) {
 			stayed++
 		}
 	}
-	hasLeft = stayed < len(r.members)
+	hasLeft, r.hasOthers = stayed < len(r.members), len(lives) < len(c.Present)
 	if !r.unjoined && !hasLeft && stayed == len(lives) {
 		return false, nil
 	}
@@ -145,6 +156,9 @@ func (s *sieve) takes(write Stamp, it Item) bool {
 	if !r.divided {
 		return true
 	}
+	if s.floor(it.Effect).After(write, s.log) {
+		return false
+	}
 	lives := r.livesOf(it)
 	if write.Depth > r.endedReach && !r.movedIn && r.surelyTakes(write, lives, s.log) {
 		return true
@@ -152,7 +166,23 @@ func (s *sieve) takes(write Stamp, it Item) bool {
 	if s.census == nil && s.err == nil {
 		s.census, s.err = r.Census(s.archive, s.log)
 	}
-	return s.err == nil && s.census.membersTake(write, lives, it)
+	if s.err != nil {
+		return false
+	}
+	isTaken := s.census.membersTake(write, lives, it)
+	s.err = s.census.err
+	return isTaken
+}
+
+// floor is a write before which a divided row takes no item with that effect. For any other row it is zero.
+func (s *sieve) floor(effect Effect) Stamp {
+	switch {
+	case !s.row.divided:
+		return Stamp{}
+	case effect.hasAmount():
+		return s.row.birth
+	}
+	return s.row.entered // An insert gives every other column a value.
 }
 
 // resolveMembersCounters is resolveCounters for a divided row, whose birth Join has found.
@@ -160,7 +190,7 @@ func (r *Row) resolveMembersCounters(s *sieve) (err error) {
 	for i := FirstSlot; i < len(r.slots) && err == nil; i++ {
 		slot := &r.slots[i]
 		if slot.counted && slot.lost {
-			err = r.electRecount(i, s.takes, s.archive, s.log)
+			err = r.electRecount(i, s.floor(Recount), s.takes, s.archive, s.log)
 		}
 		if slot.counted && slot.moved && err == nil {
 			err = r.total(i, s.takes, s.archive, s.log)

@@ -89,7 +89,7 @@ func (s Standing) Floor() uint32 {
 
 // SurelyAdmits is a quick test, which reads no history, of what the row's Standing admits.
 func (r *Row) SurelyAdmits(named op.Seen, plain bool, log Log) bool {
-	return r.Exists() && !r.unjoined && (r.isSurelyFirst(plain) || Covers(named, r.lastInsert(), log))
+	return r.Exists() && !r.unjoined && (r.isSurelyFirst(plain) || Covers(named, r.LastInsert(), log))
 }
 
 func (r *Row) isSurelyFirst(plain bool) bool {
@@ -101,7 +101,7 @@ func (r *Row) Standing(plain, ofAllLives bool, a Archive, log Log) (Standing, er
 	if !r.Exists() || r.isSurelyFirst(plain) {
 		return Standing{admitsAll: r.Exists()}, nil
 	}
-	c, err := r.Census(a, log)
+	c, err := r.censusSince(r.Winner(deletes), a, log)
 	if err != nil {
 		return Standing{}, err
 	}
@@ -149,6 +149,7 @@ func (c *Census) appendStanding(standing []*Insert, life *Life, plain bool) (_ [
 
 // NamesAny reports whether admits is true of something that the row names for the foreign key in a
 // slot. That is what the last live write to set it names or, inside the primary key, any live insert.
+// The row must be one life.
 func (r *Row) NamesAny(slot int, admits func(op.Seen) bool, a Archive, log Log) (found bool, err error) {
 	if admits(op.Seen(r.Value(slot, op.Value{}).Text())) {
 		return true, nil
@@ -157,7 +158,7 @@ func (r *Row) NamesAny(slot int, admits func(op.Seen) bool, a Archive, log Log) 
 	for _, floor := range []Stamp{r.Winner(Existence), {}} {
 		var named []op.Seen
 		err = r.walk(a, log, laneOf(slot, Note), &floor, func(write Stamp, it Item) {
-			if log.Live(write.Pos) {
+			if log.Live(write.Pos) && (!r.divided || r.livesOf(it).Has(r.members[0].name)) {
 				named = append(named, op.Seen(it.Note))
 			}
 		})

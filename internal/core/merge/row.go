@@ -150,6 +150,7 @@ type Row struct {
 	divided    bool     // an insert of another life has been recorded
 	unjoined   bool     // the members and the slots of columns are out of date
 	members    []member // of a divided row, in ascending order of their names
+	hasOthers  bool     // some present life is no member
 	entered    Stamp    // the last of their inserts
 
 	birth      Stamp  // see counter.go; it is kept only while the row has a counter
@@ -296,7 +297,7 @@ func (r *Row) resolve(sieve *sieve) (err error) {
 // resetUnknownColumns voids the values that the row's last insert follows. An insert sets every
 // column that its writer has heard of, so these are in columns that were added concurrently.
 func (r *Row) resetUnknownColumns(log Log) {
-	exists, inserted := r.Exists(), r.lastInsert()
+	exists, inserted := r.Exists(), r.LastInsert()
 	for i := FirstSlot; i < len(r.slots); i++ {
 		if s := &r.slots[i]; !s.counted {
 			s.fresh = exists && s.winner.Pos != 0 && inserted.After(s.winner, log)
@@ -308,9 +309,13 @@ func (r *Row) elect(slot int, sieve *sieve) error {
 	s, a, log := &r.slots[slot], sieve.archive, sieve.log
 	former, formerValue := s.winner, s.value
 	s.winner, s.value = Stamp{}, op.Value{}
-	err := r.walk(a, log, laneOf(slot, Set), &s.winner, func(write Stamp, it Item) {
+	var floor Stamp
+	if slot >= FirstSlot {
+		floor = sieve.floor(Set)
+	}
+	err := r.walk(a, log, laneOf(slot, Set), &floor, func(write Stamp, it Item) {
 		if log.Live(write.Pos) && write.After(s.winner, log) && (slot < FirstSlot || sieve.takes(write, it)) {
-			s.winner = write
+			s.winner, floor = write, write
 		}
 	})
 	switch {

@@ -55,8 +55,8 @@ func (r *row) open() *change {
 	return r.last
 }
 
-// enter inserts a row where none shows. Its columns and counters start afresh, so earlier changes are void,
-// unless they decide whether a cascade hides the life that the key had.
+// enter inserts a row where none shows. Its columns and counters start afresh, so under rules 1 earlier changes are void.
+// Under rules 2 those are of another life. They decide whether a cascade hides that, and what it has if it comes back.
 func (r *row) enter(values []op.Value, hasLives bool) {
 	c := r.newChange(op.Insert, nil)
 	switch {
@@ -64,8 +64,11 @@ func (r *row) enter(values []op.Value, hasLives bool) {
 		c.origin = afterDelete
 	case r.isCascaded():
 		c.origin = afterCascade
-		if r.existed && hasLives {
-			c.earlier = r.last
+	}
+	if r.existed && hasLives {
+		c.earlier = r.last
+		if r.last != nil && r.last.verb == op.Delete {
+			c.earlier = r.last.earlier // The insert's origin stands for the delete.
 		}
 	}
 	for n, column := range r.table.Columns {

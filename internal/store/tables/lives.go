@@ -126,26 +126,49 @@ func (f *fold) lifeHasLost(t *table, u unique, key string, family *family, life 
 		return false
 	}
 	if family.claimants[claim] == nil {
-		slot := merge.Existence
-		if c := t.cellColumn(u.Columns); c >= 0 {
-			slot = t.slots[c]
-		}
 		state := f.parentRow(claimKey(claim))
 		if ownerOf(state) != key {
 			return true
 		}
-		last := life.LastInsert()
-		if slot != merge.Existence {
-			last = life.Winner(slot)
-		}
-		if state.Winner(merge.OwnerSlot) == merge.ClaimStamp(last) {
+		if isLastClaim(state, life, t.claimSlot(u)) {
 			return false
 		}
-		claimants, err := family.census.Claimants(state, slot)
+		claimants, err := family.census.Claimants(state, t.claimSlot(u))
 		f.db.ok(asDamage(err))
 		family.claimants[claim] = claimants
 	}
 	return !family.claimants[claim][life.Name]
+}
+
+// claimSlot is a slot that every claim of a constraint writes.
+func (t *table) claimSlot(u unique) int {
+	if c := t.cellColumn(u.Columns); c >= 0 {
+		return t.slots[c]
+	}
+	return merge.Existence
+}
+
+// A claimant is a life, or a row that is one life.
+type claimant interface {
+	Winner(slot int) merge.Stamp
+	LastInsert() merge.Stamp
+}
+
+// isLastClaim reports whether a claimant has its value from the last claim to that.
+func isLastClaim(claim *merge.Row, c claimant, slot int) bool {
+	last := c.LastInsert()
+	if slot != merge.Existence {
+		last = c.Winner(slot)
+	}
+	return claim.Winner(merge.OwnerSlot) == merge.ClaimStamp(last)
+}
+
+// hasMadeLastClaims reports whether a row that is one life owes none of its UNIQUE values to another life of its key.
+func (f *fold) hasMadeLastClaims(t *table, o *outcome, row *merge.Row) bool {
+	return !slices.ContainsFunc(t.uniques, func(u unique) bool {
+		claim, has := merge.ClaimOf(u.Unique, o.values)
+		return has && !isLastClaim(f.parentRow(claimKey(claim)), row, t.claimSlot(u))
+	})
 }
 
 // cellColumn is one of some columns that is outside the primary key, or -1.

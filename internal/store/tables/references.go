@@ -85,7 +85,7 @@ type child interface {
 // relink decides whether a row shows and which of its references read NULL, and
 // changes the row to say so. Its values are in o.values, with nothing nulled.
 func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
-	if row.IsDivided() {
+	if row.IsDivided() && !(row.IsOneLife() && f.hasMadeLastClaims(t, o, row)) {
 		f.relinkLives(t, o, row)
 		return
 	}
