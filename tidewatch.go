@@ -155,7 +155,12 @@ type Options struct {
 	Congestion string
 	// Follow, if not empty, narrows a database with groups to those, beside the root.
 	Follow []string
-	// Offline opens the database as if paused, and does not wait for peers.
+	// LeaveOutParts stands in for Follow in a folder that has caught up in some groups, and holds only a part of another.
+	//
+	// It then follows just the groups in which it has caught up, and so can answer. It is off because such a run never
+	// fetches the rest. Turn it on for a tool that stays offline, as the commands do. See journal/the-floor.md.
+	LeaveOutParts bool
+	// Offline opens the database as if paused, and does not wait for peers unless the folder is old or incomplete.
 	//
 	// Calls are then answered at once. It is off because nothing is sent or received until Resume. Set it for local
 	// work on a folder, or in an app that starts in the background. The gain was not measured. See
@@ -251,7 +256,7 @@ func Open(dir string, o Options) (*DB, error) {
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
-		GiveUpLostWork: o.GiveUpLostWork, TrustOldDisk: o.TrustOldDisk, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
+		GiveUpLostWork: o.GiveUpLostWork, TrustOldDisk: o.TrustOldDisk, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

@@ -908,7 +908,7 @@ components:
         position: {type: integer, format: int64, description: "How many operations are visible here."}
         synced: {type: boolean}
         groups: {type: array, items: {type: string}, description: "With groups: those that the answer covers, or just * for all."}
-        unsynced_groups: {type: array, items: {type: string}, description: "Those of them whose rows may be out of date or missing."}
+        unsynced_groups: {type: array, items: {type: string}, description: "Those of them whose rows may be out of date or missing. A * stands for groups of which the replica may not have heard."}
     RowsChange:
       type: object
       required: [added, removed, order, position, synced]
@@ -1322,7 +1322,7 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [cannot_save, upgrade_needed, disowned, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, failing_text, dropped_unique]}
+        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, failing_text, dropped_unique]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}

@@ -56,6 +56,8 @@ const (
 	tagOffer
 	tagLacking
 	tagListen
+	_
+	tagProgress
 )
 
 // tagStalled is an added message, so its fields come as bytes.
@@ -117,6 +119,7 @@ var layouts = map[byte]string{
 	tagDropped:       "b",
 	tagNarrowed:      "s",
 	tagOffer:         "[i]",
+	tagProgress:      "uuuii",
 	tagListen:        "us",
 	tagLacking:       "[i]",
 	tagStalled:       "b",

@@ -39,7 +39,7 @@ func (a *Author) draftSchema(change op.Schema) (schemaDraft, error) {
 	case !mayBar(v) && !a.desk.FollowsAllOf(schema.EveryScope):
 		return d, fmt.Errorf("%w: this device does not follow every group, so the raise would miss the grants in the others; use one that does, and has synced them all since it last left one out. A whole export from a follower counts for a new group", schema.ErrForbidden)
 	case !a.desk.FollowsAllOf(schema.EveryScope):
-		return d, fmt.Errorf("%w: this device does not follow every group, so the change would cancel settled work in the others; use one that does, and has synced them all since it last left one out. A whole export from a follower counts for a new group", schema.ErrForbidden)
+		return d, fmt.Errorf("%w: this device does not follow every group, or has only a part of the database, so the change would cancel settled work in the others; use one that does, and has synced them all since it last left one out. A whole export from a follower counts for a new group", schema.ErrForbidden)
 	}
 	var room markRoom
 	var spared, raised bitmap.Set

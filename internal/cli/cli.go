@@ -170,7 +170,7 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 	if err := g.needKey(); err != nil {
 		return nil, err
 	}
-	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true})
+	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true, LeaveOutParts: true})
 }
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {

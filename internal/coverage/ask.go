@@ -108,6 +108,17 @@ func (f *Floor) ToSyncing(partition string) Obstacle {
 	return f.obstacleIn(partition, ofKind(awaited))
 }
 
+// SureLack says what the replica lacks beyond any peer's bare word: what it had, and what is firm. It goes by the first followed partition that has any.
+func (f *Floor) SureLack() Obstacle {
+	for _, partition := range f.following.Partitions() {
+		isSure := func(o origin) bool { return o.kind&had != 0 || f.isFirm(o, partition) }
+		if o := f.obstacleIn(partition, isSure, Old); o.Cause != None {
+			return o
+		}
+	}
+	return Obstacle{}
+}
+
 // IsSynced reports whether a replica that is level with a follower may say that it is synced in a partition. If the partition
 // is unfilled, the replica first settles with that follower, so that a default cut is not refused where the status says synced.
 func (f *Floor) IsSynced(partition string) bool {

@@ -18,6 +18,7 @@
 //	floor.go      what happens to a folder: restores, cuts, drops and the owner's two words
 //	sources.go    what links and files do to the floor
 //	ask.go        the questions that the rest of the replica asks
+//	progress.go   the notes by which a disk that was rolled back finds that out
 //	statement.go  statements and their encoding
 //	encoding.go   the floor's own encoding
 //

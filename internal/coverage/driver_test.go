@@ -160,6 +160,14 @@ func (driver) hear(d *device, source, p int, s statement) {
 	}
 }
 
+func (driver) progress(d *device) coverage.Progress {
+	return d.running.floor.Progress(uint64(d.log.count()))
+}
+
+func (driver) hearNote(d *device, signed coverage.Progress) {
+	d.running.floor.NoteProgress(signed, uint64(d.log.count()))
+}
+
 func (driver) regain(d *device, p int) { d.running.floor.NoteOwnWrite(groupNames[p]) }
 
 // ask gets the missing entries by id from a peer's log, and returns what is to be saved even if it is cancelled.

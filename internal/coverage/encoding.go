@@ -21,7 +21,7 @@ const (
 // Encode gives the floor's durable state. Equal floors give equal bytes.
 func (f *Floor) Encode() []byte {
 	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.wasAccepted, flagAccepted)}
-	b = codec.AppendInt(b, len(f.open))
+	b = codec.AppendInt(codec.AppendInt(b, f.generation), len(f.open))
 	for _, partition := range slices.Sorted(maps.Keys(f.open)) {
 		b = codec.AppendBytes(b, partition)
 	}
@@ -88,6 +88,7 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 	}
 	flags := r.AtMost(flagAllOpen|flagAccepted, "its flags")
 	f.isAllOpen, f.wasAccepted = flags&flagAllOpen != 0, flags&flagAccepted != 0
+	f.generation = r.Uvarint()
 	for range r.Count(math.MaxInt32, 1, "the number of open partitions") {
 		f.open[string(r.Bytes(limit.NameBytes, "a partition's name"))] = true
 	}

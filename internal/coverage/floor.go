@@ -57,6 +57,8 @@ type Floor struct {
 	isAllOpen bool
 	// wasAccepted is set from when the owner goes on from an old folder, until the folder is next known to be a copy.
 	wasAccepted bool
+	// generation is that of the folder's Progress.
+	generation uint64
 
 	// The remaining fields last for one run, and are not saved.
 
@@ -165,7 +167,7 @@ func (f *Floor) markOld() {
 func (f *Floor) close() {
 	clear(f.open)
 	f.isAllOpen = false
-	f.revision++
+	f.Retire()
 }
 
 // MarkLost takes in that the folder has lost its record of what the log had. That also counts as a restore.
@@ -192,7 +194,10 @@ func (f *Floor) NoteCut(entries []Had) {
 
 // NoteDropped takes in what the log has of a group that is about to be dropped. The caller saves the floor, and
 // drops the group, before the next Refresh.
-func (f *Floor) NoteDropped(entries []Had) { f.addHad(dropped, entries) }
+func (f *Floor) NoteDropped(entries []Had) {
+	f.addHad(dropped, entries)
+	f.Retire()
+}
 
 func (f *Floor) addHad(k kind, entries []Had) {
 	for _, e := range entries {

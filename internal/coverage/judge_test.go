@@ -1,6 +1,9 @@
 package coverage_test
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // The judge sees every disk, and asks the rules only what a user could see.
 // It keeps whole sets of operations, and knows nothing of heads, statements or floors.
@@ -18,6 +21,10 @@ type truth struct {
 	unfetched   scope // it has had these from no follower
 	unconsulted scope // it has been restored, and has since been level with no follower of these
 	nameless    scope // it has lost its record of what it had shown there
+
+	stoppedBy []note // the notes that have stopped it
+	// backedUp is when the backup from which it runs was made. It is zero once anything has happened to the folder since its rollback.
+	backedUp moment
 }
 
 func newTruth() truth {
@@ -51,6 +58,8 @@ const (
 	groupUnnamed    = "lacks a group's rows, and does not say so"
 	neverRecovers   = "never recovers, though nothing is lost"
 	neverAnswers    = "never answers, though it is linked to whole followers"
+	missesRollback  = "answers after a rollback, though a peer has handed back a later note"
+	noteStops       = "is stopped by a note that it has not been rolled back from"
 	noWayOut        = "stays stuck after its owner has given up"
 	limitAbsent     = "limit: forks over a write that only an absent peer has"
 	limitStaleEqual = "limit: a stale member outweighs an absent source that is no superior"
@@ -64,6 +73,10 @@ type judge struct {
 	hasWithheld      bool // the liar has shown a device its own signature
 	isDisturbed      bool // this event has shown the device that its disk is old
 	hasLostItsRecord bool
+
+	events   int
+	epochs   [devices]int
+	backedUp [devices]moment
 }
 
 func (w *world) find(promise string, d *device, p int) {
@@ -205,8 +218,39 @@ func (w *world) noteLink(d, s *device, p int, proved set) {
 	}
 }
 
+// A moment is when a note was signed.
+type moment struct {
+	epoch int // how often its device had been put back or wiped by then
+	event int
+	log   set
+}
+
+func (w *world) momentOf(d *device) moment { return moment{w.epochs[d.id], w.events, d.log} }
+
+func (w *world) noteRolledBack(d *device) {
+	w.epochs[d.id]++
+	d.truth.backedUp = w.backedUp[d.id]
+}
+
+// checkNote judges what a note has done. Only one from before the folder was last put back may stop it, and only once. One that
+// was signed with a longer log, in the life that the rollback undid, must stop a folder that has not changed since.
+func (w *world) checkNote(d *device, n note, before set) {
+	t := &d.truth
+	if before&^w.service(d) != 0 {
+		if n.moment.epoch == w.epochs[d.id] || slices.Contains(t.stoppedBy, n) {
+			w.find(noteStops, d, root)
+		}
+		t.stoppedBy, w.isDisturbed = append(slices.Clip(t.stoppedBy), n), true
+	}
+	isUndone := t.backedUp.event != 0 && n.moment.epoch == t.backedUp.epoch && n.moment.event > t.backedUp.event
+	if isUndone && n.moment.log.count() > d.log.count() && w.rules.answers(w, d) && !w.isRevoked(d.log, d.id) {
+		w.find(missesRollback, d, root)
+	}
+}
+
 func (w *world) noteRestored(d *device) {
 	t := &d.truth
+	w.epochs[d.id]++
 	t.unanswered, t.unconsulted = everything, everything
 }
 
@@ -216,6 +260,7 @@ func (w *world) noteDamage(d *device, how start) {
 	if how == floorLost {
 		t.shown, t.sources, t.rumours, t.proved = t.shown|t.heardOf(), [devices]set{}, 0, [devices]set{}
 		t.nameless, w.hasLostItsRecord = everything, true
+		w.epochs[d.id]++ // That counts as a restore.
 	}
 }
 
@@ -285,6 +330,9 @@ func (w *world) service(d *device) (s set) {
 }
 
 func (w *world) checkService(d *device, e event, before set) {
+	if e.verb != "is rolled back unawares" {
+		d.truth.backedUp = moment{}
+	}
 	isOrdinary := (e.verb == "restarts" || e.verb == "reads") && !w.isDisturbed && !w.isRevoked(d.log, d.id)
 	if w.isDisturbed = false; isOrdinary && before&^w.service(d) != 0 {
 		w.find(stopsWorking, d, root)

@@ -25,7 +25,7 @@ var verbs = []struct {
 
 // One story in four has just the kinds of event of one of these themes, each of which has shown a bug.
 var themes = [][]string{
-	{"backs up", "is restored"}, {}, {"is damaged with its index"}, {"is damaged"}, {"accepts", "imports all of"},
+	{"backs up", "is restored"}, {"backs up", "is rolled back unawares"}, {}, {"is damaged with its index"}, {"is damaged"}, {"accepts", "imports all of"},
 	{"revokes", "is wiped", "withdraws"}, {"opens the east", "revokes all work of"}, {"follows only", "drops"}, {"is wiped"},
 	{"follows only", "drops", "tightens a policy"}, {"opens the east", "imports the rest from"},
 }
@@ -121,6 +121,9 @@ func run(s story) *world {
 // heal links all honest devices, and judges whether they recover. The liar goes on lying,
 // unless it could have revoked the others anyway, or holds back a write of theirs. Then it is revoked.
 func (w *world) heal() {
+	for i := range w.devices {
+		w.devices[i].truth.backedUp = moment{}
+	}
 	for i := range liar {
 		w.narrow(&w.devices[i], everything)
 	}

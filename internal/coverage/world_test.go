@@ -3,6 +3,8 @@ package coverage_test
 import (
 	"fmt"
 	"math/rand/v2"
+
+	"tidewatch.example/tidewatch/internal/coverage"
 )
 
 const (
@@ -39,8 +41,9 @@ type device struct {
 	id            int
 	log, salvage  set
 	narrowing     scope
-	isToldRevoked bool // in this run, by a member's list
-	had           set  // its heads and own tips, as its journal has them
+	isToldRevoked bool          // in this run, by a member's list
+	had           set           // its heads and own tips, as its journal has them
+	notes         [devices]note // the latest that each other device has left here
 	savedFloor    []byte
 	running       *running
 	truth         truth
@@ -61,6 +64,7 @@ type world struct {
 	devices [devices]device
 	backups [devices]*device
 	files   []*file
+	signed  [devices][]note // all that each device has ever left anywhere, which the liar may have
 }
 
 func newWorld(cast cast) *world {
@@ -132,6 +136,8 @@ func (w *world) link(d, s *device, budget int) {
 	if s.log == 0 {
 		return
 	}
+	w.handBack(d, s.notes[d.id])
+	defer w.leaveNote(d, s)
 	if w.isRevoked(s.log, d.id) {
 		for i := range w.standing(s.log).all() {
 			if w.ops[i].target == d.id {
@@ -146,6 +152,26 @@ func (w *world) link(d, s *device, budget int) {
 	if budget == uncut {
 		w.checkNames(d, s)
 	}
+}
+
+// A note is a signed progress. Its moment is for the judge.
+type note struct {
+	coverage.Progress
+	moment moment
+}
+
+func (w *world) leaveNote(d, holder *device) {
+	n := note{w.rules.progress(d), w.momentOf(d)}
+	w.signed[d.id] = append(w.signed[d.id], n)
+	if n.IsAhead(holder.notes[d.id].Progress) {
+		holder.notes[d.id] = n
+	}
+}
+
+func (w *world) handBack(d *device, n note) {
+	before := w.service(d)
+	w.rules.hearNote(d, n.Progress)
+	w.checkNote(d, n, before)
 }
 
 func (w *world) read(d, s *device, statements [partitions]statement, list, signed, byID set, budget int) {
@@ -194,6 +220,9 @@ func (w *world) lie(d *device, seed uint64) {
 		list |= w.pastOf(s.log & w.in[p] & set(dice.Uint64()))
 	}
 	w.hasLied = true
+	if notes := w.signed[d.id]; len(notes) > 0 {
+		w.handBack(d, notes[seed%uint64(len(notes))])
+	}
 	w.read(d, s, statements, list, list|s.log&set(dice.Uint64()), list, []int{0, 1, uncut, uncut}[dice.IntN(4)])
 }
 
@@ -319,6 +348,7 @@ func (e event) isLie() bool { return e.n > uncut }
 func (w *world) play(e event) {
 	d, other, p := &w.devices[e.a], &w.devices[e.b], e.partition
 	before := w.service(d)
+	w.events++
 	switch e.verb {
 	case "writes":
 		w.sign(d, operation{partition: p})
@@ -331,7 +361,7 @@ func (w *world) play(e event) {
 	case "restarts":
 		w.restart(d, ordinary)
 	case "backs up":
-		w.backups[e.a] = new(*d)
+		w.backups[e.a], w.backedUp[e.a] = new(*d), w.momentOf(d)
 	case "is restored", "is rolled back unawares":
 		if backup := w.backups[e.a]; backup != nil && e.verb == "is restored" {
 			*d = *backup
@@ -339,6 +369,7 @@ func (w *world) play(e event) {
 			w.restart(d, copied)
 		} else if backup != nil {
 			*d = *backup
+			w.noteRolledBack(d)
 			w.restart(d, ordinary)
 		}
 	case "is wiped":

@@ -53,7 +53,7 @@ func (n *Node) alerts() alert.Report {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return n.saves.trouble.addTo(withDisowning(c.report, n), n.key)
+	return n.saves.trouble.addTo(n.readiness.get().addTo(withDisowning(c.report, n), n.key), n.key)
 }
 
 // refreshAlerts returns nil if the last report will do for a position. Otherwise it sees

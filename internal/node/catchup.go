@@ -295,6 +295,9 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	s.damaged, s.lacksOwn, s.strandedOwn = c.damage()
 	if s.waited {
 		s.awaited = c.whyUnsynced()
+		if o := k.SureLack(); o.Cause != coverage.None {
+			s.sureLack = describe(o)
+		}
 		return s
 	}
 	s.refusal, s.awaited = errBehind, c.whyWaiting(peers, unreached)

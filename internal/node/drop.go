@@ -33,7 +33,7 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 				unconfirmed, err := n.unconfirmed(group, confirmed)
 				// It stops under the same locks, so that nothing more of the group is saved and acknowledged.
 				if err == nil && len(unconfirmed) == 0 && hasRetracted {
-					n.floor.dropping = n.hadIn(group)
+					n.floor.dropping, n.floor.isDropping = n.hadIn(group), true
 					n.stop(ErrStopped)
 				}
 				return unconfirmed, err

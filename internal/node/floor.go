@@ -34,8 +34,9 @@ type floorKeeper struct {
 	// following is what Refresh was last told, in that generation of the ledger.
 	following  coverage.Following
 	generation uint64
-	// dropping is what the log has of a group that is to be dropped once the node has closed.
-	dropping []coverage.Had
+	// dropping is what the log has of a group that is to be dropped once the node has closed, if isDropping is set.
+	dropping   []coverage.Had
+	isDropping bool
 
 	// savedRevision is the latest that is durable.
 	savedRevision uint64
@@ -105,6 +106,8 @@ func (k *floorKeeper) recall(r *repair) {
 	}
 	if len(had) > 0 {
 		k.NoteCut(had)
+	} else if n.replica.Log.Damage() != nil {
+		k.Retire() // The log has lost only what it need not get back.
 	}
 	k.afterFirstSave = append(k.afterFirstSave, journal.ForgetMissing, journal.ForgetIncomplete)
 }
@@ -237,10 +240,7 @@ func (k *floorKeeper) isSaved() bool { return k.savedRevision == k.Revision() }
 // saveSoon has a change saved though no operation is.
 func (k *floorKeeper) saveSoon() {
 	if !k.isSaved() {
-		select {
-		case k.isDue <- struct{}{}:
-		default:
-		}
+		nudge(k.isDue)
 	}
 }
 
@@ -294,11 +294,12 @@ func (k *floorKeeper) save() error {
 
 // close saves the floor for the last time. Only a drop depends on that, since every other change that must not be lost has been saved before.
 func (k *floorKeeper) close() error {
-	k.NoteDropped(k.dropping)
-	if err := k.save(); len(k.dropping) > 0 {
-		return err
+	if !k.isDropping {
+		_ = k.save()
+		return nil
 	}
-	return nil
+	k.NoteDropped(k.dropping)
+	return k.save()
 }
 
 // SaveCopied saves what follows from Config.Copied, if the start has failed to.

@@ -81,14 +81,15 @@ type Config struct {
 
 	// tidewatch.Options says what each switch here gains, why it is off and when to turn it on, and names its journal
 	// entry.
-	Offline    bool // start paused, and wait for no peer
-	Listen     []string
-	NoDialling bool // leave Peers and Discovery unused
-	AnyPort    bool // if the first port in Listen is taken, any will do
-	Peers      []string
-	Discovery  bool
-	Congestion string
-	Follow     []string // if not empty, the only groups to follow
+	Offline       bool // start paused, and wait for no peer
+	Listen        []string
+	NoDialling    bool // leave Peers and Discovery unused
+	AnyPort       bool // if the first port in Listen is taken, any will do
+	Peers         []string
+	Discovery     bool
+	Congestion    string
+	Follow        []string // if not empty, the only groups to follow
+	LeaveOutParts bool     // if Follow is empty, and only a narrowed run could answer, narrow this one
 
 	Copied bool // the folder may be an old copy
 
@@ -148,6 +149,7 @@ type Node struct {
 	peers   peerWatch
 	floor   *floorKeeper
 	catchUp *catchUp
+	notary  *notary
 	saves   saveCounts
 	groups  groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
@@ -192,8 +194,7 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A command takes no --follow, and cannot fetch the rest of a part. So it follows only the groups that can answer.
-	if groups := narrowingOfPart(r); c.Offline && c.TrustOldDisk && len(c.Follow) == 0 && len(groups) > 0 {
+	if groups := narrowingOfPart(r); c.LeaveOutParts && len(c.Follow) == 0 && len(groups) > 0 {
 		snapshot.Release()
 		if err := r.Close(); err != nil {
 			return nil, err
@@ -237,6 +238,8 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.Visits = n.forecaster.visits
 	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.state(s.Has, s.Groups...) }}
+	n.notary = newNotary(n)
+	syncing.Notary = n.notary
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
@@ -276,6 +279,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.scrub)
 	n.busy.Go(n.logAlerts)
 	n.busy.Go(n.floor.keepSaved)
+	n.busy.Go(n.notary.keepSaved)
 	n.busy.Go(n.catchUp.seeker.run)
 	if repair != nil && repair.needs == 0 && n.config.Offline {
 		repair.awaitFirstTry() // A command asks at once, and only once.

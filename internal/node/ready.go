@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -32,6 +33,8 @@ type readyState struct {
 	refusal error
 	// awaited says what is missing and who has named it, or which peers are waited for. It may be set while the replica answers.
 	awaited string
+	// sureLack says what a replica that answers lacks beyond doubt, or is empty.
+	sureLack string
 
 	ownChain bool // The replica holds all that its peers have of its own key, so a write will not fork that.
 	inTouch  bool // It is level with a linked member, and neither of the two waits.
@@ -44,6 +47,14 @@ type readyState struct {
 
 // isCut reports whether the log lacks something that it had, and that a backup may be the only one to have.
 func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
+
+// addTo returns a report that also has the alert for a sure lack, if there is one. It does not change the report that it is given.
+func (s readyState) addTo(report alert.Report, own op.Key) alert.Report {
+	if s.sureLack != "" {
+		report.Alerts = append([]alert.Alert{alert.Lacking(own, s.sureLack)}, report.Alerts...)
+	}
+	return report
+}
 
 // readiness is whether the replica may answer.
 type readiness struct {

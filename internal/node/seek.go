@@ -64,12 +64,7 @@ func (s *seeker) strandedOwn() (count int, isSpoilt bool) {
 	return s.repair.stranded.Own, s.repair.isSpoilt
 }
 
-func (s *seeker) wake() {
-	select {
-	case s.news <- struct{}{}:
-	default:
-	}
-}
+func (s *seeker) wake() { nudge(s.news) }
 
 // review has a round made if the outlook has changed, and there is something to seek.
 func (s *seeker) review(peers []engine.PeerStatus, isQuiet, isSure bool) {

@@ -12,6 +12,8 @@
 
 A later review looked for a stricter rule, and built none. To wait for every peer that has acknowledged something would pass the test below, but that is the wait without end of [two-restored-wait-for-ever](two-restored-wait-for-ever.md), whose story differs only in what the absent member holds.
 
+**Under [the floor](../the-floor.md).** The argument stands. Notes of progress do not help, since only the absent peer has the later note. To wait without end for an absent peer that is a superior would pass the test below, whose hub is the founder. It was not built: founders' laptops are away for weeks, and every restored device that had once linked to one would wait. The floor's search meets the case in about one story in 200. The fork loses nothing.
+
 **Test.** `TestBugACopyAnswersWithoutAWriteThatOnlyAnAbsentPeerHas` in bug_absent_peer_outweighed_test.go is expected to fail, with "the copy answers without its own acknowledged write".
 
 **Cost.** None.

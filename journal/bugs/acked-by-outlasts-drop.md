@@ -10,6 +10,8 @@
 
 **Why no fix is possible.** A writer that is away gets no message. It cannot tell a run in which its peer drops the group from one in which it does not, and in the second it has to name that peer, connected or not. So in the first the peer would have to keep the write, or refuse the drop until that writer is back, which may be never. A device acknowledges to each peer all that the peer has written, so either way most drops would free nothing, and freeing the space is all that a drop is for. The write itself is safe: a drop needs a follower's word that it has it.
 
+**Under [the floor](../the-floor.md).** The argument stands, since the floor sends nothing to a writer that is away. The device that drops a group now keeps the group's heads as missing entries, so it cannot pass for whole there again without the write.
+
 **Test.** `TestBugAckedByNamesAPeerThatHasDroppedTheGroup` in bug_acked_by_outlasts_drop_test.go, which is expected to fail. Its writer is now away during the drop.
 
 **Cost.** Protocol: one message. A drop may take a second longer, and fails if `peers.json` cannot be written.

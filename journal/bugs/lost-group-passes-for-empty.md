@@ -1,6 +1,6 @@
 # lost-group-passes-for-empty: a new member takes a group that its hub has lost whole for an empty one
 
-**Status:** open. It is what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) leaves, and no fix caused it.
+**Status:** fixed. It is what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) leaves, and no fix caused it.
 
 **Found by.** The author of that fix, by reasoning. A tester showed it on real processes.
 
@@ -8,7 +8,9 @@
 
 **Cause.** A device waits for the rest of a group only if its log holds a part of it (`isPart` in internal/node/fill.go), and the hub had nothing to send.
 
-**What was tried.** One change was built: `isPart` also counted a group that a provisional source has begun, though the log holds nothing of it. The new member in the test still answered, and why was not traced.
+**What was tried before the fix.** One change was built: `isPart` also counted a group that a provisional source has begun, though the log holds nothing of it. The new member in the test still answered, and why was not traced.
 The hub would have to tell a new member that the group is not empty, and after a crash it does not know which groups are.
 
-**Test.** `TestBugANewMemberTakesAGroupThatItsHubHasLostForEmpty` in bug_part_passes_for_whole_test.go is expected to fail.
+**Fix.** A hub states what it lacks of each group, even of one of which it holds nothing. The newcomer saves those ids in [the floor](../the-floor.md), and waits for them or for a whole follower.
+
+**Test.** `TestANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty` in internal/testing/acceptance/catchup/parts_test.go. It failed before the fix.

@@ -14,4 +14,6 @@ But that a device's sources have lost a group does not show that everybody has. 
 A sound rule would have to hear from every key that may hold the group, the founders included. That was only reasoned. It would not mend this run, whose founders never link, and a part need not even show every grant.
 So the members cannot tell that the last copy is lost, and only their owner can. The refusal names `--accept-old-disk`, which ends the wait.
 
+**Under [the floor](../the-floor.md).** The argument stands: a lost copy looks like one that is switched off. The members now know which operations they lack, and `reason` names the source that had them. One owner's `--give-up-lost-work` makes that device whole, which frees every member who did not hear a lost superior itself. The floor's search checks that no device stays stuck after that.
+
 **Test.** `TestBugMembersWhoseOnlySourceIsLostNeverAnswer` shows the wait without end, in a database without groups.

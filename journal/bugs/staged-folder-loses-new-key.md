@@ -1,6 +1,6 @@
 # staged-folder-loses-new-key: a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
 
-**Status:** open. The fix of [early-copy-passes-for-new](early-copy-passes-for-new.md) caused it. It is milder than that bug, since nothing is lost.
+**Status:** fixed. The fix of [early-copy-passes-for-new](early-copy-passes-for-new.md) caused it. It is milder than that bug, since nothing is lost.
 
 **Found by.** A tester who attacked the fixes to restores, on real processes.
 
@@ -9,6 +9,8 @@ A coordinator then refused the device's ticket, since another group had had a re
 
 **Cause.** `NoteRestore` in internal/cli/client/origin.go cannot tell a `new-key` that came with the copy from one that was written afterwards.
 
-**What was tried.** No fix was built, for lack of time. The owner's word could have another form than the note that `id` writes, and then be kept.
+**What was tried before the fix.** No fix was built, for lack of time. The owner's word could have another form than the note that `id` writes, and then be kept.
 
-**Test.** `TestBugACopiedFolderLosesANewKeyFileThatWasWrittenByHand` in internal/cli/client/bug_staged_folder_loses_new_key_test.go is expected to fail.
+**Fix.** The program now writes `was made here` after the key in `new-key`, and a copy loses only a file that says so. A file with the key alone is the owner's word, and stays. So does one that an earlier build has made, if its folder is copied before it is first opened.
+
+**Test.** `TestACopiedFolderKeepsANewKeyFileThatWasWrittenByHand` in internal/cli/new_key_test.go. It failed before the fix.

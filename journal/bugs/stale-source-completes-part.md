@@ -1,6 +1,6 @@
 # stale-source-completes-part: a half-filled disk answers once it has caught up with a member who has less than it has
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A tester, by reading, beside [handed-prefix-completes-part](handed-prefix-completes-part.md). The author of that fix showed it in a test.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A folder records the grade of the source that began a download, and not how much that source had. The stale member fetches the half, and then looks like one who has it all. The answer is one that any device could give that has been offline.
 
-**What was tried.** An attempt on [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md) had a folder record who began its download. Two rules were built on that, and neither was kept.
+**What was tried before the fix.** An attempt on [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md) had a folder record who began its download. Two rules were built on that, and neither was kept.
 
 - *Nobody completes a download while one of its sources is absent.* The test then passes. But a member who has everything can no longer stand in for a hub that has gone, so a new device waits without end beside it. `TestTwoHalfFilledDisksCompleteEachOther` and `TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome` fail.
 - *While a source is absent, only a member that has brought something completes it.* The test passes, and so do those two. But the answer is back as soon as the stale member has one offline write of its own, which a test showed. And a device that has had every operation, and lost its source before word of that came, would wait beside a whole member.
@@ -17,4 +17,6 @@ A third was only reasoned: the source states its heads, or a count, for the read
 The two cases look alike, and the answer is the milder harm: it has all that the stale member has, and is the one that this member itself gives once it has fetched the half. A device that had never met the hub would rightly answer with less.
 The heads do settle it for a device that has left the group, since that fetches nothing there. That was built.
 
-**Test.** `TestBugAHalfFilledDiskTakesAStaleMemberForItsSource` in bug_stale_source_completes_part_test.go is expected to fail, with "it answers with".
+**Fix.** A source states its heads before its operations, and [the floor](../the-floor.md) keeps them. No member outweighs the heads of a superior, which is any key that could revoke the device. An absent source that is no superior is still outweighed by a complete member, since it looks like a liar who named more than exists. docs/guarantees.md states that limit.
+
+**Test.** `TestAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource` in internal/testing/acceptance/catchup/stale_source_test.go. It failed before the fix.

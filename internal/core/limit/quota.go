@@ -220,6 +220,7 @@ const (
 	StartPatience   = 4500 * time.Millisecond // with all peers at a start, so that an ordinary one answers within five seconds
 	CatchUpOvertime = time.Minute             // for peers that still deliver, once a member has been caught up with
 	AwaitedPeers    = 256                     // peers whose progress is tracked, or that are remembered
+	NoteGap         = 5 * time.Second         // between two notes of a device's progress on one link
 	AckSaveGap      = 10 * time.Second        // how long an acknowledgement of an own write may go unsaved
 	PeerMemory      = 10 * time.Minute        // a peer that has been gone for this long is not waited for
 

@@ -20,6 +20,7 @@ import (
 // The kinds of alert.
 const (
 	CannotSave      = "cannot_save"
+	Incomplete      = "incomplete"
 	UpgradeNeeded   = "upgrade_needed"
 	Disowned        = "disowned"
 	Suspended       = "suspended"
@@ -35,7 +36,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, UpgradeNeeded, Disowned, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {
@@ -88,6 +89,11 @@ func Disputed(key op.Key, sinceMs int64, ops int) Alert {
 // Unsaved is the alert for this device while its last save has failed.
 func Unsaved(own op.Key, failure error) Alert {
 	return Alert{Kind: CannotSave, Key: own, Message: fmt.Sprintf("cannot save, so it takes no write and falls behind its peers. Free or mend its disk (%v)", failure)}
+}
+
+// Lacking is the alert for this device while it answers, and is sure to lack something. The words say what.
+func Lacking(own op.Key, what string) Alert {
+	return Alert{Kind: Incomplete, Key: own, Message: fmt.Sprintf("is known to lack operations: %s. Link it to a member that has them, or import that member's export", what)}
 }
 
 // Add puts an alert among those of its kind.

@@ -60,7 +60,7 @@
 // as the sender of its own (sending.go, serve.go). Flush drives both (flush.go). Who may read what
 // is in access.go and groups.go, and what a repair or a drop asks of peers is in question.go.
 // What a narrowed device still owes to the groups that it has left is in handover.go.
-// What it means to be level with a peer is in standing.go, and what peers tell each other of their floors is in statements.go.
+// What it means to be level with a peer is in standing.go, and what peers tell each other of their floors is in statements.go and progress.go.
 // Package wire has the messages, package names the short names in
 // them, and package backfill fetches the ancestors that a list has left out. Package dag is the
 // interface to the history, and package ring is a queue.

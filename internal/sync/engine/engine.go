@@ -71,6 +71,8 @@ type Config struct {
 	Verify func([]*op.Op) []op.Verified
 	// State, if set, gives what this replica says of the partitions in a scope, for a peer that listens.
 	State func(wire.Scope) coverage.Statement
+	// Notary, if set, has the replica leave notes with its peers and keep theirs.
+	Notary Notary
 }
 
 // A LinkID is the caller's name for a link. It is never used again.

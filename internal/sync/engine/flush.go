@@ -135,6 +135,7 @@ func (l *link) fill(now time.Time, queued int) {
 	l.sendRequests(now, queued, asSender)
 	if l.greeted() && !asReader {
 		l.offerHeads(now)
+		l.leaveNote(now)
 		l.serve(now, queued)
 	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))

@@ -29,6 +29,7 @@ type link struct {
 	questioning
 	telling
 	listening
+	noting
 	retracting
 	handing
 
@@ -83,6 +84,8 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.fromReader(now, m)
 	case *wire.WantLost, *wire.Lost, *wire.Confirm, *wire.Confirmed:
 		return l.onQuestion(m)
+	case *wire.Progress:
+		l.onProgress(m)
 	case *wire.Listen:
 		l.onListen(m)
 	case *wire.Statement:
@@ -111,6 +114,7 @@ func (l *link) onHello(m *wire.Hello) error {
 	if m.Version < wire.Version {
 		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build needs %d", ErrOlderPeer, m.Version, wire.Version))
 	}
+	l.returnNote()
 	l.judge()
 	return nil
 }

@@ -95,6 +95,7 @@ var makers = [tagLimit]func() Message{
 	tagStanding:      fresh[Standing],
 	tagListen:        fresh[Listen],
 	tagStatement:     fresh[Statement],
+	tagProgress:      fresh[Progress],
 	tagSigned:        fresh[Signed],
 	tagDropped:       fresh[Dropped],
 	tagNarrowed:      fresh[Narrowed],

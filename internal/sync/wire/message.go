@@ -97,6 +97,7 @@ const (
 	tagLacking
 	tagListen
 	tagStatement
+	tagProgress
 	tagLimit
 )
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 )
 
@@ -68,4 +69,37 @@ func appendFlag(b []byte, isSet bool) []byte {
 		return append(b, 1)
 	}
 	return append(b, 0)
+}
+
+// A Note is a device's signed word of how far its folder has come.
+type Note struct {
+	coverage.Progress
+	Sig op.Signature
+}
+
+// Append appends the encoding that ReadNote reads.
+func (n Note) Append(b []byte) []byte {
+	return append(codec.AppendInt(codec.AppendInt(b, n.Generation), n.Saved), n.Sig[:]...)
+}
+
+// ReadNote does not check the signature.
+func ReadNote(r *codec.Reader) (n Note) {
+	n.Generation, n.Saved = r.Uvarint(), r.Uvarint()
+	r.Fill(n.Sig[:])
+	return n
+}
+
+// Progress leaves a note of the sender's with the peer, or hands the peer's own latest back.
+type Progress struct {
+	IsYours bool
+	Note    Note
+}
+
+func (m *Progress) Append(b []byte) []byte {
+	return m.Note.Append(appendFlag(append(b, tagProgress), m.IsYours))
+}
+
+func (m *Progress) read(r *codec.Reader) {
+	m.IsYours = r.AtMost(1, "the mark of a note that is handed back") == 1
+	m.Note = ReadNote(r)
 }

@@ -596,6 +596,9 @@ func TestAStalePeerDoesNotSyncADroppedGroup(t *testing.T) {
 	if !slices.Contains(rows.UnsyncedGroups, "south") {
 		t.Error("the south counts as synced without the laptop's own write")
 	}
+	if alerts := must(laptop.Status()).Alerts; len(alerts) != 1 || alerts[0].Kind != "incomplete" {
+		t.Errorf("the alerts are %+v", alerts)
+	}
 	_, err := AddTask(t, laptop, "south", "fork")
 	WantCode(t, tidewatch.ErrCatchingUp, err)
 

@@ -1,0 +1,49 @@
+package catchup_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// The phone has only read since its disk's snapshot, so no peer holds a write that could show the snapshot to be old.
+func TestADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone, dir := c.Enrol("clerk", "*")
+	must(0, phone.Close())
+	snapshot := BackUp(t, dir)
+	addBulk(c)
+	phone = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	Eventually(t, "the phone has shown the bulk", func() bool { return must(phone.Status()).Position == must(c.Hub.Status()).Position })
+	time.Sleep(limit.NoteGap + time.Second)
+	must(0, errors.Join(phone.Close(), c.Hub.Close()))
+	c.Hub = c.Open(c.Dir, tidewatch.Options{})
+	wantAnswer(t, c.Hub)
+
+	phone = halfFill(c, snapshot)
+	wantNoAnswer(t, phone, 2*limit.CatchUpPatience)
+	must(0, phone.AddPeer(must(c.Hub.Status()).Addrs[0]))
+	wantAnswer(t, phone)
+	WantRows(t, `[[200]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
+
+// The hub has a backlog that takes minutes on this line.
+func TestAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone, dir := c.Enrol("clerk", "*")
+	must(0, phone.Close())
+	for i := range 10 * bulkNotes {
+		addNote(t, c.Hub, i, strings.Repeat("x", bulkNoteBytes))
+	}
+	phone = c.Open(dir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 50_000)}})
+	wantAnswer(t, phone)
+	addNote(t, phone, -1, "own")
+	if s := must(phone.Status()); s.Synced || s.Position > 10*bulkNotes {
+		t.Errorf("it answers only with %d operations, and synced is %t", s.Position, s.Synced)
+	}
+}

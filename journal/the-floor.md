@@ -1,0 +1,83 @@
+# The floor: a replica records what it lacks
+
+## The problem
+
+A replica recorded *that* it lacked something, and not *what*. It guessed the rest from whoever it happened to meet, in 46 booleans and seven files: two grades of source, lists of unfetched, unmet, old and cut groups, dropped heads with their grants, proofs, and six kinds of note in an export. Revocations, exports and the device's own chain rested on the guess.
+By title, 122 of the project's bugs came from that mechanism, and 20 of those from a fix of another. Eleven were open. Five more turned up in an hour with no liar. Among them, a shelter behind a slow line never answered after an ordinary restart, and a hub with a full disk vouched for a restored phone, which then forked its key.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Go on patching | Each fix added a case. Under a sketch of those rules, a seeded search found eleven of the open bugs again |
+| Believe every head that a source states | Exact among honest devices, but any member could stop every newcomer by naming a head and leaving |
+| Let an unproved claim delay answers for a fixed time | A half-filled folder then answers from its half when the time is up, which is the bug |
+| Periodic marks of the groups' heads in the root | They lag, can be invented, and would cost each phone about 4 MB a day if hourly. Not built |
+| A fresh chain or key for each restore | A fork already is a fresh chain, and a new key needs a superior in reach. Not built |
+| **The floor** | Believe every head, but let any whole follower outweigh all that no superior has said. A superior could revoke the device anyway, so its lies add nothing |
+
+docs/protocol.md has the rules, under "Statements". `internal/coverage` is those rules with no clock and no I/O. The node adds the timers, which only put off settling and opening.
+
+## The search
+
+The tests of `internal/coverage` play seeded stories among seven devices, one of which lies, over the real package and its encodings. The judge sees every disk, and asks the floor only what a user could. The node, the engine and the log are stood in for, so their timers and torn writes are left to the tests with real replicas.
+`go test ./internal/coverage -stories N` plays about 500 stories a second on a core. Before notes were added, 150,000 stories broke no promise.
+
+The rules had passed 2,000,000 stories as a model. In porting them I made five changes that looked harmless, and the search refused each:
+
+| my change | what broke | stories |
+| --- | --- | --- |
+| Keep listening until the floor opens, even where it is filled, so that settling need not wait | A liar makes a whole partition of a cut log not whole | 1,383 of 30,000 |
+| Let a whole file that covers the log clear any unnamed loss | A newcomer answers from a part, after its source lost its floor | 1 of 40,000 |
+| Ignore a member's proof of a write that the owner has already accepted as lost | A later cut opens without that write | 1 of 150,000 |
+| Wait for any half-fetched group, in case the device's grant is at its end | A liar names a head in a group that the device will never follow, and so never settles | 2 of 150,000 |
+| Open only the narrowed groups that the log knows of | A working device stops when it hears of one of its groups | 5 of 150,000 |
+
+So the floor tells an unfinished download, which a covering file ends, from somebody's loss, which no file does. It waits for a group that it does not follow only on a superior's word.
+
+One clause is outside the search. A run with `--accept-old-disk` may cut in a partition that it has never filled, if nothing is known to be missing there. The judge rightly calls that a cut without settled work (623 of 30,000 stories). It is the only way to change a policy when a group has no follower left, so the node keeps it, for that run alone, and no statement says that the partition is whole.
+
+## The five seconds
+
+The old gate waited for any peer that was delivering, since an unnoticed old disk looks like a good one. That wait had no end behind a slow line: with HQ writing 2,000 times a second into 1 Mbit/s, a shelter refused every call for as long as HQ went on.
+Now the start ends when every peer has answered, or after 4.5 s. In the same run the shelter takes its first write after 4.6 s, and says `"synced": false`. The gate lost its measure of progress, its count of members, and its proofs, which are now entries of the floor.
+
+What that gives up is the rolled-back disk that has written nothing since its snapshot. No peer holds a signature that would show it, so it would answer after 4.5 s with less than it once showed. The next section takes that back.
+
+## Notes of progress
+
+A device signs its generation and the length of its saved log, and leaves that with each member every five seconds. The member hands the latest back when a link opens, before any list. A note that is ahead of the folder makes it old.
+
+| choice | why |
+| --- | --- |
+| The counter is the log's length | It is durable already, so a note costs no fsync. The generation grows before a cut or a drop shortens the log |
+| Generations are ordered, not random | A snapshot may be from before the last drop. With random ones it could not tell a later generation's note from a retired one's |
+| The generation is retired when the note is heard, and not once the folder has caught up | Being old is saved in the same write, so nothing is lost, and there is no state in between |
+
+It was added to the search first, with a liar that replays any note ever signed. With notes ignored, 8 of 10,000 stories answer after a rollback though a later note was handed back. With no retiring, 1,382 of 10,000 are stopped by a note that they were never rolled back from. The search also showed that losing the floor loses the generation, so one more note can stop such a folder after its owner has accepted it.
+A note does not catch a rollback of under five seconds' progress, nor one after which the log has grown past the note before any holder links. Until a holder links, the disk answers as an offline one.
+
+**I had hoped that notes would let the start's rounds and the doubt go. They do not.** A note shows that a folder is old, and both of those mechanisms answer another question: whose word is enough?
+
+- The doubt keeps an old folder from taking the word of a peer that may itself have missed the device's later writes. Take two runs from one copy, with the same peer linked. In one, an absent hub has a later write and a later note. In the other it has neither. The copy is handed the same notes in both.
+- The rounds keep a replica from taking the word of a peer that has just started too. When a phone and its relay are rolled back together, the relay's notes are rolled back with it.
+
+I tried it all the same, with notes in place and both waits switched off. Eight of the 24 tests in catchup_test.go then failed, each the test of a fixed bug, such as a copy that answers without its own acknowledged write, and a ticket that works twice. So both stay, and only put off the floor's steps. The rounds can no longer delay a start beyond its 4.5 s.
+
+## What a replica that cannot save says
+
+It states that it follows nothing, waits, and has the greatest rounds and doubt, so no peer settles with it or counts it as company. That holds only while it has or is offered operations that it cannot save. One whose only failed save was a local write is still level, and would otherwise stay unsynced until somebody next wrote.
+
+## What got stricter
+
+- A restored key writes in a group only after meeting a follower of it.
+- A folder that is opened offline no longer answers if it is old. The commands still do, since they ask first.
+- A file for which the reader lacks parents leaves its heads missing in an unfilled group, until they come or a whole follower is met on a link.
+- Accepting an old disk no longer makes a loss final, and moving the salvage file away no longer accepts one.
+- A hub that hears of a new group makes no default cut until a follower's statement has come, which takes a round trip.
+
+## What is left
+
+A filled partition is deaf, so that no peer's word can stop a working replica. A working hub that imports a part from a damaged member therefore passes that on as whole, as it would if it had never heard of the rest.
+Hearsay in a partition that has never been filled keeps that partition unsynced, until a whole follower is met. A member can cause that in a group that has none.
+[absent-peer-outweighed](bugs/absent-peer-outweighed.md), [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) and [acked-by-outlasts-drop](bugs/acked-by-outlasts-drop.md) stay open. The search counts each as a limit.
