@@ -57,9 +57,26 @@ costs a checkpoint of five fsyncs, which the save that fills the lap waits for. 
 - `go test ./internal/store/local -run RunOfFaults -stories 4000` passed: 100,000 kills and power cuts at random calls, amid failed calls and full disks, against an obvious model.
 - Seven lines were broken in turn, such as the second copy, each void and the fsync of the names. The package's tests failed for each.
 - Both runs of disasters in `internal/node` passed 250 seeds each, from 1000.
+- The outside check held every promise that it tried in 200 s of torn writes, kills, full disks, failing fsyncs and damage (`run -seed 4 -replicas 4 -deliveries 0`).
 - A test found one fault before it landed. A start truncated the log's receipt before it had recorded that the journal was the older file, so a kill just then lost the save.
 
 ## Copies
 
 Only the command line told a copied folder from the original. The code moved into `Open` unchanged, with the same files, so that an app's restored folder waits too.
 `Options.Copied` remains for what leaves no sign, and now marks the folder itself, so an app need not repeat it. Each own save now pays for the pulse in an app too: about 0.1 ms.
+
+## Migration
+
+The journal takes in the old files, the log's header changes to version 10, and then the files go. Until the header changes, the old build can go on with the folder.
+
+The first version had two faults, both found by reading. An owner who went back by copying a backup over the folder left the journal there, and a second upgrade would have written its latest saves over a log that had gone on.
+A journal beside a log of version 9 is now removed, unless it says that its migration has not ended. That mark is needed because a header whose fsync failed still reads back.
+And every start removed files named as the old ones were, which in a new folder may be the user's.
+
+## Repair
+
+A review proposed to set a damaged log aside whole, import what is readable, and owe the rest. Two thirds of that are built. The journal names what the log had, the floor waits for it,
+and `salvage.json` with its lists of operations, prefixes and groups is gone, as are the rescues of answers and times.
+
+The log is still cut in place, and what follows is still written to `salvage`. Records name their parents by position, so a log that is set aside cannot be read without
+the same rebuilding of ids, which is most of that code. Setting it aside would also need room for a second log, where a nearly full disk can now repair itself. This was reasoned, not built.

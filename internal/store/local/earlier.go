@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"hash/crc32"
 	"io"
 	"maps"
@@ -19,10 +20,14 @@ import (
 )
 
 // This file migrates a folder whose log is of version 9, which kept the journal's facts in files of their own.
-// Those files count until the log's header has changed, and are removed only after that.
+// The journal takes those in, the log's header changes, and then the files are removed. Until the header
+// has changed, a build of version 9 can go on with the folder, and the next migration takes in the files again.
 
 var earlierName = regexp.MustCompile(`^(ops\.(latest|times(\.part-\d{6,})?)|first-received(\.copy)?|` +
 	`(requests(\.copy|\.dropped|\.results(\.\d+)?)?|request-warnings\.json)(\.tmp)?)$`)
+
+// migratingFact is set from the journal's first commit until the log's new header is known to be durable.
+const migratingFact = "journal: migrating"
 
 // ReceiptsFact has the receipts that the log no longer yields. Package replica defines its records, which version 9 had in a file.
 const ReceiptsFact = "receipts"
@@ -38,43 +43,68 @@ type Earlier struct {
 }
 
 // ImportEarlier takes in the answers and the first times of receipt that version 9 has left. The next write makes them durable.
-// It returns nil if the folder has no such file, and has a journal.
 func (j *Journal) ImportEarlier() (*Earlier, error) {
 	names, err := j.folder.List()
 	e := &Earlier{journal: j, names: slices.DeleteFunc(names, func(name string) bool { return !earlierName.MatchString(name) }), err: err}
-	if err == nil && len(e.names) == 0 && !j.IsNew() {
-		return nil, nil
-	}
 	const tipBytes = 64
 	for tip := range slices.Chunk(e.read("ops.latest"), tipBytes) {
 		if len(tip) == tipBytes && isSoundUnder(tip, 0) {
 			e.Length = max(e.Length, le.Uint64(tip[4:]))
 		}
 	}
-	payload := e.appendFirstReceived(e.appendAnswers(nil))
+	payload := e.appendFirstReceived(e.appendAnswers(appendFact(nil, migratingFact, isSet)))
 	if receipts := e.read("requests.dropped"); len(receipts) > 0 {
 		payload = appendFact(payload, ReceiptsFact, receipts)
 	}
-	if e.err == nil && len(e.names) > 0 {
+	if e.err == nil {
 		j.assume(payload)
 	}
 	return e, e.err
 }
 
-// HasEarlier reports whether a folder may have files of version 9.
-func HasEarlier(folder disk.FS) bool {
+// HasEarlier reports whether a folder has the files that a log of version 9 always had beside it.
+func HasEarlier(folder disk.FS) (bool, error) {
 	names, err := folder.List()
-	return err != nil || slices.ContainsFunc(names, earlierName.MatchString)
+	return slices.Contains(names, "ops.times") || slices.Contains(names, "ops.latest"), err
 }
 
-// RemoveEarlier removes the files of version 9. What it cannot, the next start will.
-func RemoveEarlier(folder disk.FS) {
-	names, _ := folder.List()
+// IsMigrating reports whether ImportEarlier has been called, and EndMigration has not.
+func (j *Journal) IsMigrating() bool { return j.Get(migratingFact) != nil }
+
+// EndMigration removes the files of version 9, once the log's new header is durable.
+func (j *Journal) EndMigration() error {
+	if !j.IsMigrating() {
+		return nil
+	}
+	names, err := j.folder.List()
 	for _, name := range names {
-		if earlierName.MatchString(name) {
-			_ = folder.Remove(name)
+		if err == nil && earlierName.MatchString(name) {
+			err = j.folder.Remove(name)
 		}
 	}
+	if err == nil {
+		err = j.folder.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	return j.Put(migratingFact, nil)
+}
+
+// RemoveLater is for a folder whose log is of version 9. It removes the journal that an upgrade has left there, if a backup
+// was then restored over the folder. The log may have gone on since, so that journal's latest saves would spoil it.
+func RemoveLater(folder disk.FS, o Options) error {
+	j, err := Open(folder, o)
+	if err != nil || j.IsNew() || j.IsMigrating() {
+		return err
+	}
+	facts, times := factsFile.names(), timesFile.names()
+	for _, name := range slices.Concat([]string{RecentFile}, times[:], facts[:]) {
+		if err := errors.Join(folder.Remove(name), folder.Sync()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // read returns a file's contents. A missing file is empty.

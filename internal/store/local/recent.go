@@ -18,7 +18,7 @@ const (
 	recentMagic   = "tidewatch journal 1\n"
 	pageBytes     = 4096
 	firstCommitAt = pageBytes
-	// unreadSuffix follows the name of a RecentFile that could not be read. A later day's disk may read it.
+	// unreadSuffix follows the name of a RecentFile that could not be read. A later day's disk may read it, or it may be the user's.
 	unreadSuffix = ".unread"
 )
 
@@ -33,6 +33,7 @@ type recent struct {
 	zeroedTo   int64 // each half has been written up to here at some time
 	hasHeaders bool  // both are sound
 	isUnread   bool  // both halves have sectors that could not be read
+	isForeign  bool  // the file begins with something, and neither half with a header
 }
 
 // load returns the sound commits after a serial, in order. It reports whether there is a header to read them by.
@@ -52,11 +53,12 @@ func (r *recent) load(after uint64) (commits []record, isFound bool, err error) 
 		return nil, false, err
 	}
 	var lanes [2]*lane
-	headers := 0
+	headers, isBlank := 0, true
 	for i := range lanes {
 		start := min(int64(i)*r.half, size)
 		lanes[i] = &lane{file: file, start: start, size: min(size-start, r.half)}
 		header, s, isSound := lanes[i].first()
+		isBlank = isBlank && s == salt{}
 		if isSound && string(header.payload) == recentMagic {
 			r.salt, r.half = s, int64(header.serial)
 			lanes[i].size = min(size-start, r.half)
@@ -72,6 +74,7 @@ func (r *recent) load(after uint64) (commits []record, isFound bool, err error) 
 	}
 	_ = file.Uncache() // Reading ahead has filled the cache with large units: see writeTwice.
 	r.hasHeaders, r.isUnread = headers == len(lanes), lanes[0].hasFailed && lanes[1].hasFailed
+	r.isForeign = headers == 0 && !isBlank
 	r.zeroedTo = max(r.zeroedTo, size-r.half)
 	slices.SortStableFunc(commits, func(a, b record) int { return cmp.Compare(a.serial, b.serial) })
 	return slices.CompactFunc(commits, func(a, b record) bool { return a.serial == b.serial }), headers > 0, nil
@@ -79,11 +82,11 @@ func (r *recent) load(after uint64) (commits []record, isFound bool, err error) 
 
 // prepare opens the file, and gives it durable headers. A checkpoint must hold all that it has.
 func (r *recent) prepare() (err error) {
-	if r.isUnread {
+	if r.isUnread || r.isForeign {
 		if err := r.folder.Rename(RecentFile, RecentFile+unreadSuffix); err != nil {
 			return err
 		}
-		r.isUnread, r.hasHeaders, r.zeroedTo = false, false, firstCommitAt
+		r.isUnread, r.isForeign, r.hasHeaders, r.zeroedTo = false, false, false, firstCommitAt
 	}
 	if r.file == nil {
 		file, err := r.folder.Open(RecentFile)

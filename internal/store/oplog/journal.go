@@ -100,14 +100,17 @@ func (l *Log) levelJournal() error {
 	if l.uncut != nil {
 		return l.uncut
 	}
-	if l.lacksHeader { // A build that reads the earlier version needs its files until the header has changed.
-		if err := l.journal.Put(migratedFact, []byte(logMagic)); err != nil {
+	if l.lacksHeader { // The journal must have all that the earlier version's files have before the header changes.
+		if err := l.journal.Flush(); err != nil {
 			return err
 		}
 		if err := l.writeHeader(); err != nil {
 			return err
 		}
 		if err := l.log.Sync(); err != nil {
+			return err
+		}
+		if err := l.journal.EndMigration(); err != nil {
 			return err
 		}
 		l.lacksHeader = false
@@ -135,14 +138,16 @@ func (l *Log) levelJournal() error {
 	return nil
 }
 
-// migratedFact makes sure that a folder has a journal before its log says so.
-const migratedFact = "log: version"
-
 // consultJournal comes before the replay. It begins the migration of a folder of the earlier version.
-func (r *recovery) consultJournal() (err error) {
+func (r *recovery) consultJournal() error {
 	r.extent, r.oldHad = r.journal.Extent(), r.journal.Had()
 	r.timedThrough = Pos(r.extent.Length)
-	if r.lacksHeader {
+	if !r.lacksHeader {
+		r.lacksHeader = r.journal.IsMigrating() // The header's fsync may have failed, though it reads back.
+		return nil
+	}
+	hasEarlier, err := local.HasEarlier(r.fs)
+	if err == nil && (r.hasEarlierHeader || hasEarlier && (r.journal.IsNew() || r.journal.IsMigrating())) {
 		r.earlier, err = r.journal.ImportEarlier()
 	}
 	return err

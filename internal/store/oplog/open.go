@@ -86,7 +86,14 @@ func (o Options) withDefaults() Options {
 // It drops a Sync that a crash cut short, rebuilds any index that needs it, and
 // repairs damage: see Log.Damage.
 func Open(folder disk.FS, o Options) (*Log, error) {
-	if err := CheckVersion(folder); err != nil {
+	got, err := readHeader(folder)
+	if err == nil {
+		err = refuseOtherVersion(got)
+	}
+	if err == nil && magicOf(got) == migratedMagic {
+		err = local.RemoveLater(folder, o.Journal)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := settleDraft(folder); err != nil {
@@ -142,10 +149,11 @@ type recovery struct {
 	resumed  bool          // from old; otherwise the caches are being rebuilt
 	lastSync int64         // the offset of the last Sync that was replayed, if any
 
-	extent       local.Extent   // the journal's, before the replay
-	oldHad       []local.Had    // likewise
-	earlier      *local.Earlier // nil unless the folder is being migrated
-	timedThrough Pos            // the journal has the times of receipt up to here
+	extent           local.Extent   // the journal's, before the replay
+	oldHad           []local.Had    // likewise
+	earlier          *local.Earlier // nil unless the folder is being migrated
+	hasEarlierHeader bool           // the log says that it is of the version that is migrated
+	timedThrough     Pos            // the journal has the times of receipt up to here
 }
 
 func recoverLog(folder disk.FS, o Options, openJournal journalOpener, old *checkpoint, resume bool) (*Log, error) {
@@ -316,8 +324,10 @@ func (r *recovery) checkHeader() error {
 	if err := refuseOtherVersion(got); err != nil {
 		return err
 	}
-	if r.lacksHeader = r.sectors.size > 0 || local.HasEarlier(r.fs); r.lacksHeader {
-		return nil
+	hasEarlier, err := local.HasEarlier(r.fs)
+	r.lacksHeader, r.hasEarlierHeader = r.sectors.size > 0 || hasEarlier, magicOf(got) == migratedMagic
+	if r.lacksHeader || err != nil {
+		return err
 	}
 	return r.writeHeader()
 }
@@ -554,9 +564,7 @@ func (r *recovery) settle() error {
 	if r.dirtyTail {
 		return r.Err()
 	}
-	if r.levelJournal() == nil { // Otherwise the next Sync tries again.
-		local.RemoveEarlier(r.fs)
-	}
+	_ = r.levelJournal() // The next Sync tries again.
 	r.writeIndex(r.saved, 1)
 	r.trimTail()
 	r.drawInterval()

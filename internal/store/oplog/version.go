@@ -3,6 +3,7 @@ package oplog
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -23,20 +24,28 @@ func headerOf(magic string) []byte { return appendChecksum([]byte(magic), 0, 0) 
 // CheckVersion refuses a folder whose log is of another version, and changes nothing in it.
 // A header that is missing or cannot be read passes, since Open mends that or reports it.
 func CheckVersion(folder disk.FS) error {
-	exists, err := disk.Exists(folder, logFile)
-	if err != nil || !exists {
-		return err
-	}
-	file, err := folder.Open(logFile)
+	got, err := readHeader(folder)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	got := make([]byte, logHeader)
-	if _, err := file.ReadAt(got, 0); err != nil {
-		return nil
-	}
 	return refuseOtherVersion(got)
+}
+
+// readHeader gives zeros for what is missing or cannot be read.
+func readHeader(folder disk.FS) ([]byte, error) {
+	got := make([]byte, logHeader)
+	exists, err := disk.Exists(folder, logFile)
+	if err != nil || !exists {
+		return got, err
+	}
+	file, err := folder.Open(logFile)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	_, _ = io.ReadFull(disk.NewSectorRange(file, 0, size), got)
+	return got, err
 }
 
 // magicOf says which version wrote a header. A damaged one is taken for ours, unless the half

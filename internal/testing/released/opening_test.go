@@ -32,10 +32,7 @@ func TestAFirstOpeningThatIsCutOffLosesNothing(t *testing.T) {
 		// The state hash stands for the rows, and the log for the histories.
 		d.Alone = callsTo(d.Alone, "/v1/status", "/v1/log", "/v1/execute", "/v1/invites")
 		original := f.folders[d.Name]
-		medium := disktest.New()
-		for name, file := range original {
-			must(0, disk.WriteFile(medium, name, file.contents))
-		}
+		medium := original.inMemory()
 
 		var mu sync.Mutex
 		random := rand.New(rand.NewPCG(1, 2))
@@ -64,11 +61,7 @@ func TestAFirstOpeningThatIsCutOffLosesNothing(t *testing.T) {
 
 		for where, left := range remains {
 			t.Run(where, func(t *testing.T) {
-				after := folder{}
-				for _, name := range must(left.List()) {
-					after[name] = file{must(disk.ReadFile(left, name)), original[name].modified}
-				}
-				checkAlone(t, d, stampAsOriginal(after.unpack(t)))
+				checkAlone(t, d, stampAsOriginal(original.as(left).unpack(t)))
 			})
 		}
 	})
