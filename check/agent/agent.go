@@ -105,7 +105,10 @@ func New(c Config) (*Agent, error) {
 		return nil, err
 	}
 	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
-	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index, Groups: c.World.Partitioned})
+	a.Record.Add(record.Event{
+		Kind: record.Boot, Count: a.Record.Boot, Index: c.Index,
+		Seed: c.World.Seed, Rules: c.World.Founding[0].Rules, Replicas: len(c.World.Replicas), Groups: c.World.Partitioned,
+	})
 	if !a.resume(earlier) {
 		return a, errors.Join(a.Folder.WriteNewKey(a.Key().PrivateKey), a.ImportFounding())
 	}

@@ -72,6 +72,11 @@ type Table struct {
 	Foreign []ForeignKey
 }
 
+// IsConstrained reports whether a foreign key or the UNIQUE constraint reads a column.
+func (t *Table) IsConstrained(column int) bool {
+	return column == t.Unique || slices.ContainsFunc(t.Foreign, func(fk ForeignKey) bool { return slices.Contains(fk.Columns, column) })
+}
+
 // A ForeignKey points at the primary key of another table.
 type ForeignKey struct {
 	Columns  []int
@@ -127,15 +132,23 @@ type World struct {
 	owners map[wire.ID]int // the replica that has each key
 }
 
-// NewWorld founds a database.
+// LatestRules is the rules number under which new databases begin.
+const LatestRules = 2
+
+// NewWorld founds a database under the latest rules.
 func NewWorld(seed uint64, replicas int, partitioned bool) *World {
+	return NewWorldUnder(LatestRules, seed, replicas, partitioned)
+}
+
+// NewWorldUnder founds a database under some rules number.
+func NewWorldUnder(rules, seed uint64, replicas int, partitioned bool) *World {
 	w := &World{Seed: seed, owners: map[wire.ID]int{}}
 	w.Partitioned = partitioned
 	w.Schema = strings.ReplaceAll(schema, partitionMark, "")
 	if partitioned {
 		w.Schema = strings.ReplaceAll(schema, partitionMark, " PARTITION BY (org)")
 	}
-	genesis := &wire.Op{Header: wire.Header{Version: wire.Version, Seq: 1}, Kind: wire.Genesis, Rules: 1, Threshold: 2, Text: w.Schema}
+	genesis := &wire.Op{Header: wire.Header{Version: wire.Version, Seq: 1}, Kind: wire.Genesis, Rules: rules, Threshold: 2, Text: w.Schema}
 	for i := range 3 {
 		w.Founders = append(w.Founders, wire.DeriveKey(seed, "founder", i))
 		genesis.Founders = append(genesis.Founders, w.Founders[i].ID())

@@ -18,13 +18,15 @@ type Index struct {
 	mu      sync.Mutex
 	nodes   map[wire.ID]node
 	unions  map[[2]*catalog]*catalog
-	hashes  map[wire.ID]*catalog // so that equal catalogs are one pointer
-	fetched map[wire.ID]wire.ID  // the operation that was last fetched from each replica, by the replica's key
+	hashes  map[wire.ID]*catalog   // so that equal catalogs are one pointer
+	inserts map[string][]wire.Life // the names of the latest inserts of each key, by rowName
+	fetched map[wire.ID]wire.ID    // the operation that was last fetched from each replica, by the replica's key
 }
 
 type node struct {
 	name  wire.Name
 	depth uint64
+	rules uint64 // the highest number that it or its past states
 	// catalog is that of the operation's past together with the operation itself.
 	catalog *catalog
 }
@@ -52,6 +54,25 @@ func (x *Index) Header(parents []wire.ID) (depth uint64, catalog wire.ID) {
 	return n.depth, n.catalog.hash
 }
 
+// Rules is the rules number of an operation with these parents.
+func (x *Index) Rules(parents []wire.ID) uint64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.child(parents).rules
+}
+
+// latestInserts is how many inserts of a key are remembered.
+const latestInserts = 4
+
+// Lives is the names of the latest inserts that were added of a change's key.
+func (x *Index) Lives(c wire.Change) []wire.Life {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.Clone(x.inserts[rowName(c)])
+}
+
+func rowName(c wire.Change) string { return fmt.Sprint(c.Table, c.Key) }
+
 // Versions counts the schema changes with some text, in the past of an operation with these parents.
 func (x *Index) Versions(parents []wire.ID, text string) (count int) {
 	x.mu.Lock()
@@ -74,10 +95,18 @@ func (x *Index) Add(id wire.ID, op *wire.Op) {
 		x.nodes = map[wire.ID]node{}
 		x.unions = map[[2]*catalog]*catalog{}
 		x.hashes = map[wire.ID]*catalog{}
+		x.inserts = map[string][]wire.Life{}
 		x.fetched = map[wire.ID]wire.ID{}
 	}
 	n := x.child(op.Parents)
 	n.name = op.Name()
+	n.rules = max(n.rules, op.StatedRules())
+	for place, c := range op.Changes {
+		if c.Verb == wire.Insert {
+			names := append(x.inserts[rowName(c)], wire.ChangeName(id, place))
+			x.inserts[rowName(c)] = names[max(0, len(names)-latestInserts):]
+		}
+	}
 	if op.Kind == wire.Genesis || op.Kind == wire.Schema {
 		n.catalog = x.union(n.catalog, x.intern([]version{{n.depth, id, op.Text}}))
 	}
@@ -133,6 +162,7 @@ func (x *Index) child(parents []wire.ID) (n node) {
 	for _, id := range parents {
 		parent := x.nodes[id]
 		n.depth = max(n.depth, parent.depth)
+		n.rules = max(n.rules, parent.rules)
 		n.catalog = x.union(n.catalog, parent.catalog)
 	}
 	n.depth++

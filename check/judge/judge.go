@@ -154,7 +154,7 @@ func (j *judge) load(records [][]record.Event) error {
 		}
 		boot := events[0]
 		if j.world == nil {
-			j.world = app.NewWorld(boot.Seed, boot.Replicas, boot.Groups)
+			j.world = app.NewWorldUnder(boot.Rules, boot.Seed, boot.Replicas, boot.Groups)
 		}
 		if boot.Seed != j.world.Seed || boot.Replicas != len(records) || j.records[boot.Index] != nil {
 			return fmt.Errorf("give one record for each of the %d replicas of seed %d", boot.Replicas, j.world.Seed)
@@ -178,6 +178,11 @@ func (j *judge) load(records [][]record.Event) error {
 	j.count("operations", len(j.ops))
 	for _, op := range j.ops {
 		j.count("row changes", len(op.Changes))
+		for _, c := range op.Changes {
+			if len(c.Lives) > 1 {
+				j.count("row changes that name several lives", 1)
+			}
+		}
 	}
 	return nil
 }

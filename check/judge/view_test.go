@@ -19,7 +19,7 @@ func TestAViewHoldsOnlyTheOperationsOfItsAtForATerm(t *testing.T) {
 		isInAt, saysCancelled bool
 		want                  int64
 	}{{false, false, 54}, {false, true, 39}, {true, false, 39}, {true, true, 54}} {
-		j := &judge{world: app.NewWorld(1, 2, false), ops: map[string]*model.Op{}}
+		j := &judge{world: app.NewWorldUnder(1, 1, 2, false), ops: map[string]*model.Op{}}
 		add := func(id wire.ID, parents []wire.ID, changes ...wire.Change) {
 			op := &wire.Op{Kind: wire.Rows, Parents: parents, Changes: changes}
 			op.Depth = uint64(1 + len(parents))

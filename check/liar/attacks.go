@@ -196,7 +196,7 @@ var misplaced = []Attack{
 // nonCanonical sends a report in bytes that are well signed, and not its one encoding.
 func nonCanonical(name string, edit func(op *wire.Op, parts *wire.Parts)) Attack {
 	return Attack{name, func(s *attempt) {
-		op := s.report(s.volunteer)
+		op := s.sign(s.volunteer, s.draft(s.volunteer, wire.Rows, s.arrivals(1))) // It names no lives, so its change has no extra fields.
 		parts := op.Parts()
 		edit(op, &parts)
 		id := parts.ID()

@@ -12,9 +12,9 @@ import (
 // AttacksOn lists the attacks that fit a database.
 func AttacksOn(world *app.World) []Attack {
 	if world.Partitioned {
-		return slices.Concat(attacks, groups, withholding, reuses, []Attack{sparing}, promotions)
+		return slices.Concat(attacks, groups, withholding, reuses, []Attack{sparing}, promotions, lives)
 	}
-	return slices.Concat(attacks, withholding, reuses, []Attack{sparing}, promotions)
+	return slices.Concat(attacks, withholding, reuses, []Attack{sparing}, promotions, lives)
 }
 
 // groups are the attacks on a partitioned database.

@@ -355,8 +355,24 @@ func (s *attempt) widen(op *wire.Op) {
 	}
 }
 
+// rows writes some changes. Under rules 2 its updates name lives at random, unless they name some already.
 func (s *attempt) rows(m *member, changes ...wire.Change) *wire.Op {
-	return s.sign(m, s.draft(m, wire.Rows, changes...))
+	op := s.draft(m, wire.Rows, changes...)
+	if s.rulesOf(m) > 1 {
+		for i, c := range changes {
+			if c.Verb == wire.Update && c.Lives == nil {
+				op.Changes[i].Lives = s.someLives(c)
+			}
+		}
+	}
+	return s.sign(m, op)
+}
+
+// rulesOf is the rules number of m's next operation, if that has no further parents.
+func (s *attempt) rulesOf(m *member) uint64 {
+	op := s.draft(m, wire.Merge)
+	op.Link()
+	return s.World.History.Rules(op.Parents)
 }
 
 // report is a valid operation of any volunteer's.

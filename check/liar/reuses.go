@@ -20,7 +20,7 @@ var reuses = []Attack{
 	reentered("dots out of order", func(c *wire.Change) { c.Ends = []wire.Dot{{Tag: [8]byte{2}, Depth: 1}, {Tag: [8]byte{1}, Depth: 1}} }),
 	reentered("a cause of 17 alternatives", func(c *wire.Change) { c.Cause = slices.Repeat(c.Cause, 17) }),
 	reentered("an alternative of 257 terms", func(c *wire.Change) { c.Cause[0] = slices.Repeat(c.Cause[0], 257) }),
-	{"valid: a thief makes up anchors, ends and causes", (*attempt).craftReuses},
+	{"valid: a thief makes up anchors, ends, and causes or lives", (*attempt).craftReuses},
 }
 
 // reentered sends an insert with a cause, which edit makes malformed.
@@ -34,7 +34,7 @@ func reentered(name string, edit func(*wire.Change)) Attack {
 }
 
 // craftReuses has two stolen keys write one shelter at random. Their fields name each other's writes, which are not in their past.
-// One key is then revoked, and perhaps reinstated, which changes the anchors and causes that hold in what the other wrote.
+// One key is then revoked, and perhaps reinstated, which changes the anchors, causes and lives that hold in what the other wrote.
 func (s *attempt) craftReuses() {
 	const writes = 10
 	key := s.newKey()
@@ -48,6 +48,9 @@ func (s *attempt) craftReuses() {
 		op := s.rows(thief, s.arrivals(1)) // This works out the depth, which bounds the dots.
 		op.Changes = []wire.Change{s.craftChange(ops, uint32(op.Depth))}
 		op.Changes[0].Key[1] = shelter
+		if s.World.History.Rules(op.Parents) > 1 {
+			s.useLives(&op.Changes[0])
+		}
 		ops = append(ops, s.sign(thief, op))
 	}
 	// Neither key's chain descends from the other's, so either may come first.

@@ -4,6 +4,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,10 @@ type Config struct {
 	Binary     string
 	Out        string // gets a folder for each replica's record
 	Seed       uint64
-	Groups     bool // whether the database is partitioned
-	Discovery  bool // whether the replicas find each other, on a lossy lan
+	Rules      Rules
+	Released   string // the binary of the first release. If it is set, that build makes the folders, and they are upgraded under load
+	Groups     bool   // whether the database is partitioned
+	Discovery  bool   // whether the replicas find each other, on a lossy lan
 	Replicas   int
 	Rate       float64       // writes a second at each replica
 	Stock      float64       // rows a second that each replica also changes in a large table
@@ -62,6 +65,9 @@ type run struct {
 func Run(ctx context.Context, c Config) (*judge.Report, error) {
 	if c.Replicas < 2 {
 		return nil, errors.New("a check needs at least 2 replicas")
+	}
+	if c.Released != "" && c.Rules == Latest {
+		return nil, errors.New("the first release has only rules 1: choose those, or a raise")
 	}
 	if entries, _ := os.ReadDir(c.Out); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: give a new folder for the records", c.Out)
@@ -102,14 +108,14 @@ func (r *run) setUp(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	world := app.NewWorld(r.Seed, r.Replicas, r.Groups)
+	world := app.NewWorldUnder(r.Rules.first(), r.Seed, r.Replicas, r.Groups)
 	// An operation in a group can be named in "after" only within that group.
 	var latest [2]atomic.Pointer[string]
 	for i := range r.Replicas {
 		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), i%2 == 1)
 		r.disks = append(r.disks, d)
 		c := agent.Config{
-			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
+			World: world, Index: i, Folder: replica.Folder{Binary: cmp.Or(r.Released, r.Binary), Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
 			Listen: "127.0.0.1:0", Rate: r.Rate, Stock: r.Stock, KeepRows: true, Latest: &latest[r.group(i)],
 			Clock: func() time.Duration { return time.Since(r.began) },
 		}
@@ -175,6 +181,13 @@ func (r *run) play(ctx context.Context) error {
 	var clients sync.WaitGroup
 	for _, a := range r.agents {
 		clients.Go(func() { a.Load(load) })
+	}
+	defer clients.Wait()
+	defer stop()
+	if r.Released != "" {
+		if err := r.upgrade(ctx); err != nil {
+			return err
+		}
 	}
 	if r.Deliveries > 0 && r.Scenarios == nil {
 		r.logf("every attack, with no faults")

@@ -26,7 +26,10 @@ func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 			return err
 		}
 	}
-	err := r.backUp(ctx)
+	var err error
+	if r.Released == "" { // Otherwise the first old disks are those of the released build.
+		err = r.backUp(ctx)
+	}
 	for i := 0; err == nil && ctx.Err() == nil && len(faults) > 0; i++ {
 		mixed := i >= len(faults)
 		if mixed && !time.Now().Before(end) {
@@ -39,6 +42,9 @@ func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 		err = r.round(ctx, mix, mixed)
 		if err == nil {
 			err = r.each(func(a *agent.Agent) error { return r.renewKeyIfForked(ctx, a) })
+		}
+		if err == nil && r.Rules == Raised && i == len(faults)/2 {
+			err = r.raise(ctx)
 		}
 		if err == nil && i%10 == 9 {
 			r.quiesce(ctx, "")

@@ -4,7 +4,6 @@
 package model
 
 import (
-	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -49,7 +48,7 @@ type Model struct {
 
 	rows           map[string]*row
 	tables         [][]*row
-	claims         map[app.UniqueValue][]write // by depth, id and place
+	claims         map[app.UniqueValue][]*write // by depth, id and place
 	causes         map[wire.ID]*cause
 	causesAreStale bool
 	rejudged       map[*entry]bool // those whose verdict is not what it was when rows were last read
@@ -65,6 +64,9 @@ type Model struct {
 // An entry is an operation with all that the model has worked out about it.
 type entry struct {
 	*Op
+	// rulesNumber is that of its catalog, or the one that it states.
+	rulesNumber uint64
+
 	live      bool
 	liveSince int
 	forbidden bool // by the policy barriers, if it had only the grants that it uses
@@ -77,7 +79,7 @@ type entry struct {
 	kept   map[*entry]bool // what it keeps, if it is a revocation
 	rules  []*app.Rule     // of its policy scope, that it has seen or is
 	hashed []bool          // which of its grants are in the authority sum. A proof has one place, for itself
-	rows   []*row          // by change
+	writes []*write
 }
 
 // New returns a model that holds nothing.
@@ -97,7 +99,7 @@ func New(world *app.World) *Model {
 		scopes:      map[string]policyScope{},
 		rows:        map[string]*row{},
 		tables:      make([][]*row, len(app.Tables)),
-		claims:      map[app.UniqueValue][]write{},
+		claims:      map[app.UniqueValue][]*write{},
 		rejudged:    map[*entry]bool{},
 		causes:      map[wire.ID]*cause{},
 	}
@@ -110,7 +112,10 @@ func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
 
 // Add applies an operation whose parents have all been added.
 func (m *Model) Add(op *Op) {
-	e := &entry{Op: op}
+	e := &entry{Op: op, rulesNumber: op.StatedRules()}
+	for _, parent := range op.Parents {
+		e.rulesNumber = max(e.rulesNumber, m.ops[parent].rulesNumber)
+	}
 	m.ops[op.ID] = e
 	for _, g := range op.Uses {
 		m.users[g] = append(m.users[g], e)
@@ -121,9 +126,8 @@ func (m *Model) Add(op *Op) {
 	for _, id := range op.Spares {
 		m.sparedBy[id] = append(m.sparedBy[id], e)
 	}
+	m.addWrites(e)
 	switch op.Kind {
-	case wire.Rows:
-		m.addWrites(e)
 	case wire.Grants:
 		e.hashed = make([]bool, len(op.Grants))
 		m.authorities = append(m.authorities, e)
@@ -167,12 +171,15 @@ func (m *Model) Add(op *Op) {
 
 func (m *Model) addWrites(e *entry) {
 	for place, c := range e.Changes {
-		r := m.row(c)
-		r.insert(write{e, place})
-		m.touch(r)
-		e.rows = append(e.rows, r)
-		m.addCause(write{e, place})
-		m.addClaim(write{e, place})
+		if c.Settles != [8]byte{} {
+			continue // Such a change is no write.
+		}
+		w := m.newWrite(e, place)
+		w.row.insert(w)
+		m.touch(w.row)
+		e.writes = append(e.writes, w)
+		m.addCause(w)
+		m.addClaim(w)
 	}
 	if m.isLoose(e) {
 		m.loose = append(m.loose, e)
@@ -240,68 +247,4 @@ func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
 	}
 	tried[e] = true
 	return slices.ContainsFunc(e.Parents, func(p wire.ID) bool { return m.descends(m.ops[p], from, tried) })
-}
-
-// Beaten lists the other operations whose writes come after one of id's, in the same row, or would under other verdicts.
-// An anchor moves a write only while it holds. So the worst cases have nothing live but the other write and one of its
-// anchors, each with its author's earlier writes, which a revival brings back too.
-func (m *Model) Beaten(id wire.ID) (by []wire.ID) {
-	e := m.ops[id]
-	for place, r := range e.rows {
-		own := write{e, place}
-		for _, w := range slices.Concat(r.writes[r.find(own):], r.anchored) {
-			if w.entry != e && m.canBeat(r, w, own) {
-				by = append(by, w.ID)
-			}
-		}
-	}
-	return by
-}
-
-func (m *Model) canBeat(r *row, w, own write) bool {
-	beatsWith := func(anchored *entry) bool {
-		isLive := func(other *entry) bool { return other.leadsTo(w.entry) || other.leadsTo(anchored) }
-		return r.comparer(isLive)(w, own) > 0
-	}
-	return beatsWith(w.entry) || slices.ContainsFunc(w.Changes[w.place].Anchors, func(a wire.Anchor) bool {
-		return m.Has(a.Op) && beatsWith(m.ops[a.Op])
-	})
-}
-
-// leadsTo reports whether e is by the author of another operation, and no later in its chain.
-func (e *entry) leadsTo(other *entry) bool { return e.Author == other.Author && e.Seq <= other.Seq }
-
-// A write is one change of an operation.
-type write struct {
-	*entry
-	place int
-}
-
-func (w write) signedTime() uint64 { return w.Time + w.Changes[w.place].Lift }
-
-// compare is the order of writes, if no anchor holds.
-func compare(a, b write) int {
-	return cmp.Or(cmp.Compare(a.signedTime(), b.signedTime()), breakTie(a, b))
-}
-
-func breakTie(a, b write) int {
-	return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID), cmp.Compare(a.place, b.place))
-}
-
-// comparer gives the order of a row's writes under some verdicts.
-func (r *row) comparer(isLive func(*entry) bool) func(a, b write) int {
-	return func(a, b write) int { return cmp.Or(cmp.Compare(r.time(a, isLive), r.time(b, isLive)), breakTie(a, b)) }
-}
-
-func (r *row) time(w write, isLive func(*entry) bool) uint64 {
-	time := w.signedTime()
-	for _, anchor := range w.Changes[w.place].Anchors {
-		i, _ := slices.BinarySearchFunc(r.writes, anchor.Time, func(w write, time uint64) int { return cmp.Compare(w.signedTime(), time) })
-		for ; i < len(r.writes) && r.writes[i].signedTime() == anchor.Time; i++ {
-			if named := r.writes[i]; named.ID == anchor.Op && isLive(named.entry) {
-				time = max(time, anchor.Time+anchor.Excess)
-			}
-		}
-	}
-	return time
 }

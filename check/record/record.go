@@ -21,7 +21,7 @@ import (
 type Kind string
 
 const (
-	Boot      Kind = "boot"      // the recorder began, after Count earlier runs: Seed, Replicas, Index
+	Boot      Kind = "boot"      // the recorder began, after Count earlier runs: Seed, Rules, Replicas, Index
 	Start     Kind = "start"     // the replica was started
 	Stop      Kind = "stop"      // the replica is about to be killed, or asked to stop
 	Epoch     Kind = "epoch"     // the log may no longer be what it was: Suspect
@@ -109,6 +109,7 @@ type Event struct {
 	Required  bool     `json:"required,omitempty"` // no fault was in force
 
 	Seed     uint64 `json:"seed,omitempty"`
+	Rules    uint64 `json:"rules,omitempty"` // of the genesis
 	Replicas int    `json:"replicas,omitempty"`
 	Groups   bool   `json:"groups,omitempty"` // the database is partitioned
 	Index    int    `json:"index,omitempty"`

@@ -44,18 +44,21 @@ func Decode(data []byte) (*Op, error) {
 	}
 	switch o.Kind {
 	case Rows:
-		var spelt []ID
-		o.Changes = List(r, func() Change { return r.change(&spelt) })
+		o.Changes = r.changes()
 	case Grants:
 		o.Grants = List(r, func() Grant { return Grant{r.ID(), r.Text(), r.Text()} })
 	case Revocation:
 		o.Revokes = List(r, ref)
 		o.Cut = List(r, parent)
 		o.Marks = List(r, r.mark)
-		o.Notices = List(r, func() [16]byte { return [16]byte(r.Take(16)) })
+		o.Aliases = List(r, func() [16]byte { return [16]byte(r.Take(16)) })
 	case Withdrawal:
 		o.Withdraws = parent()
 	case Schema:
+		if bytes.HasPrefix(r.Rest, []byte{0}) {
+			r.Byte()
+			o.Changes = r.changes()
+		}
 		o.Text = r.Text()
 		o.Marks = List(r, r.mark)
 		o.Spares = List(r, r.ID)
@@ -154,6 +157,11 @@ func (r *Reader) term(spelt *[]ID) Term {
 	return Term{(*spelt)[number/2], number%2 == 1}
 }
 
+func (r *Reader) changes() []Change {
+	var spelt []ID
+	return List(r, func() Change { return r.change(&spelt) })
+}
+
 func (r *Reader) change(spelt *[]ID) Change {
 	header := r.Uint()
 	c := Change{Table: header / 8, Verb: header % 4, Lift: r.Uint()}
@@ -198,7 +206,7 @@ func (r *Reader) flagged(c *Change) {
 			c.Place = &place
 		}
 		for i := uint64(0); i < header/2 && !r.Failed; i++ {
-			c.Lives = append(c.Lives, [8]byte(r.Take(8)))
+			c.Lives = append(c.Lives, Life(r.Take(8)))
 		}
 	}
 	if flags&savedBit != 0 {

@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -123,10 +124,19 @@ type Change struct {
 	References [][]Dot
 
 	// These are of rules 2. Place is nil unless a life is named by its place.
-	Lives   [][8]byte
+	Lives   []Life
 	Place   *uint64
 	Saved   []Set
 	Settles [8]byte // zero if there is none
+}
+
+// A Life is the name of the change that began a life. Zeros name a key's old life, which has the changes of rules 1.
+type Life [8]byte
+
+// ChangeName is the name of the change at a place in an operation.
+func ChangeName(op ID, place int) Life {
+	hash := Hash("life", op[:], binary.BigEndian.AppendUint32(nil, uint32(place)))
+	return Life(hash[:8])
 }
 
 // These are the entries of an insert.
@@ -216,7 +226,7 @@ type Op struct {
 	Revokes   []Ref
 	Cut       []ID
 	Marks     []Mark     // of a revocation or a schema change
-	Notices   [][16]byte // that a revocation keeps
+	Aliases   [][16]byte // of a revocation. They mean nothing
 	Spares    []ID       // of a schema change
 	Withdraws ID
 	Text      string // of a schema change or a genesis
@@ -235,6 +245,16 @@ type Op struct {
 // IsBarrier reports whether o is a barrier. Beside those, only a standby grant or a marked operation can change the verdicts of others.
 func (o *Op) IsBarrier() bool {
 	return o.Kind == Revocation || o.Kind == Withdrawal || o.Kind == Proof || o.Kind == Schema
+}
+
+// StatedRules is the rules number that a genesis or a raise states, and 0 for any other operation.
+func (o *Op) StatedRules() uint64 {
+	digits, isRaise := strings.CutPrefix(o.Text, "RULES ")
+	if o.Kind != Schema || !isRaise {
+		return o.Rules
+	}
+	number, _ := strconv.ParseUint(digits, 10, 32)
+	return number
 }
 
 // Link adds to the parents every operation that o mentions, and sorts the
@@ -334,11 +354,7 @@ func (o *Op) Seal() (b Buffer) {
 func (o *Op) body(b Buffer) Buffer {
 	switch o.Kind {
 	case Rows:
-		b = b.Count(len(o.Changes))
-		numbers := map[ID]int{}
-		for _, c := range o.Changes {
-			b = b.change(c, numbers)
-		}
+		b = b.changes(o.Changes)
 	case Grants:
 		b = b.Count(len(o.Grants))
 		for _, g := range o.Grants {
@@ -349,13 +365,16 @@ func (o *Op) body(b Buffer) Buffer {
 		for _, id := range o.Cut {
 			b = b.Count(o.place(id))
 		}
-		b = b.marks(o.Marks).Count(len(o.Notices))
-		for _, alias := range o.Notices {
+		b = b.marks(o.Marks).Count(len(o.Aliases))
+		for _, alias := range o.Aliases {
 			b = append(b, alias[:]...)
 		}
 	case Withdrawal:
 		b = b.Count(o.place(o.Withdraws))
 	case Schema:
+		if len(o.Changes) > 0 {
+			b = append(b, 0).changes(o.Changes)
+		}
 		b = b.Text(o.Text).marks(o.Marks).IDs(o.Spares)
 	case Genesis:
 		b = append(b.Uint(o.Rules), o.Nonce[:]...).IDs(o.Founders).Uint(o.Threshold).Text(o.Text)
@@ -473,6 +492,15 @@ func (b Buffer) term(term Term, numbers map[ID]int) Buffer {
 		return b.Count(number)
 	}
 	return b.Count(number).ID(term.Op)
+}
+
+func (b Buffer) changes(changes []Change) Buffer {
+	b = b.Count(len(changes))
+	numbers := map[ID]int{}
+	for _, c := range changes {
+		b = b.change(c, numbers)
+	}
+	return b
 }
 
 func (b Buffer) change(c Change, numbers map[ID]int) Buffer {

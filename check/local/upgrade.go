@@ -1,0 +1,92 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// Rules says under which rules numbers a check's database works. It is a flag.Value.
+type Rules int
+
+const (
+	Latest Rules = iota // those of a new database
+	First               // rules 1 throughout
+	Raised              // rules 1, until the founders raise them half way through the single faults
+)
+
+var rulesNames = []string{Latest: "latest", First: "1", Raised: "raised"}
+
+func (r Rules) String() string { return rulesNames[r] }
+
+// Set undoes String.
+func (r *Rules) Set(name string) error {
+	i := slices.Index(rulesNames, name)
+	if i < 0 {
+		return fmt.Errorf("it must be one of %q", rulesNames)
+	}
+	*r = Rules(i)
+	return nil
+}
+
+// first is the number in the genesis.
+func (r Rules) first() uint64 {
+	if r == Latest {
+		return app.LatestRules
+	}
+	return 1
+}
+
+// raise has the founders raise the rules at a replica that is cut off, so that writes under both numbers clash.
+func (r *run) raise(ctx context.Context) error {
+	r.logf("the founders raise the rules")
+	first := r.agents[r.rng.IntN(r.Replicas)]
+	op := &wire.Op{Kind: wire.Schema, Text: fmt.Sprint("RULES ", app.LatestRules)}
+	first.World.ByFounders(op, wire.DeriveKey(r.Seed, "raise"))
+	end := first.Record.Span(record.Event{Kind: record.Fault, Name: "partition"})
+	r.net.change(func() { r.net.blocked = func(from, to int) bool { return from == first.Index || to == first.Index } })
+	err := first.Import(ctx, op)
+	pause(ctx, 3*r.Hold)
+	r.net.heal(false)
+	end()
+	r.quiesce(ctx, "")
+	return err
+}
+
+// upgrade lets the released build work for a while, and then replaces it on one replica after another. The two builds
+// do not sync with each other, so each folder is upgraded with writes that it has not sent. Half are killed first.
+func (r *run) upgrade(ctx context.Context) error {
+	pause(ctx, 5*r.Hold)
+	if err := r.backUp(ctx); err != nil {
+		return err
+	}
+	if !wait(ctx, agent.Convergence, func() bool { return !slices.ContainsFunc(r.agents, isBehind) }) {
+		return errors.New("the released build does not catch up")
+	}
+	defer r.agents[0].Record.Span(record.Event{Kind: record.Fault, Name: "a rolling upgrade, which is a partition"})()
+	for _, a := range r.agents {
+		r.logf("replica %d is upgraded", a.Index)
+		if r.rng.IntN(2) == 0 {
+			a.Shutdown()
+		} else {
+			a.Crash()
+		}
+		a.Folder.Binary = r.Binary
+		if err := a.Start(ctx); err != nil {
+			return err
+		}
+		pause(ctx, 2*r.Hold)
+	}
+	return nil
+}
+
+func isBehind(a *agent.Agent) bool {
+	_, synced := a.Target()
+	return !synced
+}
