@@ -7,8 +7,8 @@ import (
 	"tidewatch.example/tidewatch/check/record"
 )
 
-// giveUp is how long, in microseconds, a replica waits for its peers after a start.
-const giveUp = 5_000_000
+// giveUp is how long, in microseconds, a replica waits for its peers after a start. It is the protocol's StartPatience.
+const giveUp = 4_500_000
 
 // judgeStarts checks the first reads and the first writes after each start.
 func (e *epoch) judgeStarts() {

@@ -3,6 +3,7 @@ package liar
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/wire"
@@ -42,6 +43,20 @@ var lives = []Attack{
 		}
 		return s.rows(s.coordinator, c)
 	}),
+	invalid("an anchor on an author under rules 1, or a saved column that is no counter under rules 2", func(s *attempt) *wire.Op {
+		c := s.arrivals(1)
+		if s.rulesOf(s.coordinator) == 1 {
+			c.Anchors = []wire.Anchor{{Time: 1, Author: [8]byte{1}}}
+		} else {
+			c.Saved = []wire.Set{set(app.Beds, int64(1))}
+		}
+		return s.rows(s.coordinator, c)
+	}),
+	invalid("a marker that is not the first change", func(s *attempt) *wire.Op {
+		marker := s.arrivals(1)
+		marker.Settles = [8]byte{1}
+		return s.rows(s.coordinator, s.arrivals(1), marker)
+	}),
 	invalid("a schema change with rows, by a member", func(s *attempt) *wire.Op {
 		op := s.draft(s.coordinator, wire.Schema, s.arrivals(1))
 		op.Text = "-- and a write"
@@ -73,6 +88,12 @@ func (s *attempt) someLives(c wire.Change) []wire.Life {
 func (s *attempt) useLives(c *wire.Change) {
 	if c.Entry == wire.Again {
 		c.Ends, c.Cause = nil, nil
+	}
+	if s.Rand.IntN(2) == 0 {
+		// Its time may hold the change back, or let it follow the thieves' and the replica's writes.
+		author := []wire.ID{s.coordinator.id, s.target.Key}[s.Rand.IntN(2)]
+		limit := uint64(time.Now().UnixMilli()) - 1500 + s.Rand.Uint64N(3000)
+		c.Anchors = append(c.Anchors, wire.Anchor{Time: limit, Author: [8]byte(author[:])})
 	}
 	if c.Verb == wire.Update || c.Entry == wire.Replace {
 		c.Lives = s.someLives(*c)

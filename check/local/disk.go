@@ -13,17 +13,56 @@ import (
 	"strings"
 )
 
-// A disk holds a replica's folder. It can be filled if it is a file system of its own.
+// A disk holds a replica's folder. Where the machine allows, it is a file system of its own.
 type disk struct {
 	root, folder, backup string
 	own                  bool
 }
 
-func newDisk(root string, own bool) *disk {
+// isSmall reports whether a replica's disk is a tmpfs, which can be filled. The others are images, whose power can be cut.
+func isSmall(replica int) bool { return replica%2 == 1 }
+
+func newDisk(root string, small bool) *disk {
 	d := &disk{root: root, folder: filepath.Join(root, "replica"), backup: root + ".backup"}
-	d.own = own && os.Mkdir(root, 0o700) == nil && exec.Command("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", root).Run() == nil
+	if os.Mkdir(root, 0o700) != nil {
+		return d
+	}
+	if small {
+		d.own = command("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", root) == nil
+	} else {
+		d.own = command("mkfs.ext4", "-q", "-J", "size=16", "-E", "lazy_itable_init=1", d.image(), "4g") == nil && d.mountImage() == nil
+	}
 	return d
 }
+
+func command(name string, args ...string) error {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %q: %w: %s", name, args, err, out)
+	}
+	return nil
+}
+
+func (d *disk) image() string { return d.root + ".image" }
+
+// mountImage mounts the image so that nothing but an fsync commits the file system's journal, not even a rename.
+func (d *disk) mountImage() error {
+	return command("mount", "-o", "loop,commit=3600,noauto_da_alloc,noinit_itable", d.image(), d.root)
+}
+
+// cutPower puts in the disk's place a copy of its image, which lacks what only the page cache had. The replica must be dead.
+func (d *disk) cutPower() error {
+	survivor := d.image() + ".cut"
+	if err := command("cp", "--sparse=always", d.image(), survivor); err != nil {
+		return err
+	}
+	if err := errors.Join(command("umount", "--lazy", d.root), os.Rename(survivor, d.image())); err != nil {
+		return err
+	}
+	return d.mountImage()
+}
+
+// flush saves what the checker itself has done to the disk, as a person who restores a folder would.
+func (d *disk) flush() error { return command("sync", "--file-system", d.root) }
 
 func (d *disk) release() {
 	if d.own {
@@ -31,12 +70,7 @@ func (d *disk) release() {
 	}
 }
 
-func (d *disk) resize(size string) error {
-	if out, err := exec.Command("mount", "-o", "remount,size="+size, d.root).CombinedOutput(); err != nil {
-		return fmt.Errorf("resizing %s: %w: %s", d.root, err, out)
-	}
-	return nil
-}
+func (d *disk) resize(size string) error { return command("mount", "-o", "remount,size="+size, d.root) }
 
 // fill shrinks the disk to a little more than it holds, and fills the rest.
 func (d *disk) fill() error {

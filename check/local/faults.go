@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ type reach int
 const (
 	oneReplica reach = iota
 	oneSmallDisk
+	oneImage
 	allReplicas
 	theNetwork
 )
@@ -96,6 +98,8 @@ var faults = []fault{
 		return s.replaceDisk(func(string) error { return s.WriteKey() })
 	}},
 	{"torn writes", oneReplica, (*run).canTrace, (*injection).tearWrites},
+	{"power cut", oneImage, (*run).canCutPower, (*injection).cutPower},
+	{"damaged journal", oneReplica, nil, (*injection).damageJournal},
 }
 
 // FaultNames lists the kinds of fault.
@@ -194,6 +198,41 @@ func (s *injection) damageTables() (undo func() error, err error) {
 	return s.repair, s.restart()
 }
 
+// cutPower kills the replica, and takes from its disk all that was not fsynced.
+func (s *injection) cutPower() (undo func() error, err error) {
+	if err := s.disk.flush(); err != nil {
+		return nil, err
+	}
+	wait(s.ctx, s.Hold, s.Serving)
+	pause(s.ctx, time.Duration(s.rng.Float64()*2*float64(s.Hold)))
+	s.Stop()
+	logSize := func() int64 {
+		data, _ := os.ReadFile(filepath.Join(s.disk.folder, "ops.log"))
+		return int64(len(bytes.TrimRight(data, "\x00")))
+	}
+	before := logSize()
+	if err := s.disk.cutPower(); err != nil {
+		return nil, err
+	}
+	s.note = fmt.Sprint("took ", before-logSize(), " bytes from ops.log")
+	s.Crash()
+	return s.restart, nil
+}
+
+// damageJournal spoils or removes one of two copies of the folder's own facts. Nothing may be lost, not even a request's id.
+func (s *injection) damageJournal() (undo func() error, err error) {
+	s.halt()
+	names := []string{"journal.facts", "journal.facts.copy", "journal.times", "journal.times.copy"}
+	path := filepath.Join(s.disk.folder, names[s.rng.IntN(len(names))])
+	if s.rng.IntN(4) == 0 {
+		s.note = "removed " + filepath.Base(path)
+		os.Remove(path)
+	} else if s.note, err = damage(path, s.rng); err != nil {
+		return nil, err
+	}
+	return s.repair, s.restart()
+}
+
 func (s *injection) damageLog() (undo func() error, err error) {
 	s.halt()
 	s.NewEpoch(true)
@@ -223,6 +262,13 @@ func (s *injection) repair() error {
 func (r *run) canMount() error {
 	if !r.disks[1].own {
 		return errors.New("mounting a small file system needs root")
+	}
+	return nil
+}
+
+func (r *run) canCutPower() error {
+	if !r.disks[0].own {
+		return errors.New("mounting an image needs root, mkfs.ext4 and a loop device")
 	}
 	return nil
 }

@@ -112,7 +112,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	// An operation in a group can be named in "after" only within that group.
 	var latest [2]atomic.Pointer[string]
 	for i := range r.Replicas {
-		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), i%2 == 1)
+		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), isSmall(i))
 		r.disks = append(r.disks, d)
 		c := agent.Config{
 			World: world, Index: i, Folder: replica.Folder{Binary: cmp.Or(r.Released, r.Binary), Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),

@@ -135,7 +135,7 @@ func (s *injection) inject(f fault, begun func(), over <-chan struct{}) error {
 	undo, err := f.inject(s)
 	event := record.Event{Kind: record.Fault, Name: f.name, Begin: s.Record.Now(), Detail: s.note}
 	begun()
-	if f.takes == oneReplica || f.takes == oneSmallDisk {
+	if f.takes != allReplicas && f.takes != theNetwork {
 		s.note = fmt.Sprint("at replica ", s.Index, " ", s.note)
 	}
 	if err != nil {
@@ -169,7 +169,7 @@ func (c *claims) claim(r reach) (victim int, ok bool) {
 		}
 	default:
 		// One replica is spared, so that the database always has a good copy.
-		i := slices.IndexFunc(c.free, func(i int) bool { return r == oneReplica || i%2 == 1 })
+		i := slices.IndexFunc(c.free, func(i int) bool { return r == oneReplica || isSmall(i) == (r == oneSmallDisk) })
 		ok = i >= 0 && len(c.free) > 1
 		if ok {
 			victim = c.free[i]

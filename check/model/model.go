@@ -1,6 +1,7 @@
 // Package model works out what a replica must show, from the sections "Liveness",
 // "Admission" and "Tables and the state hash" of docs/protocol.md. It knows only
-// the app's schema and its changes, and takes every operation to be valid.
+// the app's schema and its changes, and takes every operation to be valid. It knows no
+// settlements, which only stories make.
 package model
 
 import (
@@ -112,7 +113,7 @@ func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
 
 // Add applies an operation whose parents have all been added.
 func (m *Model) Add(op *Op) {
-	e := &entry{Op: op, rulesNumber: op.StatedRules()}
+	e := &entry{Op: op, rulesNumber: max(1, op.StatedRules())}
 	for _, parent := range op.Parents {
 		e.rulesNumber = max(e.rulesNumber, m.ops[parent].rulesNumber)
 	}
@@ -170,10 +171,7 @@ func (m *Model) Add(op *Op) {
 }
 
 func (m *Model) addWrites(e *entry) {
-	for place, c := range e.Changes {
-		if c.Settles != [8]byte{} {
-			continue // Such a change is no write.
-		}
+	for place := range e.Changes {
 		w := m.newWrite(e, place)
 		w.row.insert(w)
 		m.touch(w.row)

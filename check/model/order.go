@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/check/wire"
@@ -56,9 +57,28 @@ func (r *row) comparer(isLive func(*entry) bool) func(a, b *write) int {
 	}
 }
 
+// time is the first thing by which writes are ordered.
 func (r *row) time(w *write, isLive func(*entry) bool) uint64 {
+	time := r.baseTime(w, isLive)
+	for _, anchor := range w.Anchors {
+		if !anchor.IsOnAuthor() {
+			continue
+		}
+		for _, other := range r.byAuthor[anchor.Author] {
+			if other.Depth < w.Depth && isLive(other.entry) {
+				time = max(time, 1+min(r.baseTime(other, isLive), anchor.Time, math.MaxInt64-1))
+			}
+		}
+	}
+	return time
+}
+
+func (r *row) baseTime(w *write, isLive func(*entry) bool) uint64 {
 	time := w.signedTime()
 	for _, anchor := range w.Anchors {
+		if anchor.IsOnAuthor() {
+			continue
+		}
 		i, _ := slices.BinarySearchFunc(r.writes, anchor.Time, func(w *write, time uint64) int { return cmp.Compare(w.signedTime(), time) })
 		for ; i < len(r.writes) && r.writes[i].signedTime() == anchor.Time; i++ {
 			if named := r.writes[i]; named.ID == anchor.Op && isLive(named.entry) {
@@ -91,6 +111,9 @@ func (m *Model) canBeat(r *row, w, own *write) bool {
 		return r.comparer(isLive)(w, own) > 0
 	}
 	return beatsWith(w.entry) || slices.ContainsFunc(w.Anchors, func(a wire.Anchor) bool {
+		if a.IsOnAuthor() {
+			return slices.ContainsFunc(r.byAuthor[a.Author], func(other *write) bool { return beatsWith(other.entry) })
+		}
 		return m.Has(a.Op) && beatsWith(m.ops[a.Op])
 	})
 }

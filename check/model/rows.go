@@ -12,11 +12,12 @@ import (
 type row struct {
 	table    *app.Table
 	blank    app.Row
-	writes   []*write // in order of their signed times, cancelled ones included
-	anchored []*write // those that have anchors
-	fold     *fold    // nil until it is needed
-	hashed   *state   // what the state hash has of this row
-	touched  bool     // whether it is in Model.touched
+	writes   []*write             // in order of their signed times, cancelled ones included
+	anchored []*write             // those that have anchors
+	byAuthor map[[8]byte][]*write // by the tag of each author
+	fold     *fold                // nil until it is needed
+	hashed   *state               // what the state hash has of this row
+	touched  bool                 // whether it is in Model.touched
 }
 
 // A state is a row as queries see it. It is never changed once it is made.
@@ -30,7 +31,7 @@ func (m *Model) row(c *wire.Change) *row {
 	r := m.rows[key.String()]
 	if r == nil {
 		table := &app.Tables[c.Table]
-		r = &row{table: table, blank: make(app.Row, 1+len(table.Columns))}
+		r = &row{table: table, byAuthor: map[[8]byte][]*write{}, blank: make(app.Row, 1+len(table.Columns))}
 		copy(r.blank, key)
 		m.rows[key.String()] = r
 		m.tables[c.Table] = append(m.tables[c.Table], r)
@@ -54,6 +55,8 @@ func (r *row) find(w *write) int {
 
 func (r *row) insert(w *write) {
 	r.writes = slices.Insert(r.writes, r.find(w), w)
+	tag := [8]byte(w.Author[:])
+	r.byAuthor[tag] = append(r.byAuthor[tag], w)
 	if len(w.Anchors) > 0 {
 		r.anchored = append(r.anchored, w)
 	}

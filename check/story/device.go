@@ -92,6 +92,10 @@ func (d *device) wipe() {
 // damage stops the replica, and flips a bit in its log, where that first has some text. After a kill, the journal would mend that.
 func (d *device) damage(text string) {
 	d.stop()
+	d.flipBit(text)
+}
+
+func (d *device) flipBit(text string) {
 	path := filepath.Join(d.folder.Dir, "ops.log")
 	log, err := os.ReadFile(path)
 	must(err)
@@ -224,7 +228,7 @@ func (d *device) verify() {
 func (d *device) contents() []string {
 	contents := []string{d.call("GET /v1/schema", nil).text("schema")}
 	tables := column(d.call("GET /v1/catalog", nil).list("tables"), "name")
-	for _, table := range append(tables, "tidewatch_hidden", "tidewatch_grants", "tidewatch_revocations") {
+	for _, table := range append(tables, "tidewatch_hidden", "tidewatch_conflicts", "tidewatch_grants", "tidewatch_revocations") {
 		answer := d.call(query, object{"sql": `SELECT * FROM "` + table + `"`})
 		var rows []string
 		list, _ := answer["rows"].([]any)
@@ -261,6 +265,16 @@ func (d *device) link(peer *device) { d.call("POST /v1/peers", object{"addr": pe
 
 func (d *device) grant(to *device, role, scope string) string {
 	return d.call("POST /v1/grants", object{"key": to.key, "role": role, "scope": scope}).text("op")
+}
+
+// accept lets the device use a grant from a key that has given it none before.
+func (d *device) accept(grant string) { d.call("POST /v1/acceptances", object{"op": grant}) }
+
+func (d *device) awaitAlert(kind string) {
+	d.eventually(func() {
+		kinds := column(d.status().list("alerts"), "kind")
+		require(slices.Contains(kinds, kind), "%s has the alerts %v, and not %s", d.name, kinds, kind)
+	})
 }
 
 // enrol starts a device that has a grant and all that it may read, and no link.

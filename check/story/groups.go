@@ -133,11 +133,12 @@ func narrowedHub(s *stage) {
 	hub.expect("SELECT scope FROM tidewatch_grants WHERE name = 'Sam'", "[[south]]")
 }
 
-// memberOfTwoGroups starts a device whose grants were each made in their own group.
+// memberOfTwoGroups starts a device that has a grant from the lead of each of two groups.
 func memberOfTwoGroups(name string, north, south *device) *device {
 	member := north.enrol(name, "member", "north")
-	south.grant(member, "member", "south")
+	grant := south.grant(member, "member", "south")
 	member.take(south)
+	member.accept(grant)
 	member.eventually(func() { member.expectGroups("[north south]") })
 	return member
 }
@@ -166,9 +167,10 @@ func membersOfTwoGroups(s *stage) {
 	firstSouth, secondSouth := founder.enrol("south lead", "lead", "south"), founder.enrol("other south lead", "lead", "south")
 	first, second := north.enrol("first", "member", "north"), north.enrol("second", "member", "north")
 	for member, lead := range map[*device]*device{first: firstSouth, second: secondSouth} {
-		lead.grant(member, "member", "south")
+		grant := lead.grant(member, "member", "south")
 		member.call("POST /v1/import", lead.export())
 		member.take(lead, north)
+		member.accept(grant)
 		s.eventually(func() { member.write(task("south", member.name)) })
 	}
 	first.link(second)

@@ -45,9 +45,9 @@ var mergingStories = []Story{
 	}.play},
 	{"a row that moves onto a deleted key takes none of its additions", []int{67, 68}, clash{
 		schema:     stock,
-		setUp:      []string{"INSERT INTO stock VALUES ('new', 10), ('old', 10)"},
+		setUp:      []string{"INSERT INTO stock VALUES ('old', 10)"},
 		elsewhere:  "UPDATE stock SET n = n + 4 WHERE id = 'old'",
-		statements: []string{"DELETE FROM stock WHERE id = 'old'", "UPDATE stock SET id = 'old'", "UPDATE stock SET n = n + 1000"},
+		statements: []string{"INSERT INTO stock VALUES ('new', 10)", "DELETE FROM stock WHERE id = 'old'", "UPDATE stock SET id = 'old'", "UPDATE stock SET n = n + 1000"},
 		query:      "SELECT * FROM stock",
 		want:       "[[old 1010]]",
 	}.play},

@@ -115,8 +115,12 @@ func (d *device) get(path string) (*http.Response, string) {
 	return response, string(body)
 }
 
-// giveUp is how long a replica waits for a peer that it cannot reach.
-const giveUp = 5 * time.Second
+const (
+	// startPatience is how long an ordinary start waits for a peer that it cannot reach.
+	startPatience = 4500 * time.Millisecond
+	// giveUp is the time by which it has to answer.
+	giveUp = 5 * time.Second
+)
 
 func peerIsAway(s *stage) {
 	founder := s.found(notes)
@@ -129,9 +133,9 @@ func peerIsAway(s *stage) {
 	stale := phone.call(query, object{"sql": "SELECT id FROM notes", "stale": true})
 	require(stale.text("rows") == "[[1]]" && stale.text("synced") == "false", "a stale read gives %v", stale)
 	ready, _ := phone.get("/readyz")
-	require(ready.StatusCode == http.StatusServiceUnavailable || time.Since(began) >= giveUp, "/readyz gives %d while it catches up", ready.StatusCode)
+	require(ready.StatusCode == http.StatusServiceUnavailable || time.Since(began) >= startPatience, "/readyz gives %d while it catches up", ready.StatusCode)
 	phone.await("SELECT id FROM notes", "[[1]]")
-	require(time.Since(began) >= giveUp, "it answered %v after its start, without having reached its peer", time.Since(began))
+	require(time.Since(began) >= startPatience, "it answered %v after its start, without having reached its peer", time.Since(began))
 	require(phone.status().text("synced") == "false", "it is synced with no link")
 	ready, _ = phone.get("/readyz")
 	require(ready.StatusCode == http.StatusOK, "/readyz gives %d while it answers", ready.StatusCode)

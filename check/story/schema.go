@@ -2,6 +2,7 @@ package story
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -26,7 +27,9 @@ var schemaStories = []Story{
 	{"a new UNIQUE hides what an older schema wrote", []int{70, 75}, uniqueUnderAnOlderWrite},
 	{"a late write that fails the present CHECK does not show", []int{41, 71, 75}, lateWriteUnderACheck},
 	{"a column has the name of a pragma's function", []int{56, 106}, columnCalledPragma},
-	{"two founders each add a column called end, with a trigger", []int{61, 77}, twinKeywordColumns},
+	{"two founders each add a column called end, with a trigger", []int{61, 77, 152}, twinKeywordColumns},
+	{"they do so under rules 1", []int{61, 77, 145}, twinKeywordColumnsUnderRules1},
+	{"a transaction that changes the schema is one operation", []int{42, 72}, schemaTransaction},
 	{"two founders' renames neither double a trigger nor revive one", []int{61, 77}, renamesUnderTriggers},
 	{"a row that an older schema enters anew has a new column's default", []int{68, 74}, reusedKeyAndNewColumn},
 	{"a tighter policy keeps the writes of those who were promoted in time", []int{3, 78}, promotedWriters},
@@ -321,16 +324,67 @@ func columnCalledPragma(s *stage) {
 	founder.fetch("POST /v1/export/sqlite", nil)
 }
 
-func twinKeywordColumns(s *stage) {
-	first, second := s.foundWithTwo("CREATE TABLE shifts (id INTEGER PRIMARY KEY); CREATE TABLE audit (who TEXT PRIMARY KEY, open INTEGER);", 1)
-	for n, founder := range []*device{first, second} {
-		founder.write("ALTER TABLE shifts ADD COLUMN end TEXT", fmt.Sprintf(`CREATE TRIGGER audited_%d AFTER INSERT ON shifts BEGIN
-			INSERT INTO audit VALUES ('%[1]d', CASE WHEN new.end IS NULL THEN 1 ELSE 0 END); END`, n))
+const shiftsAndAudit = "CREATE TABLE shifts (id INTEGER PRIMARY KEY); CREATE TABLE audit (who TEXT PRIMARY KEY, open INTEGER);"
+
+func auditTrigger(n int) string {
+	return fmt.Sprintf(`CREATE TRIGGER audited_%d AFTER INSERT ON shifts BEGIN
+		INSERT INTO audit VALUES ('%[1]d', CASE WHEN new.end IS NULL THEN 1 ELSE 0 END); END`, n)
+}
+
+func addTwinKeywordColumns(founders ...*device) {
+	for n, founder := range founders {
+		founder.write("ALTER TABLE shifts ADD COLUMN end TEXT", auditTrigger(n))
 	}
-	meet(first, second)
+	meet(founders...)
+}
+
+// twinKeywordColumns has one trigger lose its column's name. That trigger must refuse writes, until it is created again.
+func twinKeywordColumns(s *stage) {
+	first, second := s.foundWithTwo(shiftsAndAudit, 1)
+	addTwinKeywordColumns(first, second)
+	first.rejects("INSERT INTO shifts (id) VALUES (1)")
+	for _, founder := range []*device{first, second} {
+		founder.awaitAlert("failing_text")
+	}
+	first.write("DROP TRIGGER audited_0", auditTrigger(0), "DROP TRIGGER audited_1", auditTrigger(1))
 	first.write("INSERT INTO shifts (id) VALUES (1)")
 	s.agree(first, second)
 	second.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
+}
+
+func twinKeywordColumnsUnderRules1(s *stage) {
+	second := s.device("second founder")
+	first := s.foundUnderRules1(shiftsAndAudit, second)
+	addTwinKeywordColumns(first, second)
+	first.write("INSERT INTO shifts (id) VALUES (1)")
+	first.raise()
+	first.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
+	first.write("DELETE FROM audit", "INSERT INTO shifts (id) VALUES (2)")
+	s.agree(first, second)
+	second.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
+}
+
+func schemaTransaction(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("INSERT INTO notes VALUES (1, 'a')")
+	phone.take(founder)
+	phone.write("UPDATE notes SET body = 'from the phone'")
+	before, _ := strconv.Atoi(founder.status().text("position"))
+	founder.rejects("CREATE TABLE half (id INTEGER PRIMARY KEY)", "INSERT INTO half VALUES (1)", "INSERT INTO notes VALUES (1, 'taken')")
+	request := transaction(
+		"INSERT INTO notes VALUES (2, 'b')", "ALTER TABLE notes ADD COLUMN size INTEGER DEFAULT 7", "UPDATE notes SET size = 1 WHERE id = 2",
+		"CREATE TABLE tags (note INTEGER PRIMARY KEY REFERENCES notes ON DELETE CASCADE, uses COUNTER)", "INSERT INTO tags SELECT id, size FROM notes",
+		"ALTER TABLE notes RENAME COLUMN body TO words", "UPDATE tags SET uses = uses + 10 RETURNING note",
+	)
+	request["request_id"] = "a migration"
+	first := founder.call(execute, request)
+	require(founder.status().text("position") == fmt.Sprint(before+1), "the transaction is not one operation")
+	founder.restart()
+	again := founder.call(execute, request)
+	require(fmt.Sprint(again) == fmt.Sprint(first), "its retry gives %v, and not %v", again, first)
+	s.agree(founder, phone)
+	phone.expect("SELECT id, words, size, uses FROM notes JOIN tags ON note = id ORDER BY id", "[[1 from the phone 7 17] [2 b 1 11]]")
 }
 
 func renamesUnderTriggers(s *stage) {

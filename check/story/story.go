@@ -1,6 +1,6 @@
 // Package story acts out, with a few replicas, the kinds of request and fault in which two features meet. Each story founds a
 // database of its own, and names the promises of docs/promise-list.md that it tests. The stories use only the command line and
-// the HTTP API, so they can be played against any build, whatever its formats.
+// the HTTP API, but for the genesis of a database under rules 1.
 package story
 
 import (
@@ -24,12 +24,13 @@ type Story struct {
 }
 
 // All lists the stories.
-var All = slices.Concat(schemaStories, mergingStories, theftStories, authorityStories, groupStories, recoveryStories, restoreStories, apiStories, loadStories)
+var All = slices.Concat(
+	schemaStories, mergingStories, theftStories, authorityStories, groupStories, recoveryStories, restoreStories, apiStories, loadStories,
+	conflictStories, membershipStories, raiseStories, folderStories,
+)
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
-var Open = map[string]string{
-	"two devices that were reinstated sync with each other": "both-seem-revoked",
-}
+var Open = map[string]string{}
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.
 func (story Story) Run(ctx context.Context, binary string, seed uint64) (err error) {
@@ -133,6 +134,24 @@ func (s *stage) found(schema string, flags ...string) *device {
 	d.run(append([]string{"init", "--schema", s.file("schema.sql", []byte(schema))}, flags...)...)
 	d.start()
 	s.db = d.status().text("db")
+	return d
+}
+
+// foundUnderRules1 starts the founders of a database such as the first release made. Any one of them may act.
+func (s *stage) foundUnderRules1(schema string, others ...*device) *device {
+	d, author := s.device("founder"), wire.DeriveKey(s.seed, "story", "the author of the genesis")
+	genesis := &wire.Op{Kind: wire.Genesis, Rules: 1, Threshold: 1, Text: schema}
+	genesis.Header = wire.Header{Version: wire.Version, Author: author.ID(), Seq: 1, Depth: 1}
+	for _, founder := range append(others, d) {
+		key, _ := wire.ParseID(founder.key)
+		genesis.Founders = append(genesis.Founders, key)
+	}
+	slices.SortFunc(genesis.Founders, wire.Compare)
+	genesis.Signature = author.Sign(genesis.ID())
+	s.db = genesis.ID().String()
+	for _, founder := range append(others, d) {
+		founder.startWith(wire.Export(genesis.ID(), genesis.Bytes()))
+	}
 	return d
 }
 

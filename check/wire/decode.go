@@ -261,7 +261,7 @@ func Import(file []byte) (ops []*Op, err error) {
 	if magic != exportMagic && magic != statedMagic {
 		return nil, errors.New("not an export file")
 	}
-	r.ID()
+	db := r.ID()
 	for isStatement := magic == statedMagic; ; isStatement = false {
 		header := r.U64()
 		payload := r.Take(header & math.MaxUint32)
@@ -269,6 +269,9 @@ func Import(file []byte) (ops []*Op, err error) {
 			return nil, fmt.Errorf("the export is damaged after %d operations", len(ops))
 		}
 		if isStatement {
+			if !isSignedStatement(db, payload) {
+				return nil, errors.New("the export's statement is not well signed")
+			}
 			continue
 		}
 		if len(payload) > 0 && payload[0] == 0 && len(r.Rest) == 0 {
@@ -280,6 +283,13 @@ func Import(file []byte) (ops []*Op, err error) {
 		}
 		ops = append(ops, op)
 	}
+}
+
+// isSignedStatement reports whether a frame has a key, its signature of a statement, and that statement.
+func isSignedStatement(db ID, payload []byte) bool {
+	r := &Reader{Rest: payload}
+	key, signature := r.ID(), r.signature()
+	return !r.Failed && good(key, Hash("statement", db[:], r.Rest), signature)
 }
 
 // checkNotes demands that the notes of an export's end mark are well formed. What they say is of no use here.

@@ -168,6 +168,9 @@ type Anchor struct {
 	Author [8]byte // zero unless the anchor is on an author, and then it has no Op and no Excess
 }
 
+// IsOnAuthor reports whether the anchor is on an author, and not on one write.
+func (a Anchor) IsOnAuthor() bool { return a.Author != [8]byte{} }
+
 // A Term of a cause says that an operation is live, or that it is cancelled.
 type Term struct {
 	Op        ID
@@ -461,7 +464,7 @@ func (b Buffer) lift(c Change) Buffer {
 	}
 	b = b.Uint(anchoredBit + c.Lift).Count(len(c.Anchors))
 	for _, a := range c.Anchors {
-		if a.Author != [8]byte{} {
+		if a.IsOnAuthor() {
 			b = append(b.Uint(anchoredBit+a.Time), a.Author[:]...)
 			continue
 		}
