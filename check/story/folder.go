@@ -76,11 +76,12 @@ func oneCopyOfTheFacts(s *stage) {
 	s.agree(founder)
 }
 
-// acceptedPart has a hub accept a log that is cut. A new device that meets only the hub must not take that for everything.
+// acceptedPart has a hub accept a log that is cut. A new device that has only the hub, or its export, must not take that for everything.
 func acceptedPart(s *stage) {
 	founder := s.found(notes)
-	phone := s.device("phone")
+	phone, tablet := s.device("phone"), s.device("tablet")
 	founder.grant(phone, "member", "*")
+	founder.grant(tablet, "member", "*")
 	hub := founder.enrol("hub", "member", "*")
 	founder.writeNotes(10)
 	hub.take(founder)
@@ -91,12 +92,12 @@ func acceptedPart(s *stage) {
 	if answer, err := phone.try(query, object{"sql": "SELECT count(*) FROM notes"}); err == nil {
 		require(answer.text("synced") == "false", "a part passes for the whole: %v", answer)
 	}
-	_, err := hub.API.Fetch(s.ctx, "POST /v1/export", nil)
-	require(err != nil, "the hub exports its part as a backup")
+	tablet.run("import", s.file("part.ops", hub.export()))
+	tablet.launch()
+	tablet.refuses("503 catching_up", query, object{"sql": "SELECT count(*) FROM notes"})
 	hub.link(founder)
 	phone.await("SELECT count(*) FROM notes", "[[10]]")
 	phone.awaitStatus("synced", "true")
-	s.eventually(func() { hub.export() })
 	s.agree(hub, phone, founder)
 }
 

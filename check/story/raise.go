@@ -66,7 +66,8 @@ func renewedGroup(s *stage) {
 	vera.write(task("north", "after"))
 	north.take(vera)
 	north.call(revoke, object{"key": vera.key, "keep_all": true})
-	s.agree(founder)
 	founder.await("SELECT count(*) FROM tidewatch_grants WHERE status = 'live' AND role = 'member'", "[[0]]")
-	founder.await(allTasks, "[[north after] [north before]]")
+	founder.take(north)
+	founder.expect(allTasks, "[[north after] [north before]]")
+	s.agree(founder)
 }
