@@ -60,7 +60,7 @@ func (f Folder) Run(args ...string) error {
 func (f Folder) Output(args ...string) ([]byte, error) {
 	out, err := exec.Command(f.Binary, slices.Concat(args, []string{"--dir", f.Dir})...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		return nil, fmt.Errorf("tidewatch %s: %w: %.500s%.500s", args[0], err, exit.Stderr, out)
+		return nil, fmt.Errorf("tidewatch %s: %w: %.500s%s", args[0], err, out, exit.Stderr[max(0, len(exit.Stderr)-500):])
 	}
 	return out, err
 }
