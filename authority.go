@@ -55,8 +55,8 @@ type Revocation struct {
 	// It keeps a thief from putting off its revocation. It is off because honest work may be cancelled. Set it once
 	// a dry run has shown what goes. The gain was not measured. See journal/bugs/keep-through-by-arrival.md.
 	CancelUnordered bool
-	// Partial lets a device revoke although it has left out a group that it manages, and so cannot end
-	// a grant that the key may have there, or cannot pay to name all the key's cancelled grants. Without it, that is refused.
+	// Partial lets a device revoke although it has left out a group that it manages, and so cannot keep the key's work
+	// there or end a grant that was made there, or cannot pay to name all the key's cancelled grants. Without it, that is refused.
 	//
 	// It shuts a thief out of the other groups at once. It is off because the thief may keep a grant. Set it if no device
 	// that follows them all is at hand. The gain was not measured. See journal/bugs/revoke-misses-dropped-group.md.

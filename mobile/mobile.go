@@ -210,8 +210,8 @@ func (r *Replica) RevokeKeepingLive(key string) (*Result, error) {
 	return r.revoke(key, tidewatch.Revocation{KeepLive: true})
 }
 
-// RevokePartially is Revoke for a device that has left out some of the groups that it manages, where the others
-// are refused. Any grant that the key has in those groups stays live.
+// RevokePartially is Revoke for a device that has left out some of the key's groups, where the others are refused.
+// It keeps none of the key's work in those, and a grant that was made inside one under rules 1 stays live.
 func (r *Replica) RevokePartially(key string, sinceMillis int64) (*Result, error) {
 	return r.revoke(key, tidewatch.Revocation{Since: timeOf(sinceMillis), Partial: true})
 }

@@ -173,7 +173,7 @@ func TestARefusedRevocationCanLeaveOutCancelledWork(t *testing.T) {
 }
 
 // A cook has a grant in each of two kitchens, and the chef's phone follows one of them.
-func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
+func TestAPhoneThatLacksAGroupRevokesOnlyPartially(t *testing.T) {
 	const kitchens = `
 		CREATE ROLE chef GRANTED BY founder;
 		CREATE ROLE cook GRANTED BY chef ALLOWANCE 1 MB;
@@ -200,8 +200,6 @@ func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
 			chefDir, cookDir := t.TempDir(), t.TempDir()
 			must(laptop.Grant(must(mobile.DeviceKey(chefDir)), "chef", "*"))
 			for _, kitchen := range []string{"home", "work"} {
-				// The first grant opens the group, so the second is made inside it.
-				must(laptop.Grant(must(mobile.DeviceKey(t.TempDir())), "cook", kitchen))
 				must(laptop.Grant(must(mobile.DeviceKey(cookDir)), "cook", kitchen))
 			}
 			hub := statusOf(laptop).Addrs[0]
@@ -222,7 +220,7 @@ func TestAPartialRevocationEndsTheGrantsThatThePhoneFollows(t *testing.T) {
 				t.Errorf("the warning is %q", result.Warning)
 			}
 			grants := `SELECT scope, status FROM tidewatch_grants WHERE key = '` + cook.Key() + `' ORDER BY scope`
-			awaitRows(t, laptop, grants, `[["home","revoked"],["work","live"]]`)
+			awaitRows(t, laptop, grants, `[["home","revoked"],["work","revoked"]]`)
 			if got := rowsOf(must(chef.Query(stock, ""))); got != c.want {
 				t.Errorf("%s, want %s", got, c.want)
 			}

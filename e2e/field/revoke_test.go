@@ -229,7 +229,7 @@ func TestTheAppSaysThatARevocationIsPartial(t *testing.T) {
 		phone.Press(name)
 	}
 	phone.See("in the groups that you follow")
-	phone.Press("Revoke it in my groups only")
+	phone.Press("Revoke it from here all the same")
 	phone.See("It may still work in the others")
 }
 

@@ -200,10 +200,10 @@ func (p *planner) checkUnseenGrants(unwritable []string) {
 	if len(unwritable) > 0 {
 		example = unwritable[0]
 	}
-	reason := fmt.Sprintf("this device has left out or never fetched %d of the groups that it manages, such as %q, and cannot end a grant that key %s may have there",
+	reason := fmt.Sprintf("this device has left out or never fetched %d of the groups that it manages, such as %q, and can neither keep key %s's work there, nor end a grant that was made there",
 		len(unseen), example, p.target.Short())
 	if p.acceptsPartial {
-		p.warn("%s; revoke it also from a device that follows them", reason)
+		p.warn("%s; revoke it also from a device that follows them, which can move the cut", reason)
 	} else if p.refusal == nil {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Sync them (a whole export from a follower counts for a new group), or revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
 			schema.ErrForbidden, reason)

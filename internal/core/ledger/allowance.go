@@ -108,7 +108,8 @@ func (l *Ledger) awaitingRaise(v *schema.Version, listing versionSet) bitmap.Set
 }
 
 // missedByRaise warns of the live grants that the schema change which has just been settled does not raise.
-func (l *Ledger) missedByRaise(a *act) []string {
+func (r Reviewer) missedByRaise(a *act) []string {
+	l := r.l
 	all := l.source.schemas.all
 	change := all[len(all)-1]
 	if a.Kind != op.KindSchema || !change.version.RaisesAllowance() {

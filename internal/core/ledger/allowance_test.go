@@ -158,12 +158,12 @@ func TestAProposedRaiseWarnsOfTheGrantsThatItMisses(t *testing.T) {
 	g := newGroup()
 	r, raise := g.replica(t), op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB"}
 	proposal := must(g.founder.Cosign(must(r.Propose(signer("one-time"), r.Now, raise))))
-	if warning := must(r.ReviewProposal(proposal)).Warning; warning != "" {
+	if warning := must(r.Reviewer().ReviewProposal(proposal)).Warning; warning != "" {
 		t.Errorf("with no grant to miss, the review says %q", warning)
 	}
 	r.Do(g.coordinator.Signer, grant("latecomer", "volunteer", "a"))
-	review := must(r.ReviewProposal(proposal))
-	_, warning, err := r.SubmitProposal(proposal, false)
+	review := must(r.Reviewer().ReviewProposal(proposal))
+	_, warning, err := r.Reviewer().SubmitProposal(proposal, false)
 	r.Save()
 	if err != nil || !strings.Contains(warning, "run the statement again") || review.Warning != warning {
 		t.Errorf("the review says %q, and the submission %q, %v", review.Warning, warning, err)

@@ -140,7 +140,7 @@ func TestThiefKeepsCitingAReplacedPolicy(t *testing.T) {
 	g.add(g.lead.Next(withdraw(g.add(g.lead.Revoke(g.volunteer)))))
 	g.cancels(t, unseen, late)
 	r := g.replica(t)
-	if e := r.Explain(r.Pos(late)); e.Live || e.By != change.Op().ID || !strings.Contains(e.Reason, "schema change") {
+	if e := r.Roster().Explain(r.Pos(late)); e.Live || e.By != change.Op().ID || !strings.Contains(e.Reason, "schema change") {
 		t.Fatalf("%+v", e)
 	}
 }
@@ -158,7 +158,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 
 	// Each grant is of the role that its author knew, whatever that is now called.
 	r := g.replica(t)
-	if a, b := r.Explain(r.Pos(high)), r.Explain(r.Pos(low)); !a.Live || !b.Live {
+	if a, b := r.Roster().Explain(r.Pos(high)), r.Roster().Explain(r.Pos(low)); !a.Live || !b.Live {
 		t.Fatal("a grant was cancelled")
 	}
 	r.Do(g.volunteer.Signer, op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(low, 0)}})

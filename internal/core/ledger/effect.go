@@ -26,12 +26,13 @@ type Effect struct {
 // Preview says what would change if the bodies were written now, by someone
 // entitled to. Only revocations and withdrawals change anything: a new policy
 // bars nothing that it descends from.
-func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
+func (r Reviewer) Preview(bodies ...op.Body) (Effect, error) {
+	l := r.l
 	if l.log.Len() == 0 {
 		return Effect{}, ErrNoDatabase
 	}
 	l.settle()
-	acts, err := l.barriersAmong(bodies)
+	acts, err := r.barriersAmong(bodies)
 	if err != nil {
 		return Effect{}, err
 	}
@@ -44,7 +45,8 @@ func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
 }
 
 // barriersAmong resolves the revocations and withdrawals among some bodies, which the founders could write.
-func (l *Ledger) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
+func (r Reviewer) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
+	l := r.l
 	for _, body := range bodies {
 		if body.Kind() != op.KindRevocation && body.Kind() != op.KindWithdrawal {
 			continue

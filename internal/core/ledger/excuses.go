@@ -195,7 +195,8 @@ func (j *policyJudge) withStandbys(barred []Pos, chain oplog.Author, state *auth
 type reachTest func(authority.Reach, authority.Op) bool
 
 // objectorsTo is objectors, for a write that is barred now. It changes nothing.
-func (l *Ledger) objectorsTo(p Pos) []*schemaOp {
+func (r Roster) objectorsTo(p Pos) []*schemaOp {
+	l := r.l
 	j := policyJudge{source: &l.source, bars: l.now.bars}
 	chain := l.now.excuses.chains[l.log.Entry(p).Author]
 	chain.grounds = grounds{}.clone()

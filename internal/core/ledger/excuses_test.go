@@ -96,11 +96,11 @@ func TestTheFateOfAStandbyGrantIsForeseen(t *testing.T) {
 	r := p.replica(t)
 	revocation := op.Revocation{Grants: p.promoter.Uses}
 	want := positions(r, p.promoted, p.write)
-	if got := must(r.Preview(revocation)).Cancelled; !slices.Equal(got, want) {
+	if got := must(r.Reviewer().Preview(revocation)).Cancelled; !slices.Equal(got, want) {
 		t.Errorf("the revocation would cancel %v, want %v", got, want)
 	}
 	revoked := r.Do(p.founder.Signer, revocation)
-	if got := must(r.Preview(withdraw(revoked))).Revived; !slices.Equal(got, want) {
+	if got := must(r.Reviewer().Preview(withdraw(revoked))).Revived; !slices.Equal(got, want) {
 		t.Errorf("the withdrawal would revive %v, want %v", got, want)
 	}
 }
@@ -285,7 +285,7 @@ func TestAnExplanationBlamesNoChangeThatAStandbyGrantSatisfies(t *testing.T) {
 	}
 	later := p.add(p.founder.Next(op.Schema{Text: text}))
 	r := p.replica(t)
-	if e := r.Explain(r.Pos(p.write)); e.Live || e.By != later.Op().ID {
+	if e := r.Roster().Explain(r.Pos(p.write)); e.Live || e.By != later.Op().ID {
 		t.Errorf("the explanation is %q", e.Reason)
 	}
 }

@@ -25,7 +25,8 @@ type Explanation struct {
 }
 
 // Explain explains a saved operation. Staged barriers may count, if a write has followed them.
-func (l *Ledger) Explain(p Pos) Explanation {
+func (r Roster) Explain(p Pos) Explanation {
+	l := r.l
 	if p == 0 || p > l.view.Len {
 		return Explanation{Reason: "it is not saved yet"}
 	}
@@ -92,7 +93,7 @@ func (r Roster) withdrawalOf(p Pos) *act {
 }
 
 func (r Roster) describeBar(p Pos) (by op.ID, reason string) {
-	objectors := r.l.objectorsTo(p)
+	objectors := r.objectorsTo(p)
 	var ids []string
 	for _, change := range objectors {
 		by = change.version.Op

@@ -65,7 +65,7 @@ func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast
 // ForecastBeyond returns a Forecast of the revocations and withdrawals among some bodies, if
 // writing them would make or unmake more than so many grants, and otherwise nil.
 func (l *Ledger) ForecastBeyond(grants int, bodies ...op.Body) *Forecast {
-	acts, err := l.barriersAmong(bodies)
+	acts, err := l.Reviewer().barriersAmong(bodies)
 	if err != nil || len(acts) == 0 {
 		return nil
 	}

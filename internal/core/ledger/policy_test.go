@@ -268,7 +268,7 @@ func TestAPolicyCarriesInNoneOfWhatItSpares(t *testing.T) {
 	g, r, revocation := withLeftovers(t, 3)
 	late := ledgertest.New(t, offered(r)...)
 	proposal := must(r.Propose(signer("once"), r.Now, op.Schema{Text: tighten(100)}))
-	if _, _, err := late.SubmitProposal(must(g.founder.Cosign(proposal)), false); err != nil {
+	if _, _, err := late.Reviewer().SubmitProposal(must(g.founder.Cosign(proposal)), false); err != nil {
 		t.Fatalf("a replica that never had the cancelled work refuses the change: %v", err)
 	}
 	late.Save()
@@ -309,7 +309,7 @@ func TestProposalsSpareMoreLeftoversThanOneCanList(t *testing.T) {
 			t.Fatalf("%d lists must go ahead of the change, want %d", n, lists)
 		}
 		proposal := must(g.founder.Cosign(must(r.Propose(signer(fmt.Sprint("once ", lists)), r.Now, change))))
-		if _, _, err := r.SubmitProposal(proposal, false); err != nil {
+		if _, _, err := r.Reviewer().SubmitProposal(proposal, false); err != nil {
 			t.Fatal(err)
 		}
 		r.Save()
@@ -340,13 +340,13 @@ func TestAReviewWarnsOfASparedWriteThatTheReplicaLacks(t *testing.T) {
 	r := g.replica(t)
 	hidden := g.volunteer.Next(report("a", "1", 400))
 	proposal := must(r.Propose(signer("once"), r.Now, op.Schema{Text: tighten(100), Spares: []op.ID{hidden.Op().ID}}))
-	if must(r.ReviewProposal(proposal)).Warning == "" {
+	if must(r.Reviewer().ReviewProposal(proposal)).Warning == "" {
 		t.Error("the signers are not warned that the policy lets in a write that they have never seen")
 	}
 
 	_, r, _ = withLeftovers(t, 3)
 	proposal = must(r.Propose(signer("once"), r.Now, op.Schema{Text: tighten(100)}))
-	if warning := must(r.ReviewProposal(proposal)).Warning; warning != "" {
+	if warning := must(r.Reviewer().ReviewProposal(proposal)).Warning; warning != "" {
 		t.Errorf("a replica that holds all that is spared warns that %s", warning)
 	}
 }

@@ -252,7 +252,7 @@ func (t *trial) foresee(v op.Verified) {
 	if kind := o.Body.Kind(); !after.Live[o.ID] || kind != op.KindRevocation && kind != op.KindWithdrawal || o.Partition != schema.Root {
 		return
 	}
-	preview := must(t.r.Preview(o.Body))
+	preview := must(t.r.Reviewer().Preview(o.Body))
 	cancelled, revived := bitmap.Diff(t.r.Cancelled(), t.positions(after.Cancelled))
 	if !slices.Equal(preview.Cancelled, cancelled) || !slices.Equal(preview.Revived, revived) {
 		t.Fatalf("the preview was -%v +%v, and the effect -%v +%v", preview.Cancelled, preview.Revived, cancelled, revived)
@@ -337,7 +337,7 @@ func (t *trial) compareOne(view ledger.View, now *model.View) {
 	t.Helper()
 	p := 1 + ledger.Pos(t.rng.IntN(int(view.Len)))
 	o := t.r.Get(p).Op()
-	e := t.r.Explain(p)
+	e := t.r.Roster().Explain(p)
 	if e.Live != now.Live[o.ID] || !e.Live && !t.held.Has(e.By) || len(e.Chains) != len(o.Uses) {
 		t.Fatalf("Explain(%d) = %+v", p, e)
 	}
@@ -425,7 +425,7 @@ func (t *trial) actHonestly() {
 		t.save()
 		o := t.r.Get(p).Op()
 		if heads := t.r.HeadsIn(o.Partition); t.r.Cancelled().Has(p) || !slices.Equal(heads, []ledger.Pos{p}) {
-			t.Fatalf("after the honest write %d the heads are %v, and %q", p, heads, t.r.Explain(p).Reason)
+			t.Fatalf("after the honest write %d the heads are %v, and %q", p, heads, t.r.Roster().Explain(p).Reason)
 		}
 		t.reached.when(true, "an honest write")
 	}

@@ -14,6 +14,12 @@ import (
 // What a proposal does depends on its parents and its marks, as well as on its words. Its
 // drafter chose those, and may be out of date or a thief. This file checks them against the log.
 
+// A Reviewer says what an act would do on a ledger, before it is signed or saved. It is used under the same lock.
+type Reviewer struct{ l *Ledger }
+
+// Reviewer returns the ledger's.
+func (l *Ledger) Reviewer() Reviewer { return Reviewer{l} }
+
 // A Review is what a proposal would do if it were saved now.
 type Review struct {
 	Effect
@@ -22,7 +28,8 @@ type Review struct {
 }
 
 // ReviewProposal tries a proposal out, whoever has signed it so far. Nothing may be staged.
-func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
+func (r Reviewer) ReviewProposal(v op.Verified) (Review, error) {
+	l := r.l
 	if l.log.Len() == 0 {
 		return Review{}, ErrNoDatabase
 	}
@@ -41,7 +48,7 @@ func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.missedByRaise(valid.act), l.unseenSpares(v.Op()), l.source.schemas.missedSuccession(valid.past))
+	warnings := slices.Concat(r.doubtsAbout(valid.act, &before), r.survivorsOf(valid.act), r.missedByRaise(valid.act), r.unseenSpares(v.Op()), l.source.schemas.missedSuccession(valid.past))
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 
@@ -55,7 +62,8 @@ func (l *Ledger) checkUnsigned(v *Valid) (err error) {
 
 // SubmitProposal is Submit for a proposal, which begins on this device. Unless force is set, it
 // refuses one that would not do here just what its words say, and the caller must then Abort.
-func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning string, err error) {
+func (r Reviewer) SubmitProposal(v op.Verified, force bool) (at Pos, warning string, err error) {
+	l := r.l
 	l.settle()
 	before := l.now
 	at, err = l.submit(v, l.AppendLocal)
@@ -64,7 +72,7 @@ func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning stri
 	}
 	l.settle()
 	a := l.source.act(at)
-	doubts := append(l.doubtsAbout(a, &before), doubtsAboutFounders(v.Op(), before.Catalog.Founders(), l.HoldsGrant)...)
+	doubts := append(r.doubtsAbout(a, &before), doubtsAboutFounders(v.Op(), before.Catalog.Founders(), l.HoldsGrant)...)
 	if err := l.failure(); err != nil {
 		return 0, "", err
 	}
@@ -72,12 +80,13 @@ func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning stri
 		return 0, "", fmt.Errorf("%w: nothing was submitted, since %s. Draft it again on a replica that is in sync, or look at its dry run and force it",
 			schema.ErrConstraint, strings.Join(doubts, "; "))
 	}
-	return at, strings.Join(slices.Concat(doubts, l.survivorsOf(a), l.missedByRaise(a)), "; "), nil
+	return at, strings.Join(slices.Concat(doubts, r.survivorsOf(a), r.missedByRaise(a)), "; "), nil
 }
 
 // doubtsAbout lists what the parents and marks of an act that has just been settled do that its
 // words do not say. Before is the view without it.
-func (l *Ledger) doubtsAbout(a *act, before *View) (doubts []string) {
+func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
+	l := r.l
 	absent := slices.DeleteFunc(slices.Clone(a.Marks), func(m op.Mark) bool { return l.source.Locate(m) != 0 })
 	if len(absent) > 0 {
 		effect := "the change does nothing in that group"
@@ -106,9 +115,9 @@ func (l *Ledger) doubtsAbout(a *act, before *View) (doubts []string) {
 
 // unseenSpares warns of the writes that a schema change spares and that the log lacks. Its drafter may have signed
 // them in advance. Peers do not offer honest leftovers either, so this stops a signer, but not a submitter.
-func (l *Ledger) unseenSpares(o *op.Op) []string {
+func (r Reviewer) unseenSpares(o *op.Op) []string {
 	change, _ := o.Body.(op.Schema)
-	absent := slices.DeleteFunc(slices.Clone(change.Spares), func(id op.ID) bool { return l.log.Find(id) != 0 })
+	absent := slices.DeleteFunc(slices.Clone(change.Spares), func(id op.ID) bool { return r.l.log.Find(id) != 0 })
 	if len(absent) == 0 {
 		return nil
 	}
@@ -117,9 +126,9 @@ func (l *Ledger) unseenSpares(o *op.Op) []string {
 }
 
 // survivorsOf warns of a key that still has a live grant after its revocation has been settled.
-func (l *Ledger) survivorsOf(a *act) []string {
+func (r Reviewer) survivorsOf(a *act) []string {
 	for _, target := range a.Revokes {
-		if l.HoldsGrant(target.Key) {
+		if r.l.HoldsGrant(target.Key) {
 			return []string{fmt.Sprintf("it leaves key %s a live grant", target.Key.Short())}
 		}
 	}

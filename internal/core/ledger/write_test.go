@@ -216,7 +216,7 @@ func TestPreviewAndExplain(t *testing.T) {
 	spite := g.add(g.coordinator.Revoke(g.volunteer))
 	r := g.replica(t)
 	plan := must(r.PlanRevocation(g.lead.Key(), g.coordinator.Key(), author.Keep{Through: positions(r, enrolment)})).Revocations
-	e := must(r.Preview(plan[0]))
+	e := must(r.Reviewer().Preview(plan[0]))
 	if len(e.Revocations) != 1 || e.Revocations[0].Op != spite.Op().ID || e.Revocations[0].Status != authority.Cancelled ||
 		len(e.Grants) != 2 || !slices.Equal(e.Cancelled, positions(r, spite)) || !slices.Equal(e.Revived, positions(r, work)) {
 		t.Fatalf("%+v", e)
@@ -224,7 +224,7 @@ func TestPreviewAndExplain(t *testing.T) {
 	wantCancelled(t, r, work)
 
 	deep := r.Do(g.founder.Signer, op.Revocation{Grants: g.lead.Uses})
-	why := r.Explain(r.Pos(work))
+	why := r.Roster().Explain(r.Pos(work))
 	var roles []string
 	for _, link := range why.Chains[0] {
 		roles = append(roles, fmt.Sprint(link.Role, " ", link.Status))
@@ -236,7 +236,7 @@ func TestPreviewAndExplain(t *testing.T) {
 		t.Fatalf("%+v", a)
 	}
 	undo := r.Do(g.founder.Signer, withdraw(deep))
-	if why := r.Explain(r.Pos(deep)); !why.Live || why.By != undo.Op().ID {
+	if why := r.Roster().Explain(r.Pos(deep)); !why.Live || why.By != undo.Op().ID {
 		t.Fatalf("%+v", why)
 	}
 }

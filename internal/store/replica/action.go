@@ -411,7 +411,7 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	if err := r.postponeCostly(plan.bodies...); err != nil {
 		return Effect{Cut: cut, Warning: plan.warning}, err
 	}
-	e, err := r.Ledger.Preview(plan.bodies...)
+	e, err := r.Ledger.Reviewer().Preview(plan.bodies...)
 	effect := r.EffectOf(e)
 	effect.Grants = append(effect.Grants, plan.renewed...)
 	effect.Cut, effect.Steps, effect.Warning = cut, plan.steps, plan.warning

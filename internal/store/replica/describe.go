@@ -195,7 +195,7 @@ func (s *Snapshot) firstGrant(p Pos, c Content) Grant {
 func (r *Replica) Explain(p Pos) (Explanation, error) {
 	saved := &Snapshot{view: r.Ledger.View(), log: r.Log.Snapshot()}
 	e, err := saved.describe(p)
-	why := r.Ledger.Explain(p)
+	why := r.Ledger.Roster().Explain(p)
 	e.Reason = why.Reason
 	e.Chains = mapped(why.Chains, func(chain []ledger.Grant) []GrantState { return mapped(chain, grantState) })
 	if why.By != (op.ID{}) {

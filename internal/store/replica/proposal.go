@@ -139,7 +139,7 @@ func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
 	if err := r.postponePolicy(v); err != nil {
 		return Effect{}, err
 	}
-	review, err := r.Ledger.ReviewProposal(v)
+	review, err := r.Ledger.Reviewer().ReviewProposal(v)
 	effect := r.EffectOf(review.Effect)
 	effect.Warning = review.Warning
 	return effect, err
@@ -162,7 +162,7 @@ func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
 	if err := r.postponePolicy(v); err != nil {
 		return Result{}, err
 	}
-	p, warning, err := r.Ledger.SubmitProposal(v, force)
+	p, warning, err := r.Ledger.Reviewer().SubmitProposal(v, force)
 	if err != nil {
 		return Result{}, err
 	}

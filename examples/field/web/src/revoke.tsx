@@ -163,7 +163,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
         </p>
       )}
       <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>
-        {move ? "Keep just this work" : effect?.partial ? "Revoke it in my groups only" : "Revoke this phone"}
+        {move ? "Keep just this work" : effect?.partial ? "Revoke it from here all the same" : "Revoke this phone"}
       </button>
     </>
   );
