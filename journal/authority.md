@@ -23,7 +23,7 @@ So age comes first.
 
 ## Limits that remain
 
-**A thief can still take honest work down, by swapping a grant.** Citing the earliest grant defeats a planted duplicate only while the
+**A thief could take honest work down, by swapping a grant,** until devices came to use only [accepted grants](accepted-grants.md). Citing the earliest grant defeats a planted duplicate only while the
 original is live. A stolen coordinator revokes a volunteer's grant, keeping all its work, and grants the role again. The volunteer's device
 moves to the new grant and notices nothing. When the thief is revoked the original comes back, and what the volunteer wrote in between is cancelled
 with the planted grant (`TestThiefSwapsAGrant`). The dry run lists those operations, and they stay in the history. Two cures were considered, and

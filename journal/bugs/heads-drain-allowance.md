@@ -20,6 +20,8 @@ The two histories are the same bytes. A refund at the revocation fails in the sa
 
 What is left is not silent. Her status and her superiors' warn while the allowance runs low, the write is refused with `allowance_spent`, nothing is lost, and a top-up restores her. Only the first honest writers to see a round of heads pay for it.
 
+**Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before, after 31 writes. A writer still names and pays for every head. A top-up from anyone but her granter now also needs her acceptance.
+
 **Test.** `TestBugAThiefsHeadsUseUpAnHonestAllowance` in internal/core/ledger/bug_heads_drain_allowance_test.go, which is expected to fail.
 
 **Cost.** None known.

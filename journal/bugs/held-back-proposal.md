@@ -12,6 +12,8 @@
 
 No other way of signing helps. A further round, such as a last signature by the drafter, has a last party too, who may be the thief, and no replica knows which founder is honest. An expiry by the replicas' clocks would split those that get the change before it from those that get it after, and one by the operations' own times or depths would spare the thief's writes, which claim what they like.
 
+**Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before. None of those bears on when a signed policy is sent. A succession does not help either: the held-back proposal has a whole threshold of the founders in its own past.
+
 **Test.** `TestBugAProposalThatIsHeldBackCancelsNoMoreThanItsSignersSaw` in bug_held_back_proposal_test.go, which is expected to fail.
 
 **Cost.** None known.

@@ -10,4 +10,6 @@
 
 **What was tried.** Only reasoned. To leave such a grant out would let the revoked key back in if the thief's revocation were withdrawn or fell, which is worse. To refuse would let a thief put off any junior's revocation. A revocation would have to name a grant without descending from it, which changes the format and the rules of liveness.
 
+**Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before. To leave out a cancelled grant that the member never accepted looked possible, and is not: acceptance binds only an honest device, and whoever has the revoked key would use that grant if it came back.
+
 **Test.** `TestBugRetiringAMemberCarriesTheWorkOfAThiefWhoPlantedAGrantOnIt` in internal/core/ledger/bug_planted_grant_carries_thiefs_work_test.go is expected to fail.

@@ -1,34 +1,27 @@
-# planted-grant-chosen: when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
+# planted-grant-chosen: a device uses a grant from a thief who has its own granter's key
 
 **Status:** open.
 
 **How it showed.** In four cases. (1) A volunteer uses a planted grant before a top-up from a coordinator who did not enrol her. (2) She does so too if the thief has her enroller's key. (3) A restored steward that fetched a lower planted grant first used it.
 In each, the thief's revocation cancels honest work. (4) A renewer that fetched a back-dated planted grant first took it for the enrolment, and renewed it.
 
-**Cause.** A grant says who made it, and not whether that key was stolen. In the last two cases the device went by the order of arrival, which says nothing of concurrent grants.
+**Cause.** A grant says who made it, and not whether that key was stolen. The device guessed, by orderings that grew with each case.
 
-**Fix.** The last two cases are fixed, and a person can now settle the first two.
+**Fix.** All but the second case. A device uses only [the grants that it has accepted](../accepted-grants.md), so a stranger's grant waits for its owner. A renewal that could mean either of two roles is refused until one is named.
 
-- A restored device puts the grant that its key began with, in any partition, ahead of every grant that is not in the past of that first write (`ledger/home.go`). An honest write descends from all that its device held, so this recovers the order that the device first saw.
-- If two concurrent grants reached a renewer within an hour of each other, and one includes the other, it renews the lesser and warns of the greater (`ledger/renew.go`).
-- A grant that a device got by spending a ticket goes before any other, but for the one that it began with. So a top-up that is handed over as a ticket is used before whatever a thief has planted.
-- A device that holds fresh top-ups from two keys, and a ticket for neither, says so in the alert `rival_top_ups`.
+**What is left.** A device accepts a grant from the same granter as before by itself. So once her first allowance is spent, a volunteer uses what her enroller's thief has planted. An honest top-up from someone else raises an alert, and goes first once she has accepted it.
 
-**Why no fix is possible.** This is for the first two cases, where nobody has said which grant is meant. Two keys, A and B, each give the volunteer a grant, and her first is spent. In one history A is stolen, and in the other B is.
-The operations are the same bytes in both, and arrive in the same order, since a thief can run the honest code. Her next write must use B's grant in the first and A's in the second. Using both lets either revocation cancel it.
-Refusing to write would let any coordinator of her group stop her, by a grant alone, until someone with a ticket is within reach.
+**Why no fix is possible.** An honest top-up from her enroller and the thief's are the same bytes. To ask about each one would only move the guess to a volunteer who does not know of the theft either.
 
-Nor can any rule of liveness save all her work. With nobody stolen she may spend both grants, so let her write two allowances while offline, and then let either key be revoked.
-One grant is left, and P89 lets it carry one allowance. So half of what she was told was saved is cancelled, whichever grants those writes name.
+Nor can any rule of liveness save all her work. With nobody stolen she may spend two granters' top-ups, so let her write both allowances while offline, and then let either key be revoked.
+One grant is left, and P89 lets it carry one allowance. While she has written less than one, the other grant could take over the writes, as a [standby](promoted-writer-barred.md) does against a policy.
+That was not built. Her later writes under that grant would overspend it, and a peer could no longer tell from an operation's own grants whether to take it, on which P118 rests.
 
-That does not rule out a smaller loss. While she has written less than one allowance, the other grant could take over the writes, as a [standby](promoted-writer-barred.md) does against a policy, without being named.
-That was not built. Her later writes under that grant would then overspend it and be cancelled in their turn, and a peer could no longer tell from an operation's own grants whether to take it, on which P118 rests.
+The dry run of the thief's revocation lists the work that would be cancelled. A cut that keeps the planted grant saves it, and `recut` can move the cut there later.
 
-The same holds in the fourth case where neither grant includes the other, or the thief's came more than an hour sooner: that is what a device looks like whom the thief enrolled. The dry run of the thief's revocation lists the work that would be cancelled.
+**Test.** `TestBugATopUpIsUsedBeforeAGrantThatHerEnrollersThiefPlanted` in internal/core/ledger/bug_planted_grant_chosen_test.go is expected to fail. In planted_test.go beside it, `TestADeviceUsesNoStrangersGrantUntilItIsAccepted` has the first case,
+`TestATicketsGrantIsUsedBeforeAPlantedOne` the second with a ticket, `TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst` the third, and `TestARenewalThatCouldMeanEitherOfTwoRolesIsRefusedUntilOneIsNamed` the fourth.
 
-**Test.** The two tests in internal/core/ledger/bug_planted_grant_chosen_test.go are expected to fail. In planted_test.go beside it, `TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst` and `TestARenewalLeavesOutAPlantedGrantThatComesFirst`
-are the reproductions of the last two cases, and pass. `TestATicketsGrantIsUsedBeforeAPlantedOne` has the first two with a ticket, and `TestALaterGrantDoesNotLowerARenewal` the other side of the fourth. `TestADeviceAsksWhichOfTwoTopUpsIsMeant` in invite_test.go holds the alert.
+**Cost.** A top-up or a promotion from a new granter takes one command on the device.
 
-**Cost.** A thief can plant a lesser, back-dated grant on a coordinator. A renewer who did not enrol her, and who fetches both grants together, then gets a warning and must grant her role by name. That history is the fourth case with the thief exchanged.
-
-**Attempts to break it.** A reviewer who did not write the fix tested the argument for the first two cases by reasoning, and found no way round it: neither grant need be in the past of anything that the volunteer can trust. The cost above was reproduced, mended in part and filed as [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md). The third case had a neighbour, [planted-grant-before-the-founders](planted-grant-before-the-founders.md), which is fixed.
+**Attempts to break it.** None yet, of acceptance.

@@ -10,6 +10,8 @@
 
 **Why no fix is possible.** An offline coordinator enrols 127 volunteers before the raise. Or a thief does so after it, and leaves the raise out of its past. The operations are the same bytes. This promise asks that the first 127 get the new allowance, and the promise that a grant hands on only its own allowance asks that the second do not. Charging the difference to the coordinator does not help: it may have spent all that it has, on a past without the raise, and those operations are valid for good. Raising only as many of its grants as its allowance pays for at the new price fails both promises: 64 would get 8 MB and 63 keep 4 MB, which is 764 MB out of 512.
 
+**Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before: the recruit keeps 4 MB. The two histories are still the same bytes. With every grant in the root, a drafter misses only the grants that have not reached it, and never those of a group that it does not follow.
+
 **Test.** `TestBugARaiseMissesAGrantThatHasNotArrived` in internal/core/ledger/bug_raise_misses_concurrent_grant_test.go is expected to fail. `TestAProposedRaiseWarnsOfTheGrantsThatItMisses` in allowance_test.go holds the warning and the second raise.
 
 **Cost.** None known.

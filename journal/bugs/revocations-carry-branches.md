@@ -18,6 +18,8 @@ That is the worse bug, and `TestARevocationEndsGrantsOnFiveBranchesOfAnEqual` in
 A revocation would have to name a cancelled grant by its id, role and scope, without descending from it, as a mark names an operation. That changes the format and the rules of liveness, and was not built. It would not lower what two such keys can store by much:
 with no revocation at all, 250 puppets of the second key carried the same 1,000 branches in behind one write, four each, as docs/guarantees.md allows.
 
+**Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before, since a revocation still descends from the makers of the grants that it ends. With groups those branches now lie in the root, where every device stores them: see [membership-in-the-root.md](../membership-in-the-root.md).
+
 **Test.** `TestBugARevocationCarriesInManyBranches` in internal/core/ledger/bug_revocations_carry_branches_test.go is expected to fail.
 
 **Cost.** None.

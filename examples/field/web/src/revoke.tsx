@@ -154,7 +154,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
       {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
       {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
       {isOutdated && <p className="banner warn">More of their work has just arrived, and will be kept too. Confirm again.</p>}
-      {effect && cut && keepsWork(cut) && <LastSync cut={effect.cut!} />}
+      {effect && !effect.cancelled && <LastSync cut={effect.cut!} />}
       {effect && move && <p className="banner warn">The phone stays shut out, and {outcome(effect, "will be", "will be")}.</p>}
       {effect && !move && (
         <p className={`banner ${effect.cancelled || stillWorks ? "warn" : "off"}`}>
