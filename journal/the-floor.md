@@ -31,7 +31,7 @@ The rules had passed 2,000,000 stories as a model. In porting them I made five c
 | Let a whole file that covers the log clear any unnamed loss | A newcomer answers from a part, after its source lost its floor | 1 of 40,000 |
 | Ignore a member's proof of a write that the owner has already accepted as lost | A later cut opens without that write | 1 of 150,000 |
 | Wait for any half-fetched group, in case the device's grant is at its end | A liar names a head in a group that the device will never follow, and so never settles | 2 of 150,000 |
-| Open only the narrowed groups that the log knows of | A working device stops when it hears of one of its groups | 5 of 150,000 |
+| Open only the narrowed groups that the log knows of | A working device stops when it hears of one of its groups. My first fix missed a device that was open already | 5 of 150,000, and then 3 of 500,000 |
 
 So the floor tells an unfinished download, which a covering file ends, from somebody's loss, which no file does. It waits for a group that it does not follow only on a superior's word.
 

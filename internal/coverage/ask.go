@@ -11,7 +11,8 @@ func (f *Floor) isOpen(partition string) bool { return f.isAllOpen || f.open[par
 
 // IsOpen reports whether the floor lets the replica answer.
 func (f *Floor) IsOpen() bool {
-	return f.isAllOpen || f.open[Root] && !slices.ContainsFunc(f.following.Groups, func(group string) bool { return !f.open[group] })
+	isClosed := func(group string) bool { return !f.open[group] }
+	return f.isAllOpen || f.open[Root] && !slices.ContainsFunc(f.following.Groups, isClosed) && !slices.ContainsFunc(f.following.Narrowing, isClosed)
 }
 
 // holdsBackAnswers reports whether being old in a partition, or lacking what the log had there, keeps the replica
@@ -36,6 +37,8 @@ const (
 	Partial
 	// Old means that the key may have had more than the folder records.
 	Old
+	// Lost means that the log lacks what it had, and no longer waits for that. It keeps only the partition from being whole.
+	Lost
 )
 
 // An Obstacle says why the floor refuses something.
@@ -48,14 +51,14 @@ type Obstacle struct {
 var causes = []struct {
 	Cause
 	kind
-}{{Proved, proved}, {Cut, cut}, {Dropped, dropped}, {Partial, named}, {Partial, hearsay}}
+}{{Proved, proved}, {Cut, cut}, {Dropped, dropped}, {Partial, named}, {Partial, hearsay}, {Lost, lost}}
 
 // obstacleIn is the first reason among a partition's claims that count, or else its being old. It passes over the excused causes.
 func (f *Floor) obstacleIn(partition string, counts func(origin) bool, excused ...Cause) Obstacle {
 	r := f.rowOf(partition)
 	for _, cause := range causes {
 		for _, c := range r.claims {
-			if c.kind == cause.kind && counts(c.origin) && !slices.Contains(excused, cause.Cause) {
+			if c.kind&cause.kind != 0 && counts(c.origin) && !slices.Contains(excused, cause.Cause) {
 				return Obstacle{cause.Cause, partition, c.source}
 			}
 		}
@@ -100,7 +103,7 @@ func (f *Floor) MayOpen() bool { return f.ToOpening().Cause == None }
 
 // ToWriting says why a write in a partition might fork the device's key, beside the excused causes.
 func (f *Floor) ToWriting(partition string, excused ...Cause) Obstacle {
-	return f.obstacleIn(partition, func(o origin) bool { return o.isOwn }, excused...)
+	return f.obstacleIn(partition, func(o origin) bool { return o.isOwn && o.kind&lost == 0 }, excused...)
 }
 
 // ToSyncing says why the replica waits in a partition. It is then not synced there, and vouches for nobody.
@@ -111,7 +114,7 @@ func (f *Floor) ToSyncing(partition string) Obstacle {
 // SureLack says what the replica lacks beyond any peer's bare word: what it had, and what is firm. It goes by the first followed partition that has any.
 func (f *Floor) SureLack() Obstacle {
 	for _, partition := range f.following.Partitions() {
-		isSure := func(o origin) bool { return o.kind&had != 0 || f.isFirm(o, partition) }
+		isSure := func(o origin) bool { return o.kind&(had|lost) != 0 || f.isFirm(o, partition) }
 		if o := f.obstacleIn(partition, isSure, Old); o.Cause != None {
 			return o
 		}

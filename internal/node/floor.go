@@ -159,6 +159,8 @@ func describe(o coverage.Obstacle) string {
 		return fmt.Sprintf("what was cut from the damaged log in %s is not back", where)
 	case o.Cause == coverage.Dropped:
 		return fmt.Sprintf("what was dropped of %s is not back", where)
+	case o.Cause == coverage.Lost:
+		return fmt.Sprintf("something that it once had in %s has not come back, so new devices wait for that too", where)
 	case o.Cause == coverage.Old:
 		return fmt.Sprintf("it has yet to catch up in %s with a member who follows that, since the folder was copied or restored", where)
 	case o.Source != op.Key{}:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -65,7 +66,9 @@ type repair struct {
 	// These are as of the last import of the salvage file. The step's lock guards them too.
 	isTried  bool
 	stranded replica.Stranded
-	isSpoilt bool // The file is damaged too, and what it has lost may have been the device's own.
+	// strandedOwn is the ids of those that began on this device, the latest first. It may lack some if there are many.
+	strandedOwn []op.ID
+	isSpoilt    bool // The file is damaged too, and what it has lost may have been the device's own.
 
 	tried   chan struct{} // closed once isTried is set
 	trimmed int           // how many operations the file was last cut down to, or -1
@@ -138,6 +141,12 @@ func (r *repair) importSalvage() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	r.stranded, r.isSpoilt = im.Stranded(), isSpoilt
+	r.strandedOwn = nil
+	for _, o := range slices.Backward(r.stranded.Ops) {
+		if o.Author == n.key || slices.Contains(im.Local, o.ID) {
+			r.strandedOwn = append(r.strandedOwn, o.ID)
+		}
+	}
 	n.groups.stranded = r.stranded.Groups
 	n.reviewLingering()
 	return nil

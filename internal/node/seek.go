@@ -58,10 +58,16 @@ func (s *seeker) hasTriedSalvage() bool { return s.repair == nil || s.repair.isT
 
 // strandedOwn counts the device's own operations that wait in the salvage file, and reports whether that file has lost any.
 func (s *seeker) strandedOwn() (count int, isSpoilt bool) {
-	if s.repair == nil {
+	r := s.repair
+	if r == nil {
 		return 0, false
 	}
-	return s.repair.stranded.Own, s.repair.isSpoilt
+	// A peer may have brought them all since the file was last tried.
+	isAbsent := func(id op.ID) bool { return !s.node.floor.Has(id) }
+	if len(r.strandedOwn) == r.stranded.Own && !slices.ContainsFunc(r.strandedOwn, isAbsent) {
+		return 0, r.isSpoilt
+	}
+	return r.stranded.Own, r.isSpoilt
 }
 
 func (s *seeker) wake() { nudge(s.news) }

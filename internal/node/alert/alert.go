@@ -93,7 +93,7 @@ func Unsaved(own op.Key, failure error) Alert {
 
 // Lacking is the alert for this device while it answers, and is sure to lack something. The words say what.
 func Lacking(own op.Key, what string) Alert {
-	return Alert{Kind: Incomplete, Key: own, Message: fmt.Sprintf("is known to lack operations: %s. Link it to a member that has them, or import that member's export", what)}
+	return Alert{Kind: Incomplete, Key: own, Message: fmt.Sprintf("is known to lack operations: %s. Link it to a member that has them, or import that member's export. If they are gone for good, start it once with --give-up-lost-work", what)}
 }
 
 // Add puts an alert among those of its kind.
