@@ -43,8 +43,14 @@ So a group's write that is earlier than a concurrent delete in the root is only 
 
 ## The change stream
 
-Asking the tables takes a flush. The stream reads the log, and asks only when another device has inserted, deleted or re-pointed one of this device's rows, has counted before one of its saved counters,
-or has removed a parent or taken a value without having seen the write. In the last two cases it first looks whether the row still shows, which needs no flush.
+Asking the tables takes a flush, so the stream asks only about the writes that it suspects.
+
+| option | result |
+| --- | --- |
+| Guess from the log: another device's insert, delete or claim, and a parent's removal that had not seen the write | Missed a conflict in 19 of 500 random histories. It was a second, partial copy of the rules of hiding |
+| **The fold lists the keys whose lives it has hidden, removed or joined.** The stream asks when a row that its last answer rested on is among them | Chosen. It missed none in 200 |
+
+Only a saved counter is still watched in the log, since an ordinary addition can make it a conflict.
 
 ## Evidence
 
@@ -53,10 +59,11 @@ or has removed a parent or taken a value without having seen the write. In the l
 
 ## What it costs, and what was not measured
 
-None of these was timed.
+Only the first was timed.
 
-- The list reads the merge state of every row, and from the log all the writes of each row that is deleted, hidden, entered twice or saved back.
+- The list reads the merge state of every row, and from the log all the writes of each row that is deleted, hidden, entered twice or saved back. So it grows with all that has ever been deleted, and a large table can exceed a query's time.
+  At first it decoded a large operation again for each of its rows, and an independent check measured 6.3 s for 1,000 deleted shelters. It now takes about 100 µs for each such row: 0.3 s for that case, and 1.7 s for 8,000, on a busy machine.
 - Every change of verdicts or of the schema, and every start, reviews all settlements. Each review of a key reads its history and its settlements.
 - A change that saves a counter back writes one entry of an index.
-- A stream of a device that has written decodes each operation a second time.
+- A stream flushes the tables when one of its device's latest rows is removed or hidden. If that device has saved a counter back, it decodes each operation a second time.
 - The list is not bounded. Two devices that each record the first delivery of an item make an `entered_again`, though both amounts are right, and someone has to dismiss it.

@@ -48,7 +48,7 @@ type Cursor struct {
 	revivals   []revival
 	batch      []Change
 	watch      *overwriteWatch
-	conflicts  conflictWatch
+	conflicts  *conflictWatch
 	cancelled  bitmap.Set // as the reader will have it, on reaching to
 	generation uint64     // of the verdicts, when turning points were last looked for
 }
@@ -62,7 +62,7 @@ type revival struct {
 
 // NewCursor makes a cursor that starts after a bookmark.
 func NewCursor(s Source, after Bookmark) *Cursor {
-	return &Cursor{source: s, after: after, conflicts: conflictWatch{source: s}, watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertsIn(s))}
+	return &Cursor{source: s, after: after, conflicts: &conflictWatch{source: s, savers: map[watchedRow][]*watchedChange{}}, watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertsIn(s))}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid

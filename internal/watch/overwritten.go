@@ -313,10 +313,20 @@ func (w *overwriteWatch) takeEarlier(ops []oplog.Pos) (found []overwrite, err er
 
 // readChanges visits the row changes of the operation at p, unless nothing is watched.
 func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
-	if len(w.queue) == 0 || !w.log.Entry(p).Kind.MayHaveRows() {
+	if len(w.queue) == 0 {
 		return w.log.Err()
 	}
-	record, err := w.log.Read(p)
+	return visitWrites(w.log, w.view, p, func(table *schema.Table, raw *op.RawChange, at merge.Stamp) {
+		visit(table, raw, w.stampOf(table, raw, at))
+	})
+}
+
+// visitWrites visits the row changes of the operation at p, but for a marker. Each stamp has the operation's time.
+func visitWrites(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
+	if !log.Entry(p).Kind.MayHaveRows() {
+		return log.Err()
+	}
+	record, err := log.Read(p)
 	if err != nil {
 		return err
 	}
@@ -324,17 +334,14 @@ func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.
 	if err != nil {
 		return err
 	}
-	catalog, err := w.view.CatalogOf(w.log, p)
+	catalog, err := view.CatalogOf(log, p)
 	if err != nil {
 		return err
 	}
 	for place := range changes {
-		raw := &changes[place]
-		if raw.Settles != 0 {
-			continue // A marker is no write.
+		if raw := &changes[place]; raw.Settles == 0 {
+			visit(catalog.TableByNumber(raw.Table), raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place})
 		}
-		table := catalog.TableByNumber(raw.Table)
-		visit(table, raw, w.stampOf(table, raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place}))
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func (f *finder) isSettled(w *Write) bool {
 	if s == nil || s.Application == nil {
 		return s != nil
 	}
-	target := finder{source: f.source, row: f.source.Row(f.row.Table.ID, s.Application.Key)}
+	target := finder{source: f.source, row: f.source.Outline(f.row.Table.ID, s.Application.Key, s.Marker.Pos)}
 	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
 		if applied.Pos != s.Marker.Pos {
 			return false

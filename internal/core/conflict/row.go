@@ -15,8 +15,9 @@ import (
 
 // A Source is the folded database.
 type Source interface {
-	// Row is all that is live under a key. Two calls for one key give the same pointer.
-	Row(table schema.TableID, key []op.Value) *Row
+	// Outline is a row with only its inserts, its deletes and the updates that set a foreign key, and also the
+	// writes of one operation unless that is 0. Two calls with the same arguments give the same pointer.
+	Outline(table schema.TableID, key []op.Value, also bitmap.Pos) *Row
 	// HasSeen reports whether one operation has another in its past.
 	HasSeen(later, earlier bitmap.Pos) bool
 }

@@ -53,7 +53,8 @@ func (f *finder) isKnownTo(removal, w *Write) bool {
 
 // keysAbove lists the finder's row, and each row at which a write that is in no row points from one of those.
 func (f *finder) keysAbove() []keyAbove {
-	above, places := []keyAbove{{Row: f.row}}, map[*Row]int{f.row: 0}
+	own := f.source.Outline(f.row.Table.ID, f.row.Key, 0)
+	above, places := []keyAbove{{Row: own}}, map[*Row]int{own: 0}
 	for i := 0; i < len(above); i++ {
 		child := above[i].Row
 		for _, w := range child.Writes {
@@ -62,7 +63,7 @@ func (f *finder) keysAbove() []keyAbove {
 				if key == nil || w.Fate != InNoRow || fk.OnDelete == schema.SetNull {
 					continue
 				}
-				parent := f.source.Row(fk.Parent, key)
+				parent := f.source.Outline(fk.Parent, key, 0)
 				if _, isKnown := places[parent]; !isKnown {
 					places[parent], above = len(above), append(above, keyAbove{Row: parent})
 				}

@@ -23,9 +23,6 @@ func (t *Table) CanHideItself(column int) bool {
 		t.IsFiltered(column)
 }
 
-// IsReferenced reports whether a foreign key points at the table.
-func (t *Table) IsReferenced() bool { return t.referenced }
-
 // markReferenced notes which tables a foreign key points at.
 func (c *Catalog) markReferenced() {
 	for _, t := range c.Tables {

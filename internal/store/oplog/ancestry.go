@@ -5,73 +5,79 @@ import (
 	"sort"
 )
 
-// An Ancestry says which operations have one particular operation in their past.
-// It remembers those that do not, so each is searched once.
-type Ancestry struct {
-	log     *Reader
-	sought  Pos
-	entry   Entry // of sought
-	unaware map[Pos]bool
-}
-
-// AncestryOf begins the questions about the operation at a position. A failure to read is left in r.Err.
-func (r *Reader) AncestryOf(sought Pos) *Ancestry {
-	return &Ancestry{log: r, sought: sought, entry: r.Entry(sought)}
-}
-
-// IsKnownTo reports whether the operation at p is the sought one, or descends from it.
+// An Ancestry says whether one operation has another in its past. The zero Ancestry is ready for use, with the readers of one log.
 //
-// The search goes depth first, and leaps along each author's chain to just after the sought operation.
-// So a yes takes a few reads however old that operation is, and a no reads only what is concurrent with it.
-func (a *Ancestry) IsKnownTo(p Pos) bool {
+// A search goes depth first, and leaps along each author's chain to just after the operation that it seeks.
+// So a yes takes a few reads however old that operation is. A no reads what is concurrent with it, and is remembered.
+type Ancestry struct {
+	// lacks has, for an operation and a chain, an operation of that chain which is not in its past. Nor then is any that follows that one.
+	lacks map[opAndChain]Pos
+}
+
+type opAndChain struct {
+	op    Pos
+	chain Author
+}
+
+// rememberedLacks bounds an Ancestry's memory between searches.
+const rememberedLacks = 1 << 18
+
+// HasSeen reports whether later is earlier, or descends from it. A failure to read is left in log.Err.
+func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
+	sought := log.Entry(earlier)
+	group := log.PartitionOf(sought.Author)
 	visited, hasLeapt := map[Pos]bool{}, map[Author]bool{}
-	for stack := []Pos{p}; len(stack) > 0; {
-		next := stack[len(stack)-1]
+	for stack := []Pos{later}; len(stack) > 0; {
+		p := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		if next < a.sought || visited[next] || a.unaware[next] {
+		if p < earlier || visited[p] {
 			continue
 		}
-		e := a.log.Entry(next)
-		if e.Author == a.entry.Author && a.log.Ancestor(next, a.entry.Seq) == a.sought {
+		if lacked := a.lacks[opAndChain{p, sought.Author}]; lacked != 0 && log.isOnChain(earlier, lacked) {
+			continue
+		}
+		e := log.Entry(p)
+		if e.Author == sought.Author && log.isOnChain(p, earlier) {
 			return true
 		}
-		if e.Depth <= a.entry.Depth || !a.mayDescendFrom(e) {
+		isOutsideGroup := group != "" && group != log.PartitionOf(e.Author)
+		if e.Depth <= sought.Depth || isOutsideGroup {
 			continue
 		}
-		record, err := a.log.Read(next)
+		record, err := log.Read(p)
 		if err != nil {
 			return false
 		}
-		visited[next] = true
-		earlier := slices.Clone(record.Parents)
+		visited[p] = true
+		next := slices.Clone(record.Parents)
 		if !hasLeapt[e.Author] {
-			hasLeapt[e.Author], earlier = true, append(a.leaps(next, e), earlier...)
+			hasLeapt[e.Author], next = true, append(log.leaps(p, e, earlier), next...)
 		}
-		slices.Reverse(earlier)
-		stack = append(stack, earlier...)
+		slices.Reverse(next)
+		stack = append(stack, next...)
 	}
-	if a.unaware == nil {
-		a.unaware = map[Pos]bool{}
+	if a.lacks == nil || len(a.lacks) > rememberedLacks {
+		a.lacks = map[opAndChain]Pos{}
 	}
 	for p := range visited {
-		a.unaware[p] = true
+		a.lacks[opAndChain{p, sought.Author}] = earlier
 	}
 	return false
 }
 
-// mayDescendFrom is false for an operation outside the group of the sought one.
-func (a *Ancestry) mayDescendFrom(e Entry) bool {
-	group := a.log.PartitionOf(a.entry.Author)
-	return group == "" || group == a.log.PartitionOf(e.Author)
-}
+// isOnChain reports whether an operation is a tip, or is reached from that by way of prevs.
+func (r *Reader) isOnChain(tip, p Pos) bool { return tip == p || r.Ancestor(tip, r.Entry(p).Seq) == p }
 
-// leaps lists earlier operations on the chain of the one at p: the first that follows the sought
-// operation in the log, and then others at doubling distances.
-func (a *Ancestry) leaps(p Pos, e Entry) (leaps []Pos) {
+// leaps lists earlier operations on the chain of the one at p: the first that comes after a position,
+// and then others at doubling distances.
+func (r *Reader) leaps(p Pos, e Entry, after Pos) (leaps []Pos) {
+	if e.Prev <= after {
+		return nil
+	}
 	last := int(e.Seq) - 1
-	first := 1 + sort.Search(last, func(i int) bool { return a.log.Ancestor(p, uint32(i+1)) > a.sought })
+	first := 1 + sort.Search(last, func(i int) bool { return r.Ancestor(p, uint32(i+1)) > after })
 	for distance := 1; first+distance-1 < last; distance *= 2 {
-		leaps = append(leaps, a.log.Ancestor(p, uint32(first+distance-1)))
+		leaps = append(leaps, r.Ancestor(p, uint32(first+distance-1)))
 	}
 	return leaps
 }

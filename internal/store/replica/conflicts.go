@@ -13,7 +13,10 @@ func (d *sqlDevice) Unsettled(ctx context.Context, table schema.TableID, visit f
 	return tables.Unsettled(ctx, d.snapshot.state, d.snapshot.log, table, visit)
 }
 
-// ConflictKinds gives the kind of each of some changes that is a conflict. S must come from Flush.
-func (s *Snapshot) ConflictKinds(ctx context.Context, ids []conflict.ID) (map[conflict.ID]conflict.Kind, error) {
-	return tables.ConflictKinds(ctx, s.state, s.log, ids)
+// Examine says of each of some changes whether it is a conflict. S must come from Flush.
+func (s *Snapshot) Examine(ctx context.Context, ids []conflict.ID) ([]tables.Finding, error) {
+	return tables.Examine(ctx, s.state, s.log, ids)
 }
+
+// Disturbances lists the rows whose conflicts may have changed lately. It may be called after Release.
+func (s *Snapshot) Disturbances() tables.Disturbances { return s.state.Disturbances }

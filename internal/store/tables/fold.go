@@ -62,7 +62,8 @@ type fold struct {
 
 	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
 
-	settlements settlements
+	settlements  settlements
+	disturbances Disturbances
 
 	provisional *provisionalOp // or nil
 	hasResting  bool           // _tw_resting may have entries
@@ -87,7 +88,7 @@ type fold struct {
 func newFold(conn *sqlite3.Conn, o Options) *fold {
 	d := newDB(conn)
 	f := &fold{options: o, db: d, rows: rowCache{db: d}, referenced: new(parentFilter)}
-	f.own = newMerger(f, d)
+	f.own, f.disturbances.origin = newMerger(f, d), new(int)
 	return f
 }
 

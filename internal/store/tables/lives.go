@@ -58,12 +58,16 @@ func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row) *family {
 
 // fetchedFamilyOf is familyOf outside a step. It fetches the writes that it needs.
 func (f *fold) fetchedFamilyOf(t *table, key []op.Value, row *merge.Row) *family {
+	return f.familyFetchedBy(t, key, row, func(wanted []merge.Stamp) { f.fetch(wanted, math.MaxInt) })
+}
+
+func (f *fold) familyFetchedBy(t *table, key []op.Value, row *merge.Row, fetch func([]merge.Stamp)) *family {
 	f.own.wanted, f.own.lacks, f.fetched = nil, false, map[merge.Stamp][]merge.Item{}
 	defer func() { f.fetched = nil }()
 	if family := f.familyOf(t, key, row); !f.own.lacks {
 		return family
 	}
-	f.fetch(f.own.wanted, math.MaxInt)
+	fetch(f.own.wanted)
 	return f.familyOf(t, key, row)
 }
 

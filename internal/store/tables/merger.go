@@ -30,6 +30,8 @@ type outcome struct {
 	// links says that whether the row shows, or its children do, may have changed.
 	// Then changed and is have yet to be worked out, and no value is nulled.
 	links bool
+	// isEntered says that one of its edits is an insert, and no REPLACE.
+	isEntered bool
 
 	primary []op.Value
 	before  []op.Value // if it showed
@@ -83,7 +85,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	o.showed = row.Shown && !t.dropped
-	o.links = o.recheck
+	o.links, o.isEntered = o.recheck, false
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
 		t.null(o.before, row)
@@ -155,6 +157,7 @@ func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
 	o.links = o.links || links
+	o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
 	e.action.do(row, e.write, e.anchors, e.lives, m.items, m)
 }
 

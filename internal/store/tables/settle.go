@@ -247,6 +247,9 @@ func (f *fold) commit(t *table, o *outcome) {
 			f.own.compare(t, o, row)
 			defer f.notify(t, o, row) // last, as the row may be its own child
 			shows = row.Shown
+			if o.isDisturbing(shows, row.IsDivided()) {
+				f.disturb(o.key)
+			}
 		}
 		if o.tail > f.options.TailBytes {
 			f.db.ok(row.Spill(&f.own.archive))

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -57,6 +58,7 @@ func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
 		f.db.exec(addSaved, blobOf(key))
 		return
 	}
+	f.disturb(key)
 	f.db.exec(addMarker, blobOf(key), op.Int(int64(o.pos)))
 	if s.marked != nil {
 		s.marked[key], s.unreviewed[key] = true, true
@@ -134,7 +136,7 @@ func (s *settlements) verdictsAt(f *fold, key string) map[Pos]bool {
 	if len(verdicts) == 0 {
 		return nil
 	}
-	row.Writes = source.writesAt(t, key, func(id conflict.ID) bool { return named[id.Name()] })
+	row.Writes = source.writesAt(t, key, func(w merge.Write) bool { return named[op.LifeOf(f.log.ID(w.Pos), w.Place)] })
 	for _, p := range row.Counting(source) {
 		verdicts[p] = true
 	}

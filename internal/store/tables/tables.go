@@ -103,6 +103,8 @@ type State struct {
 	Cancelled, Revived []Pos
 	// Rereads are those of the same Advance.
 	Rereads []Reread
+	// Disturbances goes on from those of earlier states.
+	Disturbances Disturbances
 
 	view   ledger.View
 	states lsm.Index // of the merge states in Snapshot
@@ -347,7 +349,7 @@ func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
 	return &State{
 		Position: f.position, Catalog: f.catalog, Snapshot: snap,
-		view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents,
+		Disturbances: f.disturbances, view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents,
 		awaits: f.awaits, lastCause: f.lastCause,
 		partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
 	}

@@ -1,0 +1,299 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"unsafe"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// A conflictSource is a fold as package conflict reads it. It is good until the fold changes.
+type conflictSource struct {
+	fold     *fold
+	outlines map[outlineName]*conflict.Row
+	ancestry oplog.Ancestry
+	writes   int             // how many the outlines have
+	ops      map[Pos]*rowsOp // see read
+	opBytes  int
+	// asked, unless it is nil, gathers the encoded primary keys that Outline is asked for.
+	asked map[string]bool
+}
+
+type outlineName struct {
+	key  string
+	also Pos
+}
+
+func newConflictSource(f *fold) *conflictSource {
+	return &conflictSource{fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}}
+}
+
+// trim bounds the memory of a scan, between one row and the next.
+func (s *conflictSource) trim() {
+	const keptWrites = 1 << 16
+	if s.writes > keptWrites {
+		clear(s.outlines)
+		s.writes = 0
+	}
+	s.fold.rows.trim(s.fold.options.CacheBytes)
+}
+
+func (s *conflictSource) HasSeen(later, earlier Pos) bool {
+	return s.ancestry.HasSeen(s.fold.log, later, earlier)
+}
+
+// conflictingKeys lists, in order, the keys of a table that have conflicts. It examines them in the
+// order of their first inserts, so that a large operation is decoded once for all its rows.
+func (s *conflictSource) conflictingKeys(ctx context.Context, t *table) (keys []string) {
+	type suspect struct {
+		key   string
+		first Pos
+	}
+	f := s.fold
+	var suspects []suspect
+	f.scanRows(t, func(primary []op.Value, row *merge.Row) {
+		if key := string(t.layout.appendKey(nil, primary)); !f.hides(t, primary) && s.isSuspect(key, row) {
+			inserts, err := row.Inserts(&f.own.archive, f.own)
+			f.db.ok(asDamage(err))
+			first := f.position
+			for _, insert := range inserts {
+				first = min(first, insert.Pos)
+			}
+			suspects = append(suspects, suspect{key, first})
+		}
+	})
+	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Compare(a.first, b.first) })
+	for i := 0; i < len(suspects) && f.db.ok(ctx.Err()); i++ {
+		if len(s.conflictsAt(t, suspects[i].key)) > 0 {
+			keys = append(keys, suspects[i].key)
+		}
+		s.trim()
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (s *conflictSource) conflictsAt(t *table, key string) []conflict.Conflict {
+	row := s.rowWith(t, key, func(merge.Write) bool { return true })
+	row.Settlements = s.settlementsAt(key)
+	return conflict.In(s, row)
+}
+
+// read is the operation at a position, or nil after a failure. It keeps those that have several changes.
+func (s *conflictSource) read(p Pos) *rowsOp {
+	const keptBytes, bytesPerChange = 64 << 20, int(unsafe.Sizeof(op.RawChange{}))
+	if o := s.ops[p]; o != nil {
+		return o
+	}
+	o, err := read(s.fold.log, s.fold.view, p)
+	if !s.fold.db.ok(err) {
+		return nil
+	}
+	if s.opBytes > keptBytes {
+		clear(s.ops)
+		s.opBytes = 0
+	}
+	if len(o.rows) > directPlaces {
+		s.ops[p], s.opBytes = &o, s.opBytes+o.bytes+len(o.rows)*bytesPerChange
+	}
+	return &o
+}
+
+func (s *conflictSource) isSuspect(key string, row *merge.Row) (isSuspect bool) {
+	f := s.fold
+	isPlain, err := row.HasPlainPast(&f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	if !isPlain || !row.Shown {
+		return true
+	}
+	f.db.each(getSaved, func(*sqlite3.Stmt) { isSuspect = true }, blobOf(key))
+	return isSuspect
+}
+
+// rowOf finds the row of a change. The table is nil if there is no such change, or no query shows its row's table and group.
+func (s *conflictSource) rowOf(id conflict.ID) (_ *table, key string) {
+	f := s.fold
+	p := f.log.Find(id.Op)
+	if p == 0 || p > f.position {
+		return nil, ""
+	}
+	o := s.read(p)
+	if o == nil || id.Place >= len(o.rows) {
+		return nil, ""
+	}
+	c := s.changeAt(o, id.Place)
+	current := f.catalog.TableByID(c.Own.ID)
+	if current == nil || current == f.catalog.Names || f.hides(f.tableOf(current), c.Key) {
+		return nil, ""
+	}
+	return f.tableOf(current), string(f.tableOf(current).layout.appendKey(nil, c.Key))
+}
+
+func (s *conflictSource) Outline(id schema.TableID, primary []op.Value, also Pos) *conflict.Row {
+	t := s.fold.tableOf(s.fold.catalog.TableByID(id))
+	name := outlineName{string(t.layout.appendKey(nil, primary)), also}
+	if s.outlines[name] == nil {
+		isForeignKey := func(it merge.Item) bool {
+			return slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return fk.slot == it.Slot })
+		}
+		row := s.rowWith(t, name.key, func(w merge.Write) bool {
+			return w.Verb != op.Update || w.Pos == also || slices.ContainsFunc(w.Items, isForeignKey)
+		})
+		s.outlines[name], s.writes = row, s.writes+1+len(row.Writes)
+	}
+	if s.asked != nil {
+		s.asked[name.key[keyPrefix:]] = true
+	}
+	return s.outlines[name]
+}
+
+// rowWith reads a row with the wanted ones among its writes, and without its settlements.
+func (s *conflictSource) rowWith(t *table, key string, isWanted func(merge.Write) bool) *conflict.Row {
+	hidden, takers := s.hiddenAt(t, key)
+	return &conflict.Row{
+		Table: t.Table, Key: decodeKey(nil, []byte(key)), Writes: s.writesAt(t, key, isWanted),
+		IsRestorable: hidden.Values != nil, Takers: takers,
+	}
+}
+
+// fetch is fold.fetch, by way of the operations that the source keeps.
+func (s *conflictSource) fetch(wanted []merge.Stamp) {
+	for _, write := range wanted {
+		if o := s.read(write.Pos); o != nil {
+			s.fold.fetched[write] = s.fold.own.bindItems(nil, o, write.Place)
+		}
+	}
+}
+
+func (s *conflictSource) changeAt(o *rowsOp, place int) conflict.Change {
+	raw, log := &o.rows[place], s.fold.log
+	e := log.Entry(o.pos)
+	return conflict.Change{
+		Change: op.Change{
+			Verb: raw.Verb, Entry: raw.Entry, Key: op.ReadValues(nil, raw.Key), Sets: slices.Collect(raw.Sets.All()),
+			Saved: raw.Saved, Settles: raw.Settles,
+		},
+		ID: conflict.ID{Op: e.ID, Place: place}, Pos: o.pos, Author: log.KeyOf(e.Author), Partition: log.PartitionOf(e.Author),
+		Depth: o.depth, TimeMs: o.time, Own: o.catalog.TableByNumber(raw.Table),
+	}
+}
+
+// settlementsAt lists the live settlements whose markers are on a key.
+func (s *conflictSource) settlementsAt(key string) (settlements []*conflict.Settlement) {
+	f := s.fold
+	var positions []Pos
+	f.db.each(getMarkers, func(row *sqlite3.Stmt) { positions = append(positions, Pos(row.ColumnInt64(0))) }, blobOf(key))
+	f.readEach(slices.DeleteFunc(positions, func(p Pos) bool { return !f.own.IsJudgedLive(p) }), func(o *rowsOp) bool {
+		settlement := &conflict.Settlement{Marker: s.changeAt(o, 0)}
+		if len(o.rows) > 1 {
+			settlement.Application = new(s.changeAt(o, 1).Change)
+		}
+		settlements = append(settlements, settlement)
+		return true
+	})
+	return settlements
+}
+
+// writesAt lists the wanted ones among a key's live writes, in order.
+func (s *conflictSource) writesAt(t *table, key string, isWanted func(merge.Write) bool) []*conflict.Write {
+	f := s.fold
+	f.own.layout = t.layout
+	census, err := f.own.decode(f.rows.peek(key)).Census(&f.own.archive, f.own)
+	if !f.db.ok(asDamage(err)) {
+		return nil
+	}
+	merged, err := census.Writes()
+	f.db.ok(asDamage(err))
+	var writes []*conflict.Write
+	for _, w := range merged {
+		if !isWanted(w) {
+			continue
+		}
+		o := s.read(w.Pos)
+		if o == nil {
+			return nil
+		}
+		writes = append(writes, &conflict.Write{
+			Change: s.changeAt(o, w.Place), OrderMs: w.Time, Fate: fateOf(t, census, w), IsApplication: o.rows[0].Settles != 0,
+		})
+	}
+	return writes
+}
+
+func fateOf(t *table, census *merge.Census, w merge.Write) conflict.Fate {
+	isCount := func(it merge.Item) bool {
+		column := slices.Index(t.slots, it.Slot)
+		return column >= 0 && t.Columns[column].Counter
+	}
+	switch {
+	case w.Verb == op.Delete || !census.IsInRow(w, slices.ContainsFunc(w.Items, isCount)):
+		return conflict.InNoRow
+	case census.IsRepeat(w):
+		return conflict.Repeated
+	}
+	return conflict.InRow
+}
+
+// hiddenAt describes the lives of a key that hide themselves, and lists the writes that have taken their UNIQUE values.
+// The HiddenRow is zero if there are no such lives, or the key shows.
+func (s *conflictSource) hiddenAt(t *table, key string) (hidden HiddenRow, takers []*conflict.Write) {
+	f := s.fold
+	row, primary := f.own.decode(f.rows.peek(key)), decodeKey(nil, []byte(key))
+	if row.Shown || !row.Exists() || len(t.uniques)+len(t.Filters) == 0 {
+		return HiddenRow{}, nil
+	}
+	var names []op.Life
+	family := f.familyFetchedBy(t, primary, row, s.fetch)
+	for _, life := range family.lives {
+		breaches := f.conflictOfLife(t, primary, row, family, life)
+		var faults [][]int
+		for _, u := range t.uniques {
+			if u.nulls == nil && slices.Contains(breaches.Lost, u.ID) {
+				faults, takers = append(faults, u.Columns), s.appendTaker(takers, u, key, life.values)
+			}
+		}
+		if len(faults) == 0 && t.Admits(life.values) {
+			continue
+		}
+		for _, fk := range t.parents {
+			if !fk.Nulls() && slices.Contains(breaches.Broken, fk.ID) {
+				faults = append(faults, fk.Columns)
+			}
+		}
+		names, hidden.Faults = append(names, life.Name), append(hidden.Faults, faults...)
+		hidden.Values = t.values(hidden.Values, primary, row)
+		for _, column := range t.constrained {
+			hidden.Values[column] = life.values[column]
+		}
+	}
+	if f.catalog.HasLives() {
+		hidden.Lives = op.MakeLives(names[:min(len(names), limit.Lives)]...)
+	}
+	return hidden, takers
+}
+
+// appendTaker appends the last claim to a row's UNIQUE value, if that is another key's.
+func (s *conflictSource) appendTaker(takers []*conflict.Write, u unique, key string, values []op.Value) []*conflict.Write {
+	f := s.fold
+	claim, _ := merge.ClaimOf(u.Unique, values)
+	state := f.parentRow(claimKey(claim))
+	last := state.Winner(merge.OwnerSlot)
+	isListed := func(w *conflict.Write) bool { return w.Pos == last.Pos && w.ID.Place == last.Place }
+	if last.Pos == 0 || ownerOf(state) == key || slices.ContainsFunc(takers, isListed) {
+		return takers
+	}
+	o := s.read(last.Pos)
+	if o == nil {
+		return takers
+	}
+	return append(takers, &conflict.Write{Change: s.changeAt(o, last.Place)})
+}
