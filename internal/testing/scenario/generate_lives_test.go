@@ -42,9 +42,11 @@ func generateCrowded(rng *rand.Rand, schemaText string, size int) *generator {
 	return g
 }
 
-// foundersWrite has the sole founder write a body, and tries until that is valid.
+// foundersWrite has the sole founder write a body. It tries again after a flaw, but not for ever, since
+// the parent rule may keep the founder from building on the heads that it has.
 func (g *generator) foundersWrite(body kind) {
-	for t := g.newTurn(g.founders[0]); ; {
+	t := g.newTurn(g.founders[0])
+	for range 50 {
 		if v, ok := t.sign(body(t)); ok && g.try(t.actor, v, false) {
 			return
 		}
