@@ -26,7 +26,7 @@ A renewal takes the first grant to have arrived for the enrolment. If a grant th
 
 ## What it gains and costs
 
-`TestADeviceUsesNoStrangersGrantUntilItIsAccepted` and `TestAGrantThatReplacesARevokedOneMustBeAccepted` fail under the orderings. The second is the swap of a grant that [authority.md](authority.md) lists as a limit.
+`TestADeviceUsesNoStrangersGrantUntilItIsAccepted` and `TestAGrantThatReplacesARevokedOneMustBeAccepted` hold two cases in which the orderings used the thief's grant. The second is the swap of a grant that [authority.md](authority.md) lists as a limit.
 A device with one grant that it has used does no more work for a write than before. Nothing was timed.
 
 A promotion, a second group or a top-up from someone new now waits for the owner. Four tests and one scripted story had relied on such a grant, and each gained an acceptance.

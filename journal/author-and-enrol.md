@@ -19,7 +19,7 @@
 ## What stayed, and why
 
 - **What the rules ask of a new operation** is on the `Desk`: its partition, its price, its keepers and openers, its depth. Each mirrors a check in the same package, and they must change together.
-  That makes the `Desk` wider than was planned, at some fifty methods, of which half only read one field.
+  That makes the `Desk` wider than was planned, at some fifty methods, of which many only pass on one call.
 - **Which branch is the device's own** (`Own`). The ledger marks that as it appends a peer's operation, so to move it would need a call from the ledger up into `author`.
 - **The review of a proposal.** It appends the proposal, compares barred sets and aborts. A view that allowed this would be the whole ledger.
 - **The tests of authoring** are still in the ledger's test package, whose histories they share. `ledgertest.Replica` embeds both types.

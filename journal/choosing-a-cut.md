@@ -30,7 +30,7 @@ A move signs a new revocation and then withdraws the old ones, in one save.
 
 ## What each change gains by itself
 
-Nothing here was timed. Each is held by a test that fails without it.
+Nothing here was timed. These tests hold each change.
 
 | change | test |
 | --- | --- |

@@ -520,7 +520,7 @@ func TestAPartialRevocationMustBeChosen(t *testing.T) {
 	page.Press("It was stolen")
 	page.Press("Nothing")
 	page.See("nothing was revoked")
-	page.Press("Only in the groups")
+	page.Press("Go ahead")
 	page.See("would be revoked", "revoke it also from a device that follows them")
 	page.Press("Revoke")
 	page.See("Latest revocations")

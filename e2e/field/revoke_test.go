@@ -197,6 +197,54 @@ func TestTheAppSaysWhatRetiringSomeoneLoses(t *testing.T) {
 	hers.See("will not be sent", "Water: added 1", "Save to a file")
 }
 
+func TestTheAppAsksBeforeItUsesAStrangersGrant(t *testing.T) {
+	phone := browser.New(t).NewTab().Phone("light")
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	carla, _ := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
+	must(carla.TopUp(t.Context(), vera.Key()))
+	w.carry(carla, vera)
+	must(0, vera.Close())
+	openApp(t, phone, dir)
+	phone.See("Carla Moreno", "only if you expected that")
+	phone.Press("Use it")
+	phone.SeeNo("only if you expected that")
+}
+
+// Vera is retired before her delivery has reached anyone. Her phone saves it to a file, from which the lead keeps it.
+func TestTheAppKeepsWorkThatComesByFile(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	deliver(t, vera, "north", "Water")
+	must(w.hq.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key(), KeepAll: true}))
+	w.carry(w.hq, vera)
+	must(0, vera.Close())
+	hers := b.NewTab().Phone("light")
+	openApp(t, hers, dir)
+	hers.Press("Shut out")
+	hers.Eval(`void (URL.createObjectURL = (blob) => (blob.arrayBuffer().then((bytes) => window.saved = String(new Uint8Array(bytes))), "#"), HTMLAnchorElement.prototype.click = () => {})`)
+	hers.Press("Save to a file")
+	hers.Until("the file is saved", func() bool { return hers.Eval(`Boolean(window.saved)`) == "true" })
+	file := strings.Trim(hers.Eval(`window.saved`), `"`)
+
+	lead, leadsDir := w.enrol(w.hq, "lead", "*", "Lena")
+	phone := w.pickUp(b, lead, leadsDir)
+	for _, name := range []string{"People", "Vera Lind", "Change what was undone"} {
+		phone.Press(name)
+	}
+	phone.See("Add changes from a file")
+	phone.Eval(`(field => {
+		const chosen = new DataTransfer();
+		chosen.items.add(new File([new Uint8Array(%s.split(",").map(Number))], "vera.ops"));
+		field.files = chosen.files;
+		field.dispatchEvent(new Event("change", { bubbles: true }));
+	})(document.querySelector("[type=file]"))`, file)
+	phone.Press("Water: added 1")
+	phone.Press("Keep just this work")
+	phone.See("1 change is brought back")
+}
+
 func TestTheAppSendsNoTimeThatHasBeenCleared(t *testing.T) {
 	b := browser.New(t)
 	w := foundHamlet(t)

@@ -105,11 +105,12 @@ func spellAlert(a tidewatch.Alert, self tidewatch.Key) string {
 		subject = "This device"
 	}
 	text := "! " + terminal.Line(subject+" "+a.Message) + ".\n"
-	if a.EnrolledBy != (tidewatch.Key{}) {
+	isRunHere := a.Kind == "unaccepted_grant" || a.Kind == "cancelled_work"
+	if a.EnrolledBy != (tidewatch.Key{}) && !isRunHere {
 		text += "  enrolled by " + terminal.Line(who(a.EnrolledBy, a.EnrolledByName)) + "\n"
 	}
 	switch {
-	case a.Command != "" && a.Key == self:
+	case a.Command != "" && a.Key == self && !isRunHere:
 		text += "  on their device: " + a.Command + "\n"
 	case a.Command != "":
 		text += "  " + a.Command + "\n"

@@ -89,7 +89,7 @@ export function revoke(key, { move, sinceMs } = {}) {
   const [stolen, leaving, again, until, none] = ["why", "why", "why", "cut", "cut"].map(radio);
   const replace = h("input", { type: "checkbox" });
   const partial = h("input", { type: "checkbox" });
-  const partly = h("fieldset", { hidden: true }, h("label", partial, "Only in the groups that this device follows, and only the grants that it can pay to end"));
+  const partly = h("fieldset", { hidden: true }, h("label", partial, "Go ahead, though this device has left out some groups, or cannot pay to end every grant"));
   const since = h("input", {
     type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
     oninput: () => {
