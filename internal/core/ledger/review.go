@@ -44,11 +44,12 @@ func (r Reviewer) ReviewProposal(v op.Verified) (Review, error) {
 	if err := l.checkUnsigned(&valid); err != nil {
 		return Review{}, err
 	}
+	missed := l.source.schemas.missedSuccession(valid.past)
 	defer l.Abort()
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(r.doubtsAbout(valid.act, &before), r.survivorsOf(valid.act), r.missedByRaise(valid.act), r.unseenSpares(v.Op()), l.source.schemas.missedSuccession(valid.past))
+	warnings := slices.Concat(r.doubtsAbout(valid.act, &before), r.survivorsOf(valid.act), r.missedByRaise(valid.act), r.unseenSpares(v.Op()), missed)
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 

@@ -61,6 +61,15 @@ func TestAFounderRemembersASuccessionThatOthersSigned(t *testing.T) {
 	WantCode(t, tidewatch.ErrConstraint, second(tidewatch.Cosign(c.second, stale)))
 }
 
+func TestASuccessionCanBeSignedAtAReplica(t *testing.T) {
+	c, ctx := newCouncil(t, examples.Flood), t.Context()
+	file := must(c.hq.Propose(ctx, replacing(c.third.Key(), op.GenerateSigner().Key()))).File
+	must(c.hq.Submit(ctx, must(c.hq.Cosign(ctx, c.second, file)).File))
+	if retired := must(c.hq.Catalog(ctx)).Founders.Retired; len(retired) != 1 {
+		t.Errorf("the retired keys are %v", retired)
+	}
+}
+
 func TestAnAbandonedSuccessionCanBeForgotten(t *testing.T) {
 	c, ctx := newCouncil(t, examples.Flood), t.Context()
 	abandoned := must(tidewatch.Cosign(c.second, must(c.hq.Propose(ctx, replacing(c.third.Key(), op.GenerateSigner().Key()))).File))
