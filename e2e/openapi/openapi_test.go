@@ -312,7 +312,6 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
 	act("POST /v1/founders", `"retire": [], "add": [%q]`, apitest.NewDevice(c.t).Key)
 	topUp := act("POST /v1/top-ups", `%s`, grant)
-	c.call(a, 503, "POST /v1/top-ups", `{"group": "south"}`)
 	c.call(a, 404, "POST /v1/acceptances", `{"op": %q}`, topUp)
 	c.call(a, 200, "POST /v1/acceptances", `{"op": %q}`, c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "observer", "scope": "north"}`, a.Key).At("op"))
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "role": "volunteer", "scope": "south", "dry_run": true}`, lost)
@@ -377,6 +376,8 @@ func (c *contract) tourGroups() {
 	c.call(r, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(volunteer, 200, "GET /v1/holdings", "").Value)))
 	c.call(r, 200, "POST /v1/query", `{"sql": "SELECT * FROM reports"}`)
 	c.call(r, 200, "GET /v1/status", "")
+	apitest.Eventually(c.t, "the hub is synced", func() bool { return must(r.DB.Status()).Synced })
+	c.call(r, 200, "POST /v1/top-ups", `{"group": "north"}`)
 	c.call(r, 409, "DELETE /v1/groups/north", "")
 
 	r.Stop()
