@@ -35,5 +35,10 @@ It pays nothing for others' writes, or a thief could crowd a row and use up the 
 So the liar can no longer slow every write. The bug stays open because each insert that is let in still makes the writes behind it wait, and a row that another sponsor has crowded is read free of charge.
 A speculation would not hide that wait, since the row is read again when the operation gets its true position.
 
+[Lives](../lives.md) take away sources and ends under rules 2, and do not cure this. Each insert begins a life, so one more among 40,000 that are present takes 141 to 212 ms, where a plain insert took 0.07 ms and one with ends up to 414 ms.
+A back-dated recount among 40,000 additions takes 6 ms under either rules. Both are charged. A profile of the insert has no peak: counting the lives is 42% of it, totalling the counter 24%, and the rest is spread.
+The two crowds that honest devices make were cured: a key that is used again and again, and a reused row that is replaced again and again. Each went from over 40 ms to 0.08 ms.
+A shortcut for the newest insert was designed and left out, for the reason that the index was: the liar would back-date. `BenchmarkCrowdedRow` in internal/store/tables has all these.
+
 **Test.** `TestBugOneInsertReadsAllOfACrowdedRow` in internal/core/merge, which is expected to fail.
 `TestAChangeThatRereadsACrowdedRowIsReported` in internal/store/tables and `TestASponsorPaysForRereadingOnlyItsOwnWrites` in internal/history hold the charge.

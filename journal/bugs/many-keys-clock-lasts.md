@@ -1,6 +1,6 @@
 # many-keys-clock-lasts: a fast clock outlasts its revocation if several stolen keys work together
 
-**Status:** open.
+**Status:** fixed under rules 2.
 
 **How it showed.** 129 stolen keys write one row at the greatest time, and an honest device writes it before they are revoked. The row keeps that time, as every such row did before [lifted-clock-lasts](lifted-clock-lasts.md) was fixed.
 
@@ -30,4 +30,6 @@ Two more attempts were built. Each passed the test of 129 keys, left the accompl
 Anchors that name writes cannot be exact with any bound. A change must follow each of n writes for just as long as that one is live, and any one may be the honest one, so it depends on n verdicts.
 To refuse the write would let thieves lock a row until they are revoked, and would stop a device with a slow clock from writing a busy row.
 
-**Test.** `TestBugTheClocksOfManyThievesOutlastThem` and `TestBugAnAccompliceHangsAThiefsClockOnAKeptWrite` in bug_many_keys_clock_lasts_test.go are expected to fail.
+**Fix.** [An anchor may name an author](../anchors-on-authors.md), and gives only a time that a live write of that author has. A change has one for each key that is ahead. Two bounds remain, and docs/protocol.md states them: a transaction has 12,000 anchors, and a change has 16 on authors whose writes are all cancelled.
+
+**Test.** `TestTheClocksOfManyThievesDoNotOutlastThem` and `TestAnAccompliceHangsNoThiefsClockOnAKeptWrite` in acceptance/rows/clocks_test.go.

@@ -1,6 +1,6 @@
 # many-keys-row-inherits: dozens of stolen keys can make a row that is entered again inherit its old counts or children
 
-**Status:** open. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
+**Status:** fixed under rules 2. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
 
 **How it showed.** An honest cascade removes a task and its assignment. 256 keys each point that task at a new shelter, and are revoked. When the task is entered again, it has the old assignment. Nothing is lost, and a delete or a recount mends the row.
 It first showed with 400 bottles that a delivery of 5 inherited.
@@ -27,4 +27,6 @@ It passed both of this bug's tests, and kept a delivery that a thief had cancell
 No choice of terms can do better. With n cancelled moves by n keys, the old row must come back if any one is revived, and the writer cannot tell which was honest. So the right condition depends on n verdicts, and a cause that names fewer is wrong about one of them.
 To refuse the insert would let revoked keys bar that key for ever, since a hidden row can be neither deleted nor recounted.
 
-**Test.** `TestBugManyRevokedKeysMakeARetypedRowInherit` and `TestBugManyRevokedKeysMakeARetypedTaskInherit` in bug_many_keys_row_inherits_test.go, which are expected to fail.
+**Fix.** Each insert begins a [life](../lives.md) of its key, and a foreign key judges each life by itself. An insert has no cause, so no number of keys can overflow one.
+
+**Test.** `TestNoNumberOfRevokedKeysMakesARetypedRowInherit` and `TestNoNumberOfRevokedKeysMakesARetypedTaskInherit` in acceptance/rows/stale_inserts_test.go.

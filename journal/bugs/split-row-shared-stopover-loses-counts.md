@@ -1,6 +1,6 @@
 # split-row-shared-stopover-loses-counts: the halves of a split row are taken for one if both pass through the same key
 
-**Status:** open.
+**Status:** fixed, by a refusal.
 
 **Found by.** A tester who attacked the fix of [split-row-keeps-one-source](split-row-keeps-one-source.md), on real processes. It is older than that fix.
 
@@ -11,4 +11,6 @@
 **What was tried.** Comparing only the branches was built. It mends this case, and doubles a commoner one: both devices move y straight to z, and only one has heard of x. A device that has heard of only one half
 sends the same source whichever half that is, so no rule over these sources is right in both. See [split-row-two-routes-add-up](split-row-two-routes-add-up.md) for why a longer source does not end it.
 
-**Test.** `TestBugHalvesOfASplitRowThatShareAStopoverLoseOnesCounts` in bug_split_row_two_routes_test.go, which is expected to fail.
+**Fix.** The fix is a refusal. A row with a counter cannot change its key, under either of the rules, and the message says to delete it, insert it with 0 and recount. No writer signs a source any more. See [lives](../lives.md). Moves that were signed before keep their results.
+
+**Test.** `TestDevicesThatRenameARowGetOneCountWhateverTheirRoutes` and `TestARowWithACounterCannotChangeItsKey` in acceptance/rows/rename_test.go.

@@ -1,6 +1,6 @@
 # stale-insert-adds-up: an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 
-**Status:** open. A fix was built, caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
+**Status:** fixed under rules 2. An earlier fix caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
 
 **Found by.** The engineer who fixed [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it. That fix stays, since its bug lost deliveries.
 
@@ -48,6 +48,8 @@ That design was then built as a prototype, in the writer, the fold and the slow 
 So it loses a count without a thief, as the first attempt did. The change stream also told of an overwrite that had not happened, and the last two tests of this bug still failed.
 An update names no parent, and a writer's causes cannot foresee which inserts will prove stale. A cure must put the row's life into every update, and into causes.
 
-**Test.** Those in bug_stale_insert_adds_up_test.go, which are expected to fail. The first is the reproduction. Another attempt must also pass those in nested_keys_test.go, which hold what this one broke.
+**Fix.** Each insert begins a [life](../lives.md) of its key, and a foreign key judges each life by itself. The life that was entered under the old parent is hidden, and gives the row no count and no child. Changes of rules 1 are one life, and still add up.
+
+**Test.** The first five in acceptance/rows/stale_inserts_test.go, of which the first is the reproduction. Those in nested_keys_test.go hold what the earlier attempt broke.
 Those in reopened_parent_test.go hold that revoking a thief restores the counts and children, with or without this bug.
 `TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.

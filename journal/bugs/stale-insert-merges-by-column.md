@@ -1,6 +1,6 @@
 # stale-insert-merges-by-column: an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 
-**Status:** open. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
+**Status:** fixed under rules 2. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
 
 **Found by.** The engineer who tried to fix that bug.
 
@@ -22,4 +22,6 @@ The third way was later built, as a part of the prototype that [stale-insert-add
 It passed this bug's test, and 100 seeds each of the judge of thefts and of the slow model's histories. But it lost work as foreseen. A member enters a row with a count of 400 and a child, and moves it to another parent before she hears of the closing.
 It then shows there with only the founder's 5, and no child, where now it has 405 and the child. So it was left out.
 
-**Test.** `TestBugAnUnseenTaskAtAnOldShelterGivesTheNewOneItsAssignments` in bug_stale_insert_merges_by_column_test.go, which is expected to fail.
+**Fix.** Each insert begins a [life](../lives.md) of its key, and a foreign key judges each life by itself. A child names the inserts of one life, and goes with that.
+
+**Test.** `TestAnUnseenTaskAtAnOldShelterGivesTheNewOneNoAssignments` in acceptance/rows/stale_inserts_test.go.

@@ -1,6 +1,6 @@
 # thiefs-insert-doubles-moved-counts: a thief's insert makes two equal changes of key add up, even after its revocation
 
-**Status:** open. It is what is left of [same-move-doubles-counters](same-move-doubles-counters.md).
+**Status:** fixed, by a refusal. It is what is left of [same-move-doubles-counters](same-move-doubles-counters.md).
 
 **Found by.** A tester with crafted operations, on real processes.
 
@@ -19,4 +19,6 @@ That list was then built as a prototype, of up to four inserts, in the writer, t
 
 No name that a mover signs can mend the second case. The mover holds the same writes whether the device that entered the row again is honest or a thief, and the two moves must add up only if it is honest. So a source would need a cause, as an insert's ends have.
 
-**Test.** `TestBugAThiefsInsertMakesTwoEqualMovesAddUp` in bug_thiefs_insert_doubles_test.go, which is expected to fail.
+**Fix.** The fix is a refusal. A row with a counter cannot change its key, under either of the rules, and the message says to delete it, insert it with 0 and recount. No writer signs a source any more. See [lives](../lives.md). Moves that were signed before keep their results.
+
+**Test.** `TestAThiefsInsertMakesNoRenamedCountsAddUp` in acceptance/rows/rename_test.go.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -91,8 +90,12 @@ func (l *authorsLead) toFollow(time int64) int64 {
 	return time
 }
 
+// An AnchorRoom is how many more anchors a transaction may have: those that follow live writes, and the others.
+type AnchorRoom struct{ Live, Dormant int }
+
 // FollowAuthors is Follow from rules 2 on. It anchors on each author who is ahead, and singly only on writes outside its past.
-func (r *Row) FollowAuthors(now int64, most int, a Archive, log AuthorLog) (Timing, error) {
+// It takes the anchors that it uses from room.
+func (r *Row) FollowAuthors(now int64, room *AnchorRoom, a Archive, log AuthorLog) (Timing, error) {
 	t := Timing{Time: now}
 	if r.ceiling <= now {
 		return t, nil
@@ -113,12 +116,13 @@ func (r *Row) FollowAuthors(now int64, most int, a Archive, log AuthorLog) (Timi
 		}
 	}
 	slices.SortStableFunc(live, latestFirst)
-	if len(live) > most {
-		t.Time, live = live[most].To, live[:most] // The rest can only be followed for good.
+	if len(live) > room.Live {
+		t.Time, live = live[room.Live].To, live[:room.Live] // The rest can only be followed for good.
 	}
 	slices.SortStableFunc(dormant, latestFirst)
-	dormant = dormant[:min(len(dormant), mostDormant, most-len(live))]
-	outside = chooseDormant(outside, min(mostDormant, most-len(live)-len(dormant), limit.Anchors))
+	dormant = dormant[:min(len(dormant), mostDormant, room.Dormant)]
+	outside = chooseDormant(outside, min(mostDormant, room.Dormant-len(dormant)))
+	room.Live, room.Dormant = room.Live-len(live), room.Dormant-len(dormant)-len(outside)
 	for _, l := range slices.Concat(live, dormant, outside) {
 		t.Anchors = append(t.Anchors, l.Anchor)
 	}

@@ -36,7 +36,11 @@ func (w chainWorld) cut(r *Row, author uint32, last bitmap.Pos) {
 // In the end nothing is left of the thieves' clocks.
 func TestAnHonestWriteFollowsAllThatItHasSeenUnderAnyVerdicts(t *testing.T) {
 	t.Run("rules 1", func(t *testing.T) { searchClocks(t, (*Row).Follow, false) })
-	t.Run("rules 2", func(t *testing.T) { searchClocks(t, (*Row).FollowAuthors, true) })
+	t.Run("rules 2", func(t *testing.T) {
+		searchClocks(t, func(r *Row, now int64, most int, a Archive, log AuthorLog) (Timing, error) {
+			return r.FollowAuthors(now, &AnchorRoom{most, most}, a, log)
+		}, true)
+	})
 }
 
 func searchClocks(t *testing.T, follow func(*Row, int64, int, Archive, AuthorLog) (Timing, error), hasAnchorsOnAuthors bool) {

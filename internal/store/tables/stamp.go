@@ -104,12 +104,13 @@ type stamper struct {
 	tx      Transaction
 	stamped map[merge.RowKey]stagedRow // the rows that it has changed
 	inserts map[merge.RowKey]op.Seen   // see insertsSeen
-	anchors int                        // how many its changes have so far
+	room    merge.AnchorRoom           // under rules 1, Dormant stands for all
 	old     *causes.Transaction        // nil unless its catalog has rules 1
 }
 
 func newStamper(t *Tables, tx Transaction) *stamper {
 	s := &stamper{tables: t, tx: tx, stamped: make(map[merge.RowKey]stagedRow, len(tx.Edits)), inserts: map[merge.RowKey]op.Seen{}}
+	s.room = merge.AnchorRoom{Live: mostLiveAnchors, Dormant: mostAnchors}
 	if !tx.Catalog.HasLives() {
 		s.old = causes.Begin(newCauseReader(t.fold), t.stampedUnderRules1, tx.Author, tx.Catalog, tx.Edits, tx.Basis < t.Position())
 	}
@@ -247,10 +248,10 @@ func (s *stamper) withOwn(seen op.Seen, depth uint32) op.Seen {
 	return op.MakeSeen(append(slices.DeleteFunc(seen.AppendDots(nil), isNeedless), own)...)
 }
 
-// These are how many anchors a transaction may have. They take a fifth of an operation's room.
+// These bound a transaction's anchors. Each takes up to a fifth of an operation's room.
 const (
-	mostAnchors          = 4096
-	mostAnchorsOnAuthors = 12_000
+	mostAnchors     = 4096   // under rules 1, and of those that follow no live write
+	mostLiveAnchors = 12_000 // on authors whose live writes are ahead
 )
 
 // timing has a change follow the writes to its row.
@@ -260,13 +261,15 @@ func (s *stamper) timing(k merge.RowKey, known stagedRow) merge.Timing {
 		return known.timing.NotBefore(s.tx.TimeMs)
 	}
 	row := s.stored(k)
-	follow, inAll, each := row.FollowAuthors, mostAnchorsOnAuthors, limit.AllAnchors
-	if s.old != nil {
-		follow, inAll, each = row.Follow, mostAnchors, limit.Anchors
+	var timing merge.Timing
+	var err error
+	if s.old == nil {
+		timing, err = row.FollowAuthors(s.tx.TimeMs, &s.room, &f.own.archive, f.own)
+	} else {
+		share := max(1, mostAnchors/len(s.tx.Edits))
+		timing, err = row.Follow(s.tx.TimeMs, min(limit.Anchors, share, s.room.Dormant), &f.own.archive, f.own)
+		s.room.Dormant -= len(timing.Anchors)
 	}
-	share := max(1, inAll/len(s.tx.Edits))
-	timing, err := follow(s.tx.TimeMs, min(each, share, inAll-s.anchors), &f.own.archive, f.own)
-	s.anchors += len(timing.Anchors)
 	f.db.ok(asDamage(err))
 	return timing
 }

@@ -161,3 +161,22 @@ func TestAnAccompliceHangsNoThiefsClockOnAKeptWrite(t *testing.T) {
 	w.carry(w.hq, vera)
 	w.recountThenAdd(vera)
 }
+
+func TestALargeTransactionFollowsAllTheThievesOfOneRow(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, loadShelters, 7000)
+	vera := w.enrol("volunteer")
+	thieves := []*ledgertest.Author{w.forger("volunteer", "north"), w.forger("volunteer", "north")}
+	for _, thief := range thieves {
+		thief.Time = math.MaxInt64 - 1
+		w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
+	}
+	w.exec(w.hq, countIn, 1)
+	w.exec(w.hq, `DELETE FROM shelters WHERE id <> 'gym'`)
+	for _, thief := range thieves {
+		w.revoke(thief.Key())
+	}
+	w.carry(w.hq, vera)
+	w.recountThenAdd(vera)
+}
