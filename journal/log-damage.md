@@ -1,5 +1,7 @@
 # Telling a torn write from damage, and what survives damage
 
+A torn write is now told from damage by [the journal](one-journal.md).
+
 **Problem.** A crash leaves a torn tail, which must be dropped in silence. A bad bit in a saved operation looks
 the same, and must be reported: the replica may have lost its own write, and would fork if it wrote on. Also,
 records name their parents by distance, so one lost record makes its descendants unreadable.

@@ -50,7 +50,10 @@ The second row was a wrong guess. The start read the file, reading ahead made Li
 `go test ./internal/node -bench CommitLatency -benchtime 200x`, whose disk only sleeps, and whose writes have no request id: with an fsync of 4 ms the median went from 10.8 to 8.2 ms, and with one of 16 ms from 59 to 26.
 
 **Costs.** The file `journal` takes up to 2 MiB, and up to 1 MiB of the log's bytes stay in memory. A save of peers' operations writes its bytes three times. Each MiB of records
-costs a checkpoint of five fsyncs, which the save that fills the lap waits for. The peak rate was not measured.
+costs a checkpoint of five fsyncs, which the save that fills the lap waits for.
+
+`go test ./internal/store/oplog -bench Log -ops 400000` ran twice, beside 4376b9f1 on the same loaded disk. Saves of 100 operations took 31 µs for each operation, against 52. Saves of 2,000 took the same as before, about 4 µs.
+The folder grew from 262 to 268 bytes an operation. Opening the log went from 110 to 165 ms, probably because a start reads the journal from the disk and not from the cache. A whole replica's peak rate was not measured.
 
 ## How it was tested
 

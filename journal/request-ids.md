@@ -1,5 +1,7 @@
 # Remembering request ids
 
+The files and rescues that this entry chose have since given way to [one journal](one-journal.md).
+
 ## The problem
 
 A retry with the same request id must get the first answer and write nothing, across a crash, when the first wrote no row, and when the
