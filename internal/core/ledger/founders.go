@@ -1,15 +1,20 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
+// ErrSignersInDoubt marks a copy whose seal is wrong unless its past has a succession that is not held.
+// Its relay is not to blame, and it must not be taken for the only copy.
+var ErrSignersInDoubt = errors.New("its signers are not the founders who are known here")
+
 // CheckSigners reports a copy whose co-signatures are not the ones that it needs, or a proof whose
 // evidence is by the wrong key. Both are outside the id, so another copy of the same operation may
-// be right. A copy that cannot be judged yet passes.
+// be right. A proof that cannot be judged yet passes.
 func (l *Ledger) CheckSigners(o *op.Op) error {
 	if o.DB != l.DB() || l.log.Len() == 0 {
 		return nil
@@ -20,10 +25,11 @@ func (l *Ledger) CheckSigners(o *op.Op) error {
 			return fmt.Errorf("%w: the evidence is not by the key of the grant", op.ErrSignature)
 		}
 	}
-	if l.source.schemas.mayLackFounders(o) {
-		return nil
+	err := l.source.schemas.checkSealAhead(o)
+	if err != nil && l.source.schemas.mayLackFounders(o) {
+		return ErrSignersInDoubt
 	}
-	return l.source.schemas.checkSealAhead(o)
+	return err
 }
 
 // checkSeal applies the rules about co-signers, by the founders of the operation's own past. The genesis has none.

@@ -15,7 +15,8 @@ import (
 )
 
 // Random keys sign successions and grants on random pasts. The ledger must judge each as the model
-// does, must want every valid one, and must never blame a relay of one, whatever it holds so far.
+// does, must want every valid one, and must never blame a relay of one, whatever it holds so far. It must know
+// when a copy is unwanted only for its seal, since anyone can spoil that.
 func TestSuccessionsAgreeWithTheModel(t *testing.T) {
 	var keys []*op.Signer
 	for i := range 8 {
@@ -45,7 +46,13 @@ func TestSuccessionsAgreeWithTheModel(t *testing.T) {
 			for _, i := range signers {
 				v = must(keys[i].Cosign(v))
 			}
-			isWanted, blame := r.Wanted(v.Op()), errors.Join(r.CheckSigners(v.Op()), behind.CheckSigners(v.Op()))
+			isWanted, blame := r.Wanted(v.Op()), r.CheckSigners(v.Op())
+			if !isWanted && blame == nil {
+				t.Fatalf("seed %d: a copy with a wrong seal would be set aside, in the place of the true one", seed)
+			}
+			if err := behind.CheckSigners(v.Op()); !errors.Is(err, ledger.ErrSignersInDoubt) {
+				blame = errors.Join(blame, err)
+			}
 			_, err := r.Submit(v)
 			if verdict := slow.Add(v.Op()); (err == nil) != (verdict == nil) || err != nil && !errors.Is(err, ledger.ErrInvalid) {
 				t.Fatalf("seed %d: the ledger says %v, and the model %v", seed, err, verdict)

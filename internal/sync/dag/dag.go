@@ -66,6 +66,7 @@ type Writer interface {
 	// Partitions grows whenever the first operation of a partition comes to be held.
 	Partitions() int
 	// CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
+	// With ledger.ErrSignersInDoubt, they may yet prove right.
 	CheckSigners(o *op.Op) error
 	// HasMarkOf reports whether an operation fits a mark of any barrier that is held, live or not.
 	HasMarkOf(o *op.Op) bool

@@ -99,7 +99,10 @@ func (a *arrival) gatherParents() (failed, waiting bool) {
 // pass sets aside an unwanted operation, unless it is held already under another name.
 func (p *Pool) pass(now time.Time, a *arrival) {
 	// Anyone can strip a co-signature or replace evidence, and that copy must not settle the true one's entry.
-	if err := p.History.CheckSigners(a.form); err != nil {
+	if err := p.History.CheckSigners(a.form); errors.Is(err, ledger.ErrSignersInDoubt) {
+		p.decline(a)
+		return
+	} else if err != nil {
 		a.source.blame(err)
 		p.Table.Withdraw(a.Op)
 		p.release(a)

@@ -157,6 +157,20 @@ func TestACopyWithWrongCosignersDoesNotSettleItsEntry(t *testing.T) {
 	}
 }
 
+func TestACopyWhoseCosignersAreInDoubtSettlesNoOtherLinksEntry(t *testing.T) {
+	cosigned, _ := syncnet.NewAuthor("b").Cosign(chain(1)[0])
+	f := newFixture(nil, []op.Verified{cosigned})
+	f.history.Cancel(cosigned.Op().Author, true)
+	f.history.DoubtsSigners = true
+	delivery := f.delivery(0)
+	delivery.Op.Listed.Add(1)
+	f.source.OnFull(delivery, cosigned.Op().Encode())
+	f.admit()
+	if f.source.Fault != nil || delivery.Op.Stage != missing.Lacking {
+		t.Errorf("the fault is %v, and for the other link the operation is at stage %v", f.source.Fault, delivery.Op.Stage)
+	}
+}
+
 func TestManyOldParentsAreLookedUpOnlyForAMember(t *testing.T) {
 	held := syncnet.Weave(syncnet.Authors("a", 100), dag.Recent+200)
 	for _, trusted := range []bool{false, true} {

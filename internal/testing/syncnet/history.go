@@ -26,6 +26,8 @@ type History struct {
 	Paced map[op.Key]bool
 	// Invalid has the operations that Admit refuses.
 	Invalid map[op.ID]bool
+	// DoubtsSigners makes CheckSigners leave it open whether a co-signature is wrong.
+	DoubtsSigners bool
 	// Shown has what Credentials returns.
 	Shown [][]byte
 	// Loans is what its replica's engine has given to be saved.
@@ -228,6 +230,9 @@ func (h *History) Partitions() int     { return 1 }
 
 // CheckSigners refuses any co-signature.
 func (h *History) CheckSigners(o *op.Op) error {
+	if len(o.Cosigs) > 0 && h.DoubtsSigners {
+		return ledger.ErrSignersInDoubt
+	}
 	if len(o.Cosigs) > 0 {
 		return fmt.Errorf("%w: it is co-signed", op.ErrSignature)
 	}
