@@ -196,13 +196,13 @@ func (r Roster) WhyNoMember(k op.Key) string {
 	return fmt.Sprintf("no grant to key %s is known here", k.Short())
 }
 
-// WasRevoked reports whether a key is no member, and a revocation names one of its grants. One
-// whose grant has only fallen with its granter's is under no such suspicion.
+// WasRevoked reports whether a key is no member, and a revocation names one of its grants or a succession
+// has retired it. A key whose grant has only fallen with its granter's is under no such suspicion.
 func (r Roster) WasRevoked(k op.Key) bool {
 	for range r.l.authority.RevokedGrants(k) {
 		return !r.l.Membership(k).Member
 	}
-	return false
+	return r.RetiredAt(k) != 0 && !r.l.Membership(k).Member
 }
 
 // Scope is the scope of the earliest of k's live grants, or "" if it has none. A grant that has been

@@ -49,7 +49,7 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	v, err := r.Author.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
 	founders, need := r.Ledger.Founders()
 	if err == nil && slices.Contains(founders, r.Signer.Key()) {
-		v, err = cosign(r.folder, r.Signer, v)
+		v, err = cosign(r.folder, r.Signer, v, draftedHere)
 	}
 	if err != nil {
 		return Proposal{}, err
@@ -86,15 +86,11 @@ func CosignProposal(folder disk.FS, v op.Verified) (op.Verified, error) {
 	if err != nil {
 		return op.Verified{}, err
 	}
-	signed, err := cosign(folder, signer, v)
-	if o := v.Op(); err == nil && IsSuccession(o) {
-		err = recordSuccessions(folder, o.DB, o.ID)
-	}
-	return signed, err
+	return cosign(folder, signer, v, draftedElsewhere)
 }
 
-func cosign(folder disk.FS, signer *op.Signer, v op.Verified) (op.Verified, error) {
-	if err := checkKnownSuccessions(folder, v.Op()); err != nil {
+func cosign(folder disk.FS, signer *op.Signer, v op.Verified, from origin) (op.Verified, error) {
+	if err := checkKnownSuccessions(folder, v.Op(), from); err != nil {
 		return op.Verified{}, err
 	}
 	change, _ := v.Op().Body.(op.Schema)
@@ -105,7 +101,10 @@ func cosign(folder disk.FS, signer *op.Signer, v op.Verified) (op.Verified, erro
 	if err != nil {
 		return op.Verified{}, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
-	return signed, nil
+	if o := v.Op(); IsSuccession(o) {
+		err = recordSuccessions(folder, knownSuccession{o.DB, o.ID, from == draftedHere})
+	}
+	return signed, err
 }
 
 // CheckRaise refuses the text of a schema change that raises the rules to a number which this build lacks.

@@ -50,11 +50,22 @@ func IsSuccession(o *op.Op) bool {
 	return ok
 }
 
-// A knownSuccession is one that a folder's key has co-signed, or that its log has held.
+// A knownSuccession is one that a folder's key has signed, or that its log has held.
 type knownSuccession struct {
 	DB op.ID `json:"db"` // one key may be a founder of several databases
 	Op op.ID `json:"op"`
+	// IsDraft is set while the key has signed it only as its drafter. The device's own further drafts need not follow
+	// such a succession, since the retired key's revocation is drafted beside it. Other proposals must.
+	IsDraft bool `json:"draft,omitempty"`
 }
+
+// An origin is who chose a proposal's parents.
+type origin int
+
+const (
+	draftedElsewhere origin = iota
+	draftedHere
+)
 
 func readSuccessions(folder disk.FS) (known []knownSuccession, _ error) {
 	data, err := disk.ReadFile(folder, successionsFile)
@@ -79,21 +90,26 @@ func writeSuccessions(folder disk.FS, known []knownSuccession) error {
 }
 
 // recordSuccessions durably adds to the successions that a folder knows of.
-func recordSuccessions(folder disk.FS, db op.ID, ids ...op.ID) error {
-	known, err := readSuccessions(folder)
-	before := len(known)
-	for _, id := range ids {
-		if s := (knownSuccession{db, id}); !slices.Contains(known, s) {
+func recordSuccessions(folder disk.FS, more ...knownSuccession) error {
+	before, err := readSuccessions(folder)
+	if err != nil {
+		return err
+	}
+	known := slices.Clone(before)
+	for _, s := range more {
+		if at := slices.IndexFunc(known, func(other knownSuccession) bool { return other.Op == s.Op }); at >= 0 {
+			known[at].IsDraft = known[at].IsDraft && s.IsDraft
+		} else {
 			known = append(known, s)
 		}
 	}
-	if err != nil || len(known) == before {
-		return err
+	if slices.Equal(known, before) {
+		return nil
 	}
 	return writeSuccessions(folder, known)
 }
 
-// ForgetSuccession has a folder forget a succession that it co-signed, and that was never submitted.
+// ForgetSuccession has a folder forget a succession that it signed, and that was never submitted.
 func ForgetSuccession(folder disk.FS, id op.ID) error {
 	known, err := readSuccessions(folder)
 	if err != nil {
@@ -107,10 +123,11 @@ func ForgetSuccession(folder disk.FS, id op.ID) error {
 }
 
 // checkKnownSuccessions refuses a proposal that leaves out a succession of which a folder knows.
-func checkKnownSuccessions(folder disk.FS, o *op.Op) error {
+func checkKnownSuccessions(folder disk.FS, o *op.Op, from origin) error {
 	known, err := readSuccessions(folder)
 	for _, s := range known {
-		if s.DB == o.DB && s.Op != o.ID && !slices.Contains(o.Parents, s.Op) {
+		isExempt := s.DB != o.DB || s.IsDraft && from == draftedHere
+		if !isExempt && s.Op != o.ID && !slices.Contains(o.Parents, s.Op) {
 			return fmt.Errorf("%w: nothing was signed, since the proposal was drafted without the change of founders %s, and a retired key's signature would count on it; "+
 				"draft it again on a replica that has that change. If the change will never be submitted, run: tidewatch founders forget %s",
 				schema.ErrConstraint, s.Op.Short(), s.Op)
@@ -129,13 +146,13 @@ func (r *Replica) noteFounders() {
 	founders := catalog.Founders()
 	isFounder := founders.Has(r.box.key)
 	r.box.soleFounder.Store(isFounder && founders.Threshold == 1)
-	var successions []op.ID
+	var successions []knownSuccession
 	for _, v := range catalog.Versions() {
 		if v.Succession != nil {
-			successions = append(successions, v.Op)
+			successions = append(successions, knownSuccession{DB: r.Ledger.DB(), Op: v.Op})
 		}
 	}
-	if !isFounder || len(successions) == 0 || recordSuccessions(r.folder, r.Ledger.DB(), successions...) == nil {
+	if !isFounder || len(successions) == 0 || recordSuccessions(r.folder, successions...) == nil {
 		r.box.noted = catalog
 	}
 }
