@@ -23,6 +23,7 @@ type Author struct {
 	waivedVersions int        // see WaiveMarks
 	openedAt       Pos        // the log's length when the author was made
 	receipts       fetchedReceipts
+	named          namedHeads
 
 	// ancestry remembers the answers of precedes, which hold while the ledger has had ancestryAt aborts.
 	ancestry   map[[2]Pos]bool

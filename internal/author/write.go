@@ -83,9 +83,10 @@ func (a *Author) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Sign
 	for i := 0; i < len(ahead) && err == nil; i++ {
 		_, err = a.Write(s, nowMs, ahead[i])
 	}
-	var heads []Pos
+	var allHeads, heads []Pos
 	if err == nil {
-		heads = headsIn(schema.Root, drafted.Partition)
+		allHeads = headsIn(schema.Root, drafted.Partition)
+		heads = a.withoutNamed(allHeads, s.Key(), drafted.Partition)
 		drafted.Uses, err = a.cite(s.Key(), &drafted, len(a.desk.WithKeepers(heads)))
 	}
 	if err := cmp.Or(a.desk.Err(), err); err != nil {
@@ -96,7 +97,11 @@ func (a *Author) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Sign
 	}
 	d, parents := a.place(s.Key(), drafted.Draft, heads)
 	d.Receipt = receipt
-	return a.desk.Stage(s, d, parents)
+	p, err := a.desk.Stage(s, d, parents)
+	if err == nil {
+		a.noteNamed(p, d.Partition, allHeads)
+	}
+	return p, err
 }
 
 // narrow writes merges until d can name every head, and returns the heads that are left.
