@@ -23,6 +23,7 @@ const (
 	Incomplete      = "incomplete"
 	UpgradeNeeded   = "upgrade_needed"
 	Disowned        = "disowned"
+	StillMember     = "still_member"
 	Suspended       = "suspended"
 	Forked          = "forked"
 	CancelledWork   = "cancelled_work"
@@ -36,7 +37,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {
@@ -108,6 +109,8 @@ type Watch struct {
 	older, newer       spending
 	newerAt            time.Time
 	olderLen, newerLen ledger.Pos // the log's length at those moments
+
+	revocations ownRevocations
 }
 
 // A spending is what each key had spent, in order of word. To stay small, it names a key by its first eight bytes.
@@ -154,6 +157,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 	s.Keys = len(spent)
 	s.Own = s.budget(self)
 	s.checkRules()
+	s.checkSurvivors(&w.revocations, now)
 	s.checkForks()
 	s.checkOwnWork()
 	s.checkUnaccepted()

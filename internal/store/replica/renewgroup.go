@@ -41,7 +41,11 @@ func (r *Replica) planGroupRenewal(group string) (plan, error) {
 		}
 	}
 	var p plan
-	for batch := range slices.Chunk(renewed, limit.Grants) {
+	size, err := r.renewalsAtOnce(renewed)
+	if err != nil {
+		return plan{}, err
+	}
+	for batch := range slices.Chunk(renewed, size) {
 		p.bodies = append(p.bodies, op.Grants(mapped(batch, grantAgain)))
 	}
 	p.renewed = mapped(listed(renewed), grantState)
@@ -57,6 +61,21 @@ func (r *Replica) planGroupRenewal(group string) (plan, error) {
 		return plan{}, fmt.Errorf("%w: nothing was renewed: %s", schema.ErrForbidden, p.warning)
 	}
 	return p, nil
+}
+
+// renewalsAtOnce is how many of some grants one operation should make again. An operation is charged in full to
+// each grant that it uses, so only small ones can be spread over a coordinator's top-ups.
+func (r *Replica) renewalsAtOnce(grants []ledger.Grant) (int, error) {
+	self := r.Signer.Key()
+	if len(grants) == 0 || r.Ledger.Roster().IsFounder(self) {
+		return limit.Grants, nil
+	}
+	batches := (len(grants) + limit.Grants - 1) / limit.Grants
+	times, err := r.Author.TimesAffordable(self, mapped(grants[:min(len(grants), limit.Grants)], grantAgain))
+	if times < batches {
+		return 1, err
+	}
+	return limit.Grants, err
 }
 
 func grantAgain(g ledger.Grant) op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/op"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -109,4 +110,76 @@ func TestADeviceThatReadsItsRevocationIsNotDisowned(t *testing.T) {
 		}
 		return second(phone.Op(t.Context(), *revocation.Op)) == nil && len(s.Peers) > 0 && s.Peers[0].Refusal != ""
 	})
+}
+
+// One operation is charged in full to each grant that it uses, so no number of top-ups would pay for these in one.
+func TestACoordinatorRenewsMoreMembersThanOneAllowancePaysFor(t *testing.T) {
+	c, ctx := NewOldCounty(t), t.Context()
+	coordinator, _ := c.Enrol("coordinator", "north")
+	Await(t, coordinator, must(c.Hub.Grant(ctx, tidewatch.Grant{Key: coordinator.Key(), Role: "coordinator", Scope: "north"})))
+	const each = 110 // all that one allowance pays for
+	var keys []tidewatch.Key
+	for range 2 {
+		var grants []tidewatch.Grant
+		for range each {
+			keys = append(keys, op.GenerateSigner().Key())
+			grants = append(grants, tidewatch.Grant{Key: keys[len(keys)-1], Role: "volunteer", Scope: "north"})
+		}
+		must(coordinator.Grant(ctx, grants...))
+	}
+	Await(t, coordinator, must(c.Hub.Do(ctx, tidewatch.Action{Schema: "RULES 2"})))
+	Eventually(t, "the coordinator is synced", Follows(t, coordinator, "north"))
+	must(coordinator.Do(ctx, tidewatch.Action{RenewGroup: "north"}))
+	if left := must(coordinator.DryRun(ctx, tidewatch.Action{RenewGroup: "north"})).Grants; len(left) > 0 {
+		t.Errorf("%d are not renewed", len(left))
+	}
+	for _, key := range keys {
+		must(coordinator.Revoke(ctx, tidewatch.Revocation{Key: key, KeepNone: true}))
+	}
+	WantRows(t, `[[0]]`, must(coordinator.Query(ctx, `SELECT count(*) FROM tidewatch_grants WHERE role = 'volunteer' AND status = 'live'`)))
+}
+
+func TestARevokerIsToldOfARenewalThatItHadNotHeardOf(t *testing.T) {
+	c, ctx := NewOldCounty(t), t.Context()
+	coordinator, _ := c.Enrol("coordinator", "north")
+	stolen := op.GenerateSigner().Key()
+	Await(t, c.Hub, must(coordinator.Grant(ctx, tidewatch.Grant{Key: stolen, Role: "volunteer", Scope: "north"})))
+	c.Enrol("coordinator", "north") // The hub must be synced with someone.
+	must(0, coordinator.Pause())
+	revocation := tidewatch.Revocation{Key: stolen, KeepNone: true}
+	must(coordinator.Revoke(ctx, revocation))
+	must(c.Hub.Do(ctx, tidewatch.Action{Schema: "RULES 2"}))
+	Eventually(t, "the hub renews", func() bool { return second(c.Hub.Do(ctx, tidewatch.Action{RenewGroup: "north"})) == nil })
+
+	isAlerted := func() bool {
+		return slices.ContainsFunc(must(coordinator.Status()).Alerts, func(a tidewatch.Alert) bool { return a.Kind == "still_member" && a.Key == stolen })
+	}
+	Link(coordinator, c.Hub)
+	Eventually(t, "the revoker is told", isAlerted)
+	must(coordinator.Revoke(ctx, revocation))
+	Eventually(t, "the alert ends", func() bool { return !isAlerted() })
+}
+
+func TestARevokerIsToldOfAConcurrentTopUpAndNotOfALaterGrant(t *testing.T) {
+	c, ctx := NewCounty(t), t.Context()
+	coordinator, _ := c.Enrol("coordinator", "north")
+	volunteer := func(key tidewatch.Key) tidewatch.Grant {
+		return tidewatch.Grant{Key: key, Role: "volunteer", Scope: "north"}
+	}
+	stolen, forgiven := op.GenerateSigner().Key(), op.GenerateSigner().Key()
+	must(coordinator.Grant(ctx, volunteer(stolen), volunteer(forgiven)))
+	Await(t, c.Hub, must(coordinator.Revoke(ctx, tidewatch.Revocation{Key: forgiven, KeepNone: true})))
+	must(0, coordinator.Pause())
+	must(coordinator.Revoke(ctx, tidewatch.Revocation{Key: stolen, KeepNone: true}))
+	must(c.Hub.Grant(ctx, volunteer(forgiven)))
+	must(c.Hub.Do(ctx, tidewatch.Action{TopUp: &stolen}))
+	Link(coordinator, c.Hub)
+	var alerts []tidewatch.Alert
+	Eventually(t, "the revoker is told", func() bool {
+		alerts = must(coordinator.Status()).Alerts
+		return len(alerts) > 0
+	})
+	if len(alerts) != 1 || alerts[0].Kind != "still_member" || alerts[0].Key != stolen {
+		t.Errorf("the alerts are %+v", alerts)
+	}
 }
