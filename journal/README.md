@@ -20,6 +20,11 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
 - [the-cost-of-parents.md](the-cost-of-parents.md): why there cannot be fewer, and validating by the few that differ
+- [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
+- [choosing-a-cut.md](choosing-a-cut.md): a cut cancels only what the revoker chose
+- [membership-in-the-root.md](membership-in-the-root.md): membership in the root
+- [merging-schemas.md](merging-schemas.md): merging schemas under rules 2: check again, and mend nothing
+- [schema-transactions.md](schema-transactions.md): a transaction that changes the schema is one operation
 
 **Storage and SQL**
 
@@ -37,6 +42,12 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [sqlite-on-the-writer.md](sqlite-on-the-writer.md): letting SQLite enforce its own rules, and stopping a call that never ends
 - [other-peoples-schemas.md](other-peoples-schemas.md): types, views, triggers, drops and `UNIQUE`, as ORMs write them
 - [live-query-invalidation.md](live-query-invalidation.md): rerunning a query only when a page that it read has changed
+- [anchors-on-authors.md](anchors-on-authors.md): anchors on authors
+- [conflicts-and-settlements.md](conflicts-and-settlements.md): conflicts and settlements
+- [lives.md](lives.md): lives: keeping apart the rows that one key has had
+- [local-rowids.md](local-rowids.md): local rowids: number each row once
+- [one-journal.md](one-journal.md): one journal for a folder's own facts, and one fsync for a save
+- [opening-released-data.md](opening-released-data.md): keeping released data readable
 
 **Syncing**
 
@@ -78,6 +89,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [outside-the-heap.md](outside-the-heap.md): large arrays in mappings that the collector frees, what makes peaks, and signatures in assembly
 - [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
 - [a-light-load.md](a-light-load.md): fewer steps, one thread and smaller caches when little comes, and what a hub does for its groups
+- [a-full-disk.md](a-full-disk.md): what a replica says while it cannot save, and addresses across a long cut
+- [author-and-enrol.md](author-and-enrol.md): authoring leaves the ledger, and tickets leave the node
+- [the-floor.md](the-floor.md): the floor: a replica records what it lacks
 
 **What people use**
 
@@ -87,6 +101,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [go-libraries.md](go-libraries.md): the `database/sql` driver and the phone bindings
 - [typescript-client.md](typescript-client.md): the TypeScript client and the OpenAPI file
 - [apps.md](apps.md): what building the volunteers' app decided: shared streams, overwritten writes, names and tickets
+- [paying-for-a-briefing.md](paying-for-a-briefing.md): a ticket says how many it can pay for
+- [proofreading.md](proofreading.md): proofreading a schema before it is signed
+- [reading-files.md](reading-files.md): reading files as people save them
 
 **Checking and measuring**
 
@@ -102,3 +119,5 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-harsher-lab.md](a-harsher-lab.md): benchmarks that can show a collapse, and the second baseline
 - [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine
 - [lossy-link.md](lossy-link.md): a lossy link for 1,000 replicas on one machine
+- [before-the-release.md](before-the-release.md): the changes up to the first release
+- [slow-model-of-lives.md](slow-model-of-lives.md): the slow model of lives, and the attack on orphans

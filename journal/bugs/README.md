@@ -9,43 +9,25 @@ A † marks a fix that nobody but its author has tried to break yet.
 The list of [known issues](../../docs/known-issues.md) says what each means for a user.
 
 - [absent-peer-outweighed](absent-peer-outweighed.md): a copy can answer without a later write of its own that only an absent peer has
-- [accepted-part-exported-as-whole](accepted-part-exported-as-whole.md): a part of a group that one owner has accepted passes for the whole on other devices
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
-- [barred-head-keeps-group-unsynced](barred-head-keeps-group-unsynced.md): a dropped group stays unsynced once a policy change has cancelled one of its last writes
-- [closed-group-not-named-unsynced](closed-group-not-named-unsynced.md): once the grant that opened a group is cancelled, a hub that lacks the group does not name it as unsynced
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
-- [holdings-files-leave-empty-group-unmet](holdings-files-leave-empty-group-unmet.md): files that are made for a device's holdings never tell it that a new group is empty
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
-- [lost-group-passes-for-empty](lost-group-passes-for-empty.md): a new member takes a group that its hub has lost whole for an empty one
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
-- [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
-- [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
-- [planted-grant-chosen](planted-grant-chosen.md): when its allowance is spent, a device can take a thief's grant for a top-up that came without a ticket
-- [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
+- [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
-- [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md): a revoked device that was restored from its key forks it when it is reinstated
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
-- [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
-- [split-row-shared-stopover-loses-counts](split-row-shared-stopover-loses-counts.md): the halves of a split row are taken for one if both pass through the same key
-- [split-row-two-routes-add-up](split-row-two-routes-add-up.md): half of a split row is counted twice if two devices bring it to one key by different routes
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
-- [staged-folder-loses-new-key](staged-folder-loses-new-key.md): a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
-- [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
-- [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
-- [stale-member-ends-unnamed-repair](stale-member-ends-unnamed-repair.md): a member who is out of date ends the repair of a hub that has lost its index too
-- [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
-- [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 
 ## Fixed: saved writes, repair and backups
 
@@ -783,19 +765,37 @@ The list of [known issues](../../docs/known-issues.md) says what each means for 
 
 ## Fixed: since 4376b9f1
 
+- [accepted-part-exported-as-whole](accepted-part-exported-as-whole.md): a part of a group that one owner has accepted passes for the whole on other devices
+- [barred-head-keeps-group-unsynced](barred-head-keeps-group-unsynced.md): a dropped group stays unsynced once a policy change has cancelled one of its last writes
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
+- [closed-group-not-named-unsynced](closed-group-not-named-unsynced.md): once the grant that opened a group is cancelled, a hub that lacks the group does not name it as unsynced
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
+- [holdings-files-leave-empty-group-unmet](holdings-files-leave-empty-group-unmet.md): files that are made for a device's holdings never tell it that a new group is empty
+- [lost-group-passes-for-empty](lost-group-passes-for-empty.md): a new member takes a group that its hub has lost whole for an empty one
+- [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
+- [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
+- [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
+- [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md): a revoked device that was restored from its key forks it when it is reinstated
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [rowid-join-refused](rowid-join-refused.md): a write that only joins or picks rows by a full-text index's rowid can be refused
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
+- [sole-source-holds-gate](sole-source-holds-gate.md): a member that is the only source of something can keep a starting replica from answering
+- [split-row-shared-stopover-loses-counts](split-row-shared-stopover-loses-counts.md): the halves of a split row are taken for one if both pass through the same key
+- [split-row-two-routes-add-up](split-row-two-routes-add-up.md): half of a split row is counted twice if two devices bring it to one key by different routes
+- [staged-folder-loses-new-key](staged-folder-loses-new-key.md): a new device's folder that is copied to it loses `new-key`, even if that was written there by hand
+- [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
+- [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [stale-member-ends-unnamed-repair](stale-member-ends-unnamed-repair.md): a member who is out of date ends the repair of a hub that has lost its index too
+- [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
+- [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [ticket-readmits-unused-key](ticket-readmits-unused-key.md): another group's ticket lets a revoked key back in, from a folder that never heard of its grant
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
