@@ -41,4 +41,6 @@ the name only seemed to be the column's. Only the test of `UPDATE OF` was kept, 
 | **Drop the `UNIQUE` if any concurrent definition of a policy reads a key column that it lacks** | Chosen. More versions can never undo it |
 
 The check runs after each version and not once at the end, so that a later version finds the index's name free, as its author did. It is skipped while the versions form a chain.
-A raise applies it to a clash from under rules 1, which is the one case in which a raise shows a row that was hidden.
+At first a raise applied it to a clash from under rules 1, and so showed hidden rows, after a preview that named no effect. That broke the promise that a raise changes no row.
+To exempt old clashes would have kept the promise, and left the hole open for good in just the databases that have it. So the writer refuses such a raise, and the founder drops the `UNIQUE` first, knowingly.
+A clash that the raise has not seen is dropped by the merge, like any other.

@@ -1,6 +1,9 @@
 package schema
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // A UNIQUE must hold every key column that a policy of its table reads, or a writer could hide another's row by taking its value.
 // Each version is refused if it breaks that in its own past. Under rules 2, a merge drops a UNIQUE that breaks it together with a
@@ -28,6 +31,19 @@ func (c *Catalog) DroppedUniques() []DroppedUnique {
 			return v.rules >= 2 && !slices.ContainsFunc(dropped.causes, func(cause *Version) bool { return !v.follows(cause) })
 		})
 	})
+}
+
+// CheckRaise refuses a raise of the rules that would drop a UNIQUE, and so show the rows which that has hidden.
+// It binds only the writer: a raise that meets the clash later is valid, and the merge drops the UNIQUE.
+func (c *Catalog) CheckRaise(raise *Version) error {
+	for _, u := range Merge(append(slices.Clip(c.versions), raise)).droppedUniques {
+		isDroppedAlready := slices.ContainsFunc(c.droppedUniques, func(known DroppedUnique) bool { return slices.Equal(known.causes, u.causes) })
+		if !isDroppedAlready {
+			return fmt.Errorf("%w: UNIQUE %s on %s leaves out %s, which a concurrent policy reads, so the new rules would drop it and show the rows that it hides; "+
+				"settle those rows (see tidewatch conflicts), drop the UNIQUE, and then raise the rules", ErrConstraint, u.Parts, u.Table, u.Lacking)
+		}
+	}
+	return nil
 }
 
 // dropUnsoundUniques comes after each version of a merge, so that a later version finds the names free that its author did.

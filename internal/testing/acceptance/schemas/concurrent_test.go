@@ -100,14 +100,33 @@ func TestAConcurrentUniqueThatHoldsTheKeysColumnsStays(t *testing.T) {
 	Play(t, a, `INSERT INTO t VALUES ('north', 'a', 'x'), ('north', 'b', 'x') => !UNIQUE`)
 }
 
-func TestARaiseDropsAUniqueThatRules1HaveKept(t *testing.T) {
+func TestARaiseIsRefusedWhileItWouldShowARowThatAUniqueHides(t *testing.T) {
 	a, b := twoFoundersUnder(t, 1, reservedKeys)
 	Play(t, a, reserve)
 	Play(t, b, `CREATE UNIQUE INDEX u ON t (v)`)
 	exchange(t, a, b)
 	takeReservedValue(t, a)
 	Play(t, a, `SELECT k FROM t WHERE v = 'good' => [["own.good"]]`)
+	if _, err := migrate(t, a, "RULES 2"); err == nil || !strings.Contains(err.Error(), "UNIQUE (v) on t leaves out k") {
+		t.Fatalf("the raise gives %v", err)
+	}
+	Play(t, a, `SELECT k FROM t WHERE v = 'good' => [["own.good"]]
+		DELETE FROM t WHERE k = 'own.good'`)
+	hidden := must(a.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
+	must(a.Settle(t.Context(), tidewatch.Settlement{Conflict: hidden, Decision: tidewatch.Apply}))
+	Play(t, a, `DROP INDEX u`)
 	raiseRules(t, a)
+	playEverywhere(t, a, `SELECT k FROM t WHERE v = 'good' => [["sys.url"]]`)
+}
+
+// The founder who raises the rules has not heard of the UNIQUE.
+func TestAMergeDropsAUniqueOfRules1ThatARaiseHasNotSeen(t *testing.T) {
+	a, b := twoFoundersUnder(t, 1, reservedKeys)
+	Play(t, a, reserve)
+	Play(t, b, `CREATE UNIQUE INDEX u ON t (v)`)
+	raiseRules(t, a)
+	exchange(t, a, b)
+	takeReservedValue(t, a)
 	playEverywhere(t, a, `SELECT k FROM t WHERE v = 'good' ORDER BY k => [["own.good"] ["sys.url"]]`)
 	awaitAlert(t, a, "dropped_unique", "UNIQUE (v) on t")
 }
