@@ -28,7 +28,7 @@ CREATE TABLE task (org TEXT NOT NULL, id INTEGER NOT NULL, site INTEGER REFERENC
 var firstSeed = flag.Uint64("first", 0, "the first seed of the random histories")
 
 // groupsHistory has causes, anchors and dots that name operations of any partition. Its three authors fork at every operation.
-func groupsHistory(rng *rand.Rand, size int) history {
+func groupsHistory(rng *rand.Rand, rules uint32, size int) history {
 	var signers []*op.Signer
 	var keys []op.Key
 	for i := range byte(3) {
@@ -36,7 +36,7 @@ func groupsHistory(rng *rand.Rand, size int) history {
 		keys = append(keys, signers[i].Key())
 	}
 	slices.SortFunc(keys, func(a, b op.Key) int { return slices.Compare(a[:], b[:]) })
-	g := must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Rules: 1, Founders: keys, Threshold: 1, Schema: groupsSchema}}))
+	g := must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Rules: rules, Founders: keys, Threshold: 1, Schema: groupsSchema}}))
 	db := g.Op().ID
 	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.CompileGenesis(db, 1, g.Op().Body.(op.Genesis)))}}
 	for len(h) < size {
@@ -149,6 +149,10 @@ func (r *run) following(f ledger.Following) ledger.View {
 // compareGroups replays each partition that is followed as if there were only that and the root.
 func (r *run) compareGroups(s *State, f ledger.Following) {
 	r.t.Helper()
+	if r.history.catalog(r.held).HasLives() {
+		r.compareWithFreshFold(s, r.following(f))
+		return
+	}
 	all := naiveTables{}
 	for _, partition := range []string{schema.Root, "north", "south"} {
 		live := func(i int) bool { return r.held[i] && !r.cancelled[i] }
@@ -234,8 +238,9 @@ func (r *run) groupsStep(before, f ledger.Following) {
 func TestAGroupShowsTheSameWhateverElseIsHeld(t *testing.T) {
 	north := ledger.Following{Limited: true, Groups: []string{"north"}}
 	choices := []ledger.Following{{}, {}, north, {Limited: true}, {Limited: true, Groups: []string{"south"}}}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for i := range 2 * *seeds {
+		seed, rules := *firstSeed+i/2, uint32(1+i%2)
+		t.Run(fmt.Sprint(seed, " under rules ", rules), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
 			play := func(h history) *run {
@@ -250,7 +255,7 @@ func TestAGroupShowsTheSameWhateverElseIsHeld(t *testing.T) {
 				}
 				return r
 			}
-			h := groupsHistory(rng, 15+rng.IntN(30))
+			h := groupsHistory(rng, rules, 15+rng.IntN(30))
 			northern, indexes := h.without("south")
 			hub, phone := play(h), play(northern)
 			for i, own := range indexes {

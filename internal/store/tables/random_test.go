@@ -479,8 +479,21 @@ func (r *run) view(at map[int]bool) ledger.View {
 	return v
 }
 
+// compareWithFreshFold stands in for the plain replay, which knows only rules 1. Package scenario compares a fresh fold with the slow model.
+func (r *run) compareWithFreshFold(s *State, v ledger.View) {
+	r.t.Helper()
+	whole := func(yield func(*oplog.Reader, ledger.View) bool) { yield(r.log(), v) }
+	if s.Hash() != must(Recompute(context.Background(), disktest.New(), whole, nil)) {
+		r.t.Fatal("the state hash is not that of a fold from nothing")
+	}
+}
+
 func (r *run) compare(s *State, at map[int]bool) {
 	r.t.Helper()
+	if r.history.catalog(at).HasLives() {
+		r.compareWithFreshFold(s, r.view(at))
+		return
+	}
 	live := func(i int) bool { return at[i] && !r.cancelled[i] }
 	isLive := func(id op.ID) bool {
 		i := slices.IndexFunc(r.history, func(n node) bool { return n.Op().ID == id })
@@ -522,7 +535,10 @@ func (r *run) step() {
 
 var errInjected = errors.New("injected")
 
-var seeds = flag.Uint64("seeds", 3, "how many random histories to try")
+var (
+	seeds       = flag.Uint64("seeds", 3, "how many random histories to try")
+	raisedSeeds = flag.Uint64("raised-seeds", 1, "how many more to try, in which the rules are raised")
+)
 
 func (r *run) past(at map[int]bool) {
 	for range 5 {
@@ -549,43 +565,50 @@ func (r *run) conflicts() string {
 
 func TestAgreesWithReplay(t *testing.T) { searchHistories(t, randomSchema, randomMigrations) }
 
-// searchHistories compares replicas of random histories with the plain replay, and with one another.
+// searchHistories runs histories under rules 1, and others in which half of the migrations raise the rules.
 func searchHistories(t *testing.T, text string, migrations []string) {
 	if testing.Short() {
 		*seeds = 1
 	}
+	withRaises := slices.Concat(migrations, slices.Repeat([]string{schema.RaiseText(2)}, len(migrations)))
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 1))
-			h := randomHistory(rng, 160, text, migrations)
-			final := map[int]bool{}
-			for i := range h {
-				final[i] = h[i].version == nil && rng.IntN(4) == 0
-			}
-			hashes, conflicts := map[[32]byte]bool{}, map[string]bool{}
-			for _, o := range []Options{
-				{},
-				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, BlockBytes: 1, ShardBytes: 100, ParallelRows: 2, WarmBytes: 1, AlwaysPatch: true},
-				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, BlockBytes: 200, ShardBytes: 1000, ParallelRows: 1, WarmBytes: 40 << 10, AlwaysPatch: true},
-			} {
-				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
-				for len(r.held) < len(h) {
-					r.step()
-				}
-				r.cancelled = final
-				r.advance(r.view(r.held), ledger.Batch{})
-				r.compare(r.state, r.held)
-				hashes[r.state.Hash()], conflicts[r.conflicts()] = true, true
-				whole := func(yield func(*oplog.Reader, ledger.View) bool) { yield(r.log(), r.view(r.held)) }
-				hashes[must(Recompute(context.Background(), disktest.New(), whole, nil))] = true
-			}
-			if len(hashes) != 1 {
-				t.Fatalf("%d different state hashes", len(hashes))
-			}
-			if len(conflicts) != 1 {
-				t.Fatalf("different lists of hidden rows:\n%s", strings.Join(slices.Collect(maps.Keys(conflicts)), "\n"))
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { searchHistory(t, seed, text, migrations) })
+	}
+	for seed := *firstSeed; seed < *firstSeed+*raisedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed, " with raises"), func(t *testing.T) { searchHistory(t, seed, text, withRaises) })
+	}
+}
+
+// searchHistory compares replicas of a random history with the plain replay, and with one another.
+func searchHistory(t *testing.T, seed uint64, text string, migrations []string) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(seed, 1))
+	h := randomHistory(rng, 160, text, migrations)
+	final := map[int]bool{}
+	for i := range h {
+		final[i] = h[i].version == nil && rng.IntN(4) == 0
+	}
+	hashes, conflicts := map[[32]byte]bool{}, map[string]bool{}
+	for _, o := range []Options{
+		{},
+		{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, BlockBytes: 1, ShardBytes: 100, ParallelRows: 2, WarmBytes: 1, AlwaysPatch: true},
+		{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, BlockBytes: 200, ShardBytes: 1000, ParallelRows: 1, WarmBytes: 40 << 10, AlwaysPatch: true},
+	} {
+		r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
+		for len(r.held) < len(h) {
+			r.step()
+		}
+		r.cancelled = final
+		r.advance(r.view(r.held), ledger.Batch{})
+		r.compare(r.state, r.held)
+		hashes[r.state.Hash()], conflicts[r.conflicts()] = true, true
+		whole := func(yield func(*oplog.Reader, ledger.View) bool) { yield(r.log(), r.view(r.held)) }
+		hashes[must(Recompute(context.Background(), disktest.New(), whole, nil))] = true
+	}
+	if len(hashes) != 1 {
+		t.Fatalf("%d different state hashes", len(hashes))
+	}
+	if len(conflicts) != 1 {
+		t.Fatalf("different lists of hidden rows:\n%s", strings.Join(slices.Collect(maps.Keys(conflicts)), "\n"))
 	}
 }

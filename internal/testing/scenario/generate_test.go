@@ -58,7 +58,7 @@ func newGenerator(rng *rand.Rand) *generator {
 	return g
 }
 
-func generate(rng *rand.Rand, schemaText string, size int) *generator {
+func generate(rng *rand.Rand, rules uint32, schemaText string, size int) *generator {
 	g := newGenerator(rng)
 	// Each history leans its own way, which reaches more corners than one even mix.
 	g.mix = slices.Concat(
@@ -69,7 +69,7 @@ func generate(rng *rand.Rand, schemaText string, size int) *generator {
 		[]kind{(*turn).merge})
 	g.founders = g.actors[:pick(rng, 1, 2, 3)]
 	g.quorum = 1 + rng.IntN(len(g.founders))
-	g.found(op.Genesis{Threshold: g.quorum, Schema: schemaText})
+	g.found(op.Genesis{Rules: rules, Threshold: g.quorum, Schema: schemaText})
 	for g.history.Len() < size {
 		g.step()
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -37,7 +38,12 @@ func schemaText(name string) string {
 	return string(must(os.ReadFile("testdata/" + name + ".sql")))
 }
 
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { searchRandomHistories(t, limit.Rules) }
+
+// Databases of the released build stay under rules 1 until their founders raise them.
+func TestRandomHistoriesUnderRules1(t *testing.T) { searchRandomHistories(t, 1) }
+
+func searchRandomHistories(t *testing.T, rules uint32) {
 	t.Parallel()
 	reached := &census{counts: map[string]int{}}
 	t.Cleanup(func() { reached.report(t) })
@@ -47,7 +53,7 @@ func TestRandomHistories(t *testing.T) {
 			doing := "generating"
 			defer blame(t, func() string { return fmt.Sprintf("repeat with -first %d -seeds 1 -size %d: %s", seed, *size, doing) })
 			rng := rand.New(rand.NewPCG(seed, 0))
-			g := generate(rng, schemaText([]string{"flood", "shapes", "tally"}[seed%3]), 40+rng.IntN(*size))
+			g := generate(rng, rules, schemaText([]string{"flood", "shapes", "tally"}[seed%3]), 40+rng.IntN(*size))
 			reached.inHistory(g)
 			judge := newReferee()
 			for i := range orders + 1 {

@@ -104,6 +104,20 @@ func TestAChildFromBeforeASchemaChangeStaysWithItsOwnParent(t *testing.T) {
 	playEverywhere(t, db, `SELECT k, p, keeper FROM c => [[2 3 NULL]]`)
 }
 
+// The DROP gives the other tables new numbers. A thief has moved the child to the parent that is deleted, and the transaction has only written its count.
+func TestACascadeAfterASchemaChangeIsNotSavedAsADelete(t *testing.T) {
+	db := Found(t, family)
+	thief, _ := EnrolClerk(t, db)
+	Play(t, db, "INSERT INTO p (k) VALUES (1), (2)\nINSERT INTO c (k, p, n) VALUES (1, 1, 400)")
+	exchange(t, db, thief)
+	Play(t, thief, `UPDATE c SET p = 2`)
+	exchange(t, db, thief)
+	must(db.Write(t.Context(), TransactionOf(`UPDATE c SET n = n + 5; DROP TABLE spare; DELETE FROM p WHERE k = 2`)))
+	Play(t, db, `SELECT k FROM c => []`)
+	must(db.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	playEverywhere(t, db, `SELECT k, p, n FROM c => [[1 1 405]]`)
+}
+
 func TestASchemaTransactionMayNotWriteToAGroup(t *testing.T) {
 	db := Found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE t (org TEXT, id TEXT, PRIMARY KEY (org, id)) PARTITION BY (org)`)
 	must(db.Grant(t.Context(), tidewatch.Grant{Key: ledgertest.Signer("clerk", t.Name()).Key(), Role: "clerk", Scope: "north"}))
