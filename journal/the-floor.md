@@ -21,7 +21,7 @@ docs/protocol.md has the rules, under "Statements". `internal/coverage` is those
 ## The search
 
 The tests of `internal/coverage` play seeded stories among seven devices, one of which lies, over the real package and its encodings. The judge sees every disk, and asks the floor only what a user could. The node, the engine and the log are stood in for, so their timers and torn writes are left to the tests with real replicas.
-`go test ./internal/coverage -stories N` plays about 500 stories a second on a core. Before notes were added, 150,000 stories broke no promise.
+`go test ./internal/coverage -stories N` plays 500 to 800 stories a second. At db5110f2, 500,000 stories broke no promise. About 4% of them met one of four known limits, which the judge counts apart.
 
 The rules had passed 2,000,000 stories as a model. In porting them I made five changes that looked harmless, and the search refused each:
 
