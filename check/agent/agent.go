@@ -69,7 +69,7 @@ type Agent struct {
 	process    *replica.Process
 	killed     *atomic.Bool // of process
 	epoch      int
-	filling    atomic.Bool // the folder began empty, and has answered no synced read
+	filling    atomic.Bool // the folder began empty or was restored, and has answered no synced read
 	current    atomic.Pointer[session]
 	cursor     int // the last position on the change stream in this epoch
 	archived   map[wire.ID]bool
@@ -330,6 +330,13 @@ func (a *Agent) NewEpoch(suspect bool) {
 	if a.process != nil {
 		a.attach()
 	}
+}
+
+// LoseDisk kills the replica, whose folder is about to be replaced by an old or an empty one.
+func (a *Agent) LoseDisk() {
+	a.Crash()
+	a.NewEpoch(false)
+	a.filling.Store(true)
 }
 
 // Verify has the replica check its own files, and repair them.

@@ -167,10 +167,7 @@ func (j *judge) waitsBehindPartition(replica int, read *record.Event) bool {
 		return false
 	}
 	// The replica's word that it was restored is not enough.
-	isRestore := func(e record.Event) bool {
-		return e.Kind == record.Fault && (e.Name == "old disk" || e.Name == "empty disk") && e.Begin < read.End
-	}
-	if !slices.ContainsFunc(j.records[replica], isRestore) {
+	if !slices.ContainsFunc(j.records[replica], func(e record.Event) bool { return isRestore(e) && e.Begin < read.End }) {
 		return false
 	}
 	for _, f := range j.all(record.Fault) {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -14,7 +15,8 @@ const giveUp = 4_500_000
 func (e *epoch) judgeStarts() {
 	var start *record.Event
 	synced := false
-	wrote := map[string]bool{} // by partition
+	isOld := e.beganWithARestore() // and has not answered since. Such a replica never gives up
+	wrote := map[string]bool{}     // by partition
 	for _, ev := range e.events {
 		if ev.Kind == record.Start {
 			start = ev
@@ -34,54 +36,45 @@ func (e *epoch) judgeStarts() {
 				e.judgeFirstWrite(start, ev)
 			}
 		case ev.Kind != record.Read || ev.Stale || synced:
-		case !ev.Synced:
-			ok := waited || e.caughtUpAndLostPeers(start, ev)
-			e.hold(record.CatchesUp, ok, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
-		default:
-			synced = true
+		case !ev.Synced && !waited:
+			isOld = false
+			e.judgeEarlyRead(start, ev)
+		case ev.Synced || isOld:
+			synced, isOld = ev.Synced, false
 			e.judgeCatchUp(start, ev)
 		}
 	}
 }
 
-// judgeCatchUp demands of a synced read whatever its peers had shown before the start.
+// judgeCatchUp demands of a synced read, and of the first read of a restored replica, whatever its peers had shown before the start.
 func (e *epoch) judgeCatchUp(start, read *record.Event) {
 	known, ok := e.knownToPeers(start, read)
 	if !ok {
 		return
 	}
 	lacks := e.lackedHistory(known, read.Position)
-	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered as synced at position %d, without %d operations that all its peers had", read.Position, len(lacks))
+	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered at position %d with synced %v, without %d operations that all its peers had", read.Position, read.Synced, len(lacks))
 }
 
-// caughtUpAndLostPeers reports whether an early read has to be unsynced, because the replica had caught up and then lost its
-// peers before any client had read. Such a read must have all that a synced one must.
-func (e *epoch) caughtUpAndLostPeers(start, read *record.Event) bool {
-	if !e.j.lostEveryPeer(e.replica, start.End, read.End) {
-		return false
-	}
-	e.j.count("early unsynced reads, after every peer was lost", 1)
-	known, _ := e.knownToPeers(start, read) // Nothing is excused, even if a peer has lied or lost its log.
-	return len(e.lackedHistory(known, read.Position)) == 0
+// judgeEarlyRead demands as much of an unsynced read that comes before the replica may give up on its peers. It may be
+// unsynced because a peer is still delivering, or has gone. Nothing is excused, even if a peer has lied or lost its log.
+func (e *epoch) judgeEarlyRead(start, read *record.Event) {
+	e.j.count("unsynced reads before a replica may give up", 1)
+	known, _ := e.knownToPeers(start, read)
+	lacks := e.lackedHistory(known, read.Position)
+	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered unsynced %d ms after its start, without %d operations that all its peers had", (read.End-start.End)/1000, len(lacks))
 }
 
-// lostEveryPeer reports whether a replica can have been synced after one moment, and can have had nobody to be synced with at a
-// later one. Some peer that follows its groups must have been stopped in between. So must each other, unless that one was running
-// and had yet to catch up itself. A peer that was down all along excuses nothing, since the replica has to wait for it.
-func (j *judge) lostEveryPeer(replica int, from, to int64) bool {
-	lost := false
-	for peer, events := range j.records {
-		inOtherGroup := j.world.Partitioned && app.Org(peer) != app.Org(replica)
-		if peer == replica || inOtherGroup {
-			continue
-		}
-		stopped := slices.ContainsFunc(events, func(ev record.Event) bool { return ev.Kind == record.Stop && from < ev.End && ev.End < to })
-		if !stopped && !isCatchingUp(events, to) {
-			return false
-		}
-		lost = lost || stopped
-	}
-	return lost
+// beganWithARestore reports whether the epoch began with an old or an empty disk.
+func (e *epoch) beganWithARestore() bool {
+	return slices.ContainsFunc(e.j.records[e.replica], func(f record.Event) bool {
+		at := cmp.Or(f.Begin, f.End)
+		return isRestore(f) && e.begin <= at && at < e.end
+	})
+}
+
+func isRestore(e record.Event) bool {
+	return e.Kind == record.Fault && (e.Name == record.OldDisk || e.Name == record.EmptyDisk)
 }
 
 // isCatchingUp reports whether a replica was running at a time, and had answered no read since its start, other than stale ones.

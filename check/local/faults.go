@@ -91,10 +91,10 @@ var faults = []fault{
 	}},
 	{"damaged tables", oneReplica, nil, (*injection).damageTables},
 	{"damaged log", oneReplica, nil, (*injection).damageLog},
-	{"old disk", oneReplica, nil, func(s *injection) (func() error, error) {
+	{record.OldDisk, oneReplica, nil, func(s *injection) (func() error, error) {
 		return s.replaceDisk(replica.Folder{Dir: s.disk.backup}.CopyTo)
 	}},
-	{"empty disk", oneReplica, nil, func(s *injection) (func() error, error) {
+	{record.EmptyDisk, oneReplica, nil, func(s *injection) (func() error, error) {
 		return s.replaceDisk(func(string) error { return s.WriteKey() })
 	}},
 	{"torn writes", oneReplica, (*run).canTrace, (*injection).tearWrites},
@@ -164,8 +164,7 @@ func (s *injection) partition(oneWay bool) (undo func() error, err error) {
 func (s *injection) healLAN() error { return s.lan.filter(nil, usualLoss) }
 
 func (s *injection) replaceDisk(fill func(dir string) error) (func() error, error) {
-	s.Crash()
-	s.NewEpoch(false)
+	s.LoseDisk()
 	if err := errors.Join(os.RemoveAll(s.disk.folder), fill(s.disk.folder)); err != nil {
 		return nil, err
 	}

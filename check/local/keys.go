@@ -46,10 +46,12 @@ func (r *run) moveToKey(folder replica.Folder, a *agent.Agent) error {
 	}
 	export := filepath.Join(r.data, a.Key().ID().String()+".ops")
 	defer os.Remove(export)
-	if err := folder.Run("export", export); err != nil {
+	// A backup that was made just after a restore may know that it lacks something.
+	file, _, err := folder.ExportCopy(true)
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(folder.Dir), folder.WriteNewKey(a.Key().PrivateKey)); err != nil {
+	if err := errors.Join(os.WriteFile(export, file, 0o600), os.RemoveAll(folder.Dir), folder.WriteNewKey(a.Key().PrivateKey)); err != nil {
 		return err
 	}
 	return folder.Run("import", export)

@@ -57,7 +57,9 @@ var Mutations = []*Mutation{
 	{Name: "the hash is off", Breaks: []record.Promise{record.SameHash}, proxy: rewrite("/v1/status", `"state_hash":"[0-7]`, `"state_hash":"f`)},
 	{Name: "the stream hides cancellations", Breaks: []record.Promise{record.Revoked}, proxy: rewrite("/v1/changes", `"cancelled"`, `"live"`)},
 	{Name: "the stream skips operations", Breaks: []record.Promise{record.Causal}, proxy: rewrite("/v1/changes", `.*"position":\d+7,.*\n`, "")},
-	{Name: "it does not wait for its peers", Breaks: []record.Promise{record.CatchesUp}, proxy: rewrite("/v1/query", `"synced":true`, `"synced":false`)},
+	{Name: "it does not wait for its peers", Breaks: []record.Promise{record.CatchesUp}, Faults: []string{"kill"}, proxy: func(x *exchange) {
+		x.request = regexp.MustCompile(`"stale":false`).ReplaceAll(x.request, []byte(`"stale":true`))
+	}},
 	{Name: "a past view shows the present", Breaks: []record.Promise{record.PastViews}, proxy: omit("at", "from")},
 	{Name: "request ids are ignored", Breaks: []record.Promise{record.Once}, proxy: omit("request_id")},
 	{Name: "a saved write is called refused", Breaks: []record.Promise{record.Refused, record.ValidTaken}, proxy: func(x *exchange) {

@@ -22,16 +22,15 @@ import (
 
 // restore kills a replica, and replaces its folder with its backup or with only its key.
 func (t *scenario) restore(a *agent.Agent, fromBackup bool) error {
-	a.Crash()
-	a.NewEpoch(false)
+	a.LoseDisk()
 	if err := os.RemoveAll(a.Folder.Dir); err != nil {
 		return err
 	}
 	if fromBackup {
-		a.Record.Add(record.Event{Kind: record.Fault, Name: "old disk"})
+		a.Record.Add(record.Event{Kind: record.Fault, Name: record.OldDisk})
 		return replica.Folder{Dir: t.disks[a.Index].backup}.CopyTo(a.Folder.Dir)
 	}
-	a.Record.Add(record.Event{Kind: record.Fault, Name: "empty disk"})
+	a.Record.Add(record.Event{Kind: record.Fault, Name: record.EmptyDisk})
 	return a.WriteKey()
 }
 

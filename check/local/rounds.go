@@ -83,7 +83,7 @@ func (r *run) someoneDied() bool {
 
 // backUp copies each folder, with its replica stopped, to be the old disk later.
 func (r *run) backUp(ctx context.Context) error {
-	if r.Faults != nil && !slices.Contains(r.Faults, "old disk") {
+	if r.Faults != nil && !slices.Contains(r.Faults, record.OldDisk) {
 		return nil
 	}
 	r.logf("backups")

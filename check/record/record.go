@@ -58,6 +58,8 @@ const (
 // The faults that the judge must know from the rest.
 const (
 	DiskFull     = "full disk"
+	OldDisk      = "old disk"
+	EmptyDisk    = "empty disk"
 	FailingSync  = "failing fsync"
 	RevokedKey   = "revoked key"
 	SuspendedKey = "a key that may have five branches"
