@@ -37,6 +37,11 @@ func TestGroups(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 4, Groups: true, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
+// The same under rules 1, which the founders raise amid the faults.
+func TestRaise(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rules: local.Raised, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
+}
+
 // Crashes and damage while a table outgrows the replicas' caches.
 func TestLargeTables(t *testing.T) {
 	faults := []string{"kill", "stop", "kill all", "damaged tables"}
@@ -69,7 +74,7 @@ func TestStories(t *testing.T) {
 }
 
 func play(t *testing.T, s story.Story, binary string) {
-	err := s.Run(t.Context(), binary, 1)
+	err := s.Run(t.Context(), story.Setting{Binary: binary, Seed: 1})
 	switch bug, open := story.Open[s.Name]; {
 	case open && err == nil:
 		t.Errorf("the bug %s is gone: take it out of story.Open", bug)

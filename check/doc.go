@@ -1,6 +1,6 @@
 // Package check tests Tidewatch's promises from outside. It was written from the
 // project's documents, without reading the engine, and imports none of it.
-// docs/promises.md lists the promises and says how to run the check.
+// README.md says how to run the check, and docs/promises.md has its results.
 //
 // Each package imports only those above it:
 //

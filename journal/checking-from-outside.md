@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **The problem.** The engine's tests share its authors' assumptions. The promises needed a check that knows only the documents and the
-binary. [docs/promises.md](../docs/promises.md) has the result. This is why it looks as it does. The options that lost were reasoned about, and not built.
+binary. [check/README.md](../check/README.md) says how it works, and [docs/promises.md](../docs/promises.md) has the result. This is why it looks as it does. The options that lost were reasoned about, and not built.
 
 ## Knowing what a read should have been
 
@@ -124,3 +124,146 @@ A new case should be played many times before it is trusted, since one pass says
 
 The run with `no-signature-check` did not end in the time that it was given. It was not stuck. With that patch, some attacks' valid operations never show, and the checker waits 30 s for each of them in turn.
 The forgeries had been shown within the first three seconds, as `judge` found from the unfinished record.
+
+## The results at the first release
+
+The manual had these when 4376b9f1 was released. Each promise's result then is in that commit's docs/promises.md.
+
+By the 56 bugs that are open now and the runs below, of the [142 promises](../docs/promise-list.md), **37 are broken,** 53 held, 50 held as far as they were checked, and 2 were not checked from outside.
+
+Each row was run once, with every replica its own process. Unless a row says otherwise, `run` had `-replicas 4 -rate 30 -deliveries 1`, and `scenarios` had `-replicas 3 -rate 20`.
+
+The last fix is 60fa8bc. After it, an independent check made `run` with the seeds 15001, 15002 and `-groups`, and 15003 with groups and only damage, kills and partitions. All held.
+Of `stories -seed 15004`, 111 held, and the other shows [both-seem-revoked](bugs/both-seem-revoked.md). These were made just before [that fix](bugs/unnamed-leftover-holds-repair.md), by another such check.
+
+| `tidewatch-check`, at e5d8aa6 | result |
+| --- | --- |
+| `run` with the seed 14002; 14003 and `-groups`; 14004 and `-groups -discovery`; 14005 and `-stock 2000` | all held |
+| `run -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`, at the default rate, with the seed 14007 | all held |
+| the same, with the seed 12003 | **broke** `recovers` and `converges`, with the signs of [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) |
+| `stories -seed 14006` | 111 of 112 held. The other shows [both-seem-revoked](bugs/both-seem-revoked.md) |
+| `scenarios -seed 14008`: `contract` and `eavesdroppers` | all held |
+| `scenarios -seed 14001`: `invites`, `cuts`, `policies`, `restores`, `revoked-replica`, `past-views`, `partial-exports` and `api-access` | **broke** `past-views` in one view of 158, by a fault of the check: its model took an operation outside the view for held. The same record holds under [the mended model](replaced-tests.md) |
+
+Three further recorders that are not in this project also held there, with the seeds 14009 to 14011, each with its own load and checker. They put replicas under kills, cuts, disk faults, restores, drops and the operator's tools.
+
+These were run shortly before, at e8146bf to 381e59f, and fixes followed them.
+
+| `tidewatch-check` | result |
+| --- | --- |
+| `scenarios`, with the seeds 13001 and 13015: `invalidation` (one round), `nested-forks`, `stolen-coordinator`, `bulk-load`, `uplink` and `proxy` | all held |
+| `eclipses -seed 13012`, all 18 tactics | all held. `own haste` took 20.8 s, and has [missed the 30 s](#where-30-s-is-missed) on a busier machine |
+| `mutations -seed 13018`, two parts of three | all 27 bugs were caught. The other 13 were not run |
+| a recorder, with the seed 13013 | **broke:** a client still waited 90 s after the faults. Its record was not kept. Directed runs then found [revoked-empty-disk-waits](bugs/revoked-empty-disk-waits.md), which has the same signs |
+
+Earlier runs since b834b71 broke promises too. Each such bug has its file in [the journal](bugs/README.md), and each fault of the check its entry in [replaced-tests.md](replaced-tests.md).
+
+**Searches.** The engine's own searches ran on fresh seeds at df002eb, and fewer at 3e4eca7. All passed but one history, which showed a fault of its harness.
+
+| search | df002eb | 3e4eca7 |
+| --- | --- | --- |
+| disasters, and a failure of each call of the disk | 2,000 | 300 |
+| contents under random schemas | 5,000 | 2,000 |
+| the judge of thefts; the slow model | 2,000 of each | 600 of each |
+| the ledger's random histories, on its fixed seeds | 1,500 | 300 |
+| real replicas with groups | 500 | 300, and as many that check every claim |
+| sieges in the simulator; liars that mix their tactics | 5,000; 500 | 1,000; 200 |
+
+**Other builds.** The build of e5d8aa6 and b834b71 each refuse the other's folder, which loses nothing. Linked, they trade nothing, neither says that it is synced, and the newer logs why.
+
+The lab was run again only for [what the fixes cost](cost-of-the-fixes.md). It was run once for each of these, at fc8614e unless it says otherwise, and at less than the bars' sizes. Every answer was right.
+
+| `tidewatch-lab bench` | result |
+| --- | --- |
+| `hostile --nodes 3 --rate 100 --history 20000 --seconds 40` | Memory grew by 44 MB, and the disk by 0.05 MB |
+| `equivocate --nodes 8 --links 8 --rate 100 --history 20000` | Of 50,000 branches, 5 were stored, and a replica relayed 10 kB at most |
+| `storm --history 100000 --rate 500` | The revocation took 2.9 s, reads' p99 was 102 ms, and the slowest write took 334 ms. The first two miss their bars, on a machine that was 1% idle |
+| `thief --nodes 3 --rate 100 --history 20000 --seconds 30` | The revocation showed everywhere in 1.35 s, where 1.3 is promised, on a machine that was 1% idle |
+| `rejoin --history 200000`, at 44fbf49 | It took 33 s, 5.6 round trips and 186 MB. The first two **miss their bars,** on a machine that was 15% idle. The round trips did so at b834b71 too |
+
+One larger run was made with the lab, at dcd424a. It was `ok`: every answer was right, and the 1,000 replicas converged 13 s after the writes stopped, on one machine and at a twentieth of the peak rate.
+
+    tidewatch-lab bench field --nodes 1000 --rate 100 --seconds 60 --history 10000 --partition 40 --partition-at 20 --churn 10
+
+**What one machine cannot show.** This check had no real power cut, since the page cache outlives a kill. No replica had a wrong clock, another processor or a NAT, and the links were loopback, proxies and network namespaces.
+No run had over six replicas under load, and nothing here says how 1,000 fare at peak. The machine's 32 cores were shared with other work, with a load average of 20 to 250, so no time but the 30 s was judged.
+
+### Where the documents disagreed
+
+The list of promises ended with fourteen contradictions and seven weakenings, as they stood at b834b71. This is how each stood at the release.
+
+| contradiction | now |
+| --- | --- |
+| 1, a restored ticket | A restore gives no use back. See P96 |
+| 2, `UNIQUE`; 13, `ALTER CHECK` | Every read satisfies both. A row that fails a tightened `CHECK` is hidden |
+| 3, a transaction with schema changes | It is saved whole, and still travels in parts: [schema-transaction-arrives-in-parts](bugs/schema-transaction-arrives-in-parts.md) |
+| 4, the branches of a cut | Four, in every document |
+| 5, the 403; 7, calls without a token; 8, imports that fail; 10, the winner of a `UNIQUE`; 11, how long an operation waits | The code was as P47, P132, P104, P70 and P111 say, and the wording is corrected |
+| 6, options of replacements and withdrawals | They take them |
+| 9, what outsiders read | A device still shows its own credentials ([groups.md](../docs/groups.md)). Other groups' devices now hear of a revocation; P130 had what is still open |
+| 12, past views | Your own tables are the same everywhere. Today's forks and spending show in the system's tables, and a device sees only the groups that it follows |
+| 14, drops | A peer must confirm all that the device holds of the group |
+
+| weakening | now |
+| --- | --- |
+| 1, convergence; 6, floods; 7, scale | The promises stand, and are broken by the [known issues](../docs/known-issues.md) that P8 to P14 named |
+| 2, catching up | A folder that is known to be a copy waits for its peers. One that cannot know still answers after 5 s, unsynced, and `stale` reads answer at once. P16 had what is open |
+| 3, saved writes | **Not changed.** A write is lost with its only copy, and no peer takes a cancelled one that nothing live descends from |
+| 4, identical tables | **Not changed** for a full-text index's `rowid`, for leftovers, and for groups that only one follows |
+| 5, causality | **Not changed.** There is no order between groups |
+
+### Earlier runs
+
+These were larger, and some were on separate machines, but they are of the engine at 03709bc and have not been repeated. They found nothing, although a review soon after found [many bugs](bugs).
+
+At 753c946, one case of `write-fate` failed and was replaced (d874af3): it assumed that the later of two claims to a `UNIQUE` value wins, which [the protocol](../docs/protocol.md#unique) does not say.
+[The journal](checking-from-outside.md#a-case-that-was-a-coin-toss) has the evidence, and an independent check [has checked](replaced-tests.md#the-case-that-failed-at-753c946) that it is as strict.
+
+Each part was run once, on a virtual machine of 8 cores of its own. Those marked † had 8 cores of a shared machine.
+"Agreed" is the longest that the replicas took to agree after the writes had stopped, in a break or at the end, where 30 s is allowed.
+
+| part | writes answered | attacks | agreed | result |
+| --- | --- | --- | --- | --- |
+| `run -seed 1` | 53,017 | 1,337 | 5.0 s | all held |
+| `run -seed 1 -groups` | 77,125 | 1,355 | 5.0 s | all held |
+| `run -discovery` † | 62,668 | 1,482 | 5.1 s | all held |
+| `run -groups -discovery` † | 85,463 | 1,359 | 4.9 s | all held |
+| `run -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"` † | 14,875 | none | 1.1 s | all held, through 64 restores |
+| `run -seed 2 -replicas 4 -rate 30 -stock 2000 -deliveries 1 -duration 200s` | 31,869 | 816 | 4.9 s | all held |
+| the same, with `-seed 3 -groups` | 17,644 | 507 | 5.4 s | all held |
+| `run -seed 4 -replicas 4 -stock 2000 -deliveries 0 -duration 200s -faults "torn writes,kill,partition"` | 41,175 | none | 1.4 s | all held |
+| `run -faults pause,stop,partition -hold 7s -rate 80 -deliveries 1 -duration 200s` | 102,885 | 1,354 | 4.3 s | all held |
+| `scenarios -only invites,cuts,policies,restores,revoked-replica` | 90,920 | 1,999 | 9.7 s | all held |
+| `scenarios -only invalidation` | 50,307 | 821 | 4.5 s | all held |
+| `scenarios -only proxy,uplink,past-views,partial-exports,api-access` | 28,957 | 753 | 15.1 s | all held |
+| `scenarios -only contract,eavesdroppers` | 22,415 | 623 | 1.2 s | all held |
+| `scenarios -only nested-forks` | 16,503 | 243 | 1.6 s | all held |
+| `scenarios -only stolen-coordinator` | 23,349 | 466 | 7.0 s | all held |
+| `scenarios -only bulk-load -stock 300` | 20,127 | 603 | 1.3 s | all held |
+| `eclipses`, all 18 tactics | 21,134 | 1,135 | 16.9 s | all held |
+| `scenarios -only eclipse -replicas 3 -rate 20 -tactics own` | 3,698 | 160 | 21.4 s | all held. The other 13 tactics were not played on one database |
+| five machines | 57,329 | 665 | 0.5 s | all held |
+| five machines, `-groups` | 55,732 | 502 | 0.6 s | all held |
+| five machines, `-no-fsync` | 65,747 | 890 | | the control was caught: `saved`, `acknowledged` and seven more were broken |
+
+Each run on five machines had 20 real power cuts, two partitions, a pause, a slow disk, and links of 100 ms with 2% loss. No operation was lost in the first two.
+The runs that destroy disks do lose the operations of which no other disk had a copy, as the promises allow: 23 in `run`, 67 with `-groups`, and 5,297 in the run of 64 restores.
+
+**The check can fail.** `mutations` caught all its 40 bugs at 03709bc. The 15 patches for `.ci/plant` were tried at 753c946, and not again.
+Of those, 14 were caught in runs that ended. The run with `no-signature-check` was stopped after
+three minutes, since it waits 30 s for each of many attacks, and an earlier one had not ended either. `judge` found `nothing-bad` broken 15 times in its record so far.
+
+**Fuzzing.** Each of the 27 fuzz targets ran for ten minutes on one core at 7e4cbaa, three small fixes earlier, and none found a failing input. Two ended with Go's own
+`context deadline exceeded` as their time ran out. Those two and the sync protocol's then passed three minutes on two cores at 753c946.
+
+### Where 30 s is missed
+
+The [benchmarks](../docs/benchmarks.md) go where this check does not, and have the figures for the first two of these.
+
+- Among 1,000 replicas whose machines were nearly full, one hash came 59 s after a partition at peak had healed. The writes went on for the first 30 of those.
+- With groups and 20,000 processes, hubs on two overloaded machines were still behind 30 s after the last write.
+- Without groups, 40,000 writers who have gone through a long surge leave a backlog that takes minutes ([the journal](too-many-heads.md)).
+- Six of 10,000 simulated runs were too slow with chains of large operations. Five on phones' links spent 31 to 72 s on anything but carrying first copies, which can itself take minutes. One on a faster link took 30.2 s in all.
+- In this check's own `own haste`, twelve members each feed a returning replica 1,500 valid writes a second. On a machine with a load average of 100 to 250, it took 350,000 of those in 35 s, and still lacked some of the honest 41,000.
+  Beside it, ae9fc3f took 20 s once, and missed the 30 s once. On an idle machine of 32 cores, three runs each took 4.8, 6.8 and 20 s, against 3.8, 4.2 and 17 s for ae9fc3f. So such liars can keep a replica behind that is short of processor time (P8, P109). That is open as [hasty-liars-take-processor](bugs/hasty-liars-take-processor.md).
+- The 30 s are counted from when writes stop. While anyone writes, a bulk load under a role with an allowance is [paced](../docs/guarantees.md#how-much-it-can-slow-others-down), and can take minutes.

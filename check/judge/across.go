@@ -178,7 +178,11 @@ func (j *judge) waitsBehindPartition(replica int, read *record.Event) bool {
 	return false
 }
 
+// noticing is how long, in microseconds, a replica may take to learn that it cannot save.
+const noticing = 1_000_000
+
 func (j *judge) judgeFullDisk(replica int, fault *record.Event) {
+	failing := int64(math.MaxInt64) // since when no write has been saved
 	for _, e := range j.records[replica] {
 		if e.Begin < fault.Begin || e.End > fault.End || e.After != "" {
 			continue
@@ -186,10 +190,16 @@ func (j *judge) judgeFullDisk(replica int, fault *record.Event) {
 		switch e.Kind {
 		case record.Read:
 			j.hold(record.FullDisk, answered(&e) || j.waitsBehindPartition(replica, &e), replica, e.End, "with the disk full, a read got %d: %s", e.Status, e.Name)
+			if e.Begin-noticing > failing {
+				j.hold(record.FullDisk, !e.Synced, replica, e.End, "it says that it is synced, and has not saved for %d ms", (e.Begin-failing)/1000)
+			}
 		case record.Write:
 			j.hold(record.FullDisk, e.Status != http.StatusInternalServerError, replica, e.End, "with the disk full, a write got %s", e.Detail)
 			if e.Status == http.StatusInsufficientStorage {
 				j.count("writes answered disk_full", 1)
+				failing = min(failing, e.End)
+			} else if answered(&e) && j.sent[e.Op] > failing {
+				failing = math.MaxInt64
 			}
 		}
 	}

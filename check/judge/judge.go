@@ -1,5 +1,5 @@
 // Package judge holds the records of one check to the promises in
-// docs/promises.md. It rebuilds each replica's log from its change stream, and
+// check/README.md. It rebuilds each replica's log from its change stream, and
 // has the model say what every read, live query and state hash had to be at its
 // position.
 package judge

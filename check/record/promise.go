@@ -1,6 +1,6 @@
 package record
 
-// A Promise is one line of docs/promises.md.
+// A Promise is one line of the table in the check's README.md.
 type Promise string
 
 // Promises lists them all.

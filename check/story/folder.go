@@ -108,21 +108,14 @@ func rolledBackInPlace(s *stage) {
 	phone.link(founder)
 	phone.awaitStatus("synced", "true")
 	phone.stop()
-	entries, err := os.ReadDir(phone.folder.Dir)
-	must(err)
-	snapshot := map[string][]byte{}
-	for _, entry := range entries {
-		if name := entry.Name(); entry.Type().IsRegular() && name != "key" {
-			snapshot[name], err = os.ReadFile(phone.path(name))
-			must(err)
-		}
-	}
+	snapshot := phone.files()
+	delete(snapshot, "key")
 	phone.start()
 	phone.writeNotes(10)
 	phone.awaitStatus("unacknowledged", "0")
 	phone.stop()
 	for name, content := range snapshot {
-		must(os.WriteFile(phone.path(name), content, 0o600))
+		must(os.WriteFile(phone.path(name), []byte(content), 0o600))
 	}
 	phone.launch()
 	s.eventually(func() { phone.write("INSERT INTO notes SELECT 100, count(*) FROM notes") })

@@ -26,19 +26,26 @@ type Story struct {
 // All lists the stories.
 var All = slices.Concat(
 	schemaStories, mergingStories, theftStories, authorityStories, groupStories, recoveryStories, restoreStories, apiStories, loadStories,
-	conflictStories, membershipStories, raiseStories, folderStories,
+	conflictStories, membershipStories, raiseStories, folderStories, fileStories,
 )
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{}
 
-// Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.
-func (story Story) Run(ctx context.Context, binary string, seed uint64) (err error) {
+// A Setting is what a story is played with.
+type Setting struct {
+	Binary   string // the build under test
+	Released string // the binary of the first release, which only Upgrades need
+	Seed     uint64 // decides the keys, and so the order of ids
+}
+
+// Run plays a story, and says how a promise was broken if one was.
+func (story Story) Run(ctx context.Context, setting Setting) (err error) {
 	dir, err := os.MkdirTemp("", "tidewatch-check")
 	if err != nil {
 		return err
 	}
-	s := &stage{binary: binary, seed: seed, dir: dir}
+	s := &stage{Setting: setting, binary: setting.Binary, dir: dir}
 	var cancel context.CancelFunc
 	s.ctx, cancel = context.WithTimeout(ctx, longestStory)
 	defer func() {
@@ -60,9 +67,9 @@ const (
 
 // A stage holds one story's database and devices. Its methods, and theirs, end the story at the first thing that goes wrong.
 type stage struct {
+	Setting
 	ctx     context.Context
-	binary  string
-	seed    uint64
+	binary  string // that new devices run
 	dir     string
 	db      string
 	devices []*device
@@ -120,7 +127,7 @@ func (s *stage) file(name string, content []byte) string {
 
 // device makes a folder that holds only a new key.
 func (s *stage) device(name string) *device {
-	key := wire.DeriveKey(s.seed, "story", name)
+	key := wire.DeriveKey(s.Seed, "story", name)
 	d := &device{stage: s, name: name, key: key.ID().String()}
 	d.folder = replica.Folder{Binary: s.binary, Dir: filepath.Join(s.dir, name)}
 	must(d.folder.WriteNewKey(key.PrivateKey))
@@ -139,7 +146,7 @@ func (s *stage) found(schema string, flags ...string) *device {
 
 // foundUnderRules1 starts the founders of a database such as the first release made. Any one of them may act.
 func (s *stage) foundUnderRules1(schema string, others ...*device) *device {
-	d, author := s.device("founder"), wire.DeriveKey(s.seed, "story", "the author of the genesis")
+	d, author := s.device("founder"), wire.DeriveKey(s.Seed, "story", "the author of the genesis")
 	genesis := &wire.Op{Kind: wire.Genesis, Rules: 1, Threshold: 1, Text: schema}
 	genesis.Header = wire.Header{Version: wire.Version, Author: author.ID(), Seq: 1, Depth: 1}
 	for _, founder := range append(others, d) {

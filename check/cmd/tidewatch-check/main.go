@@ -1,4 +1,4 @@
-// Command tidewatch-check tests Tidewatch's promises from outside. See docs/promises.md.
+// Command tidewatch-check tests Tidewatch's promises from outside. See check/README.md.
 package main
 
 import (
@@ -180,6 +180,7 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	var c local.Config
 	only := flags.String("only", "", "just the stories whose names contain this")
+	flags.StringVar(&c.Released, "released", "", "the binary of the first release, for the stories of upgrades")
 	atOnce := flags.Int("parallel", 4, "how many are played at once")
 	cleanUp, err := localFlags(flags, args, &c)
 	if err != nil {
@@ -190,7 +191,11 @@ func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	var broken atomic.Bool
 	slots := make(chan struct{}, max(1, *atOnce))
 	played := 0
-	for _, s := range story.All {
+	list := story.All
+	if c.Released != "" {
+		list = slices.Concat(story.Upgrades, list)
+	}
+	for _, s := range list {
 		if !strings.Contains(s.Name, *only) {
 			continue
 		}
@@ -198,7 +203,7 @@ func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		slots <- struct{}{}
 		all.Go(func() {
 			defer func() { <-slots }()
-			if err := s.Run(ctx, c.Binary, c.Seed); err != nil {
+			if err := s.Run(ctx, story.Setting{Binary: c.Binary, Released: c.Released, Seed: c.Seed}); err != nil {
 				broken.Store(true)
 				fmt.Printf("BROKEN  %s, of the promises %v\n        %v\n", s.Name, s.Promises, err)
 			} else {
