@@ -14,6 +14,7 @@ var folderStories = []Story{
 	{"either copy of the folder's facts is enough", []int{23, 27, 162}, oneCopyOfTheFacts},
 	{"an accepted old disk does not pass a part for the whole", []int{16, 17, 163}, acceptedPart},
 	{"a disk that was rolled back in place waits once a peer shows it its own write", []int{7, 16, 31}, rolledBackInPlace},
+	{"members who have both lost part of a group wait, until one gives that up", []int{16, 28, 163}, lostGroup},
 }
 
 func (d *device) path(name string) string { return filepath.Join(d.folder.Dir, name) }
@@ -122,4 +123,32 @@ func rolledBackInPlace(s *stage) {
 	phone.expect("SELECT body FROM notes WHERE id = 100", "[[10]]")
 	s.agree(founder, phone)
 	founder.expect("SELECT count(*) FROM tidewatch_forks", "[[0]]")
+}
+
+// lostGroup wipes one member of the south, and cuts the log of the only other.
+func lostGroup(s *stage) {
+	founder := s.foundGroups()
+	cut, wiped := founder.enrol("cut", "lead", "south"), founder.enrol("wiped", "lead", "south")
+	founder.stop()
+	wiped.link(cut)
+	cut.write(task("south", "kept"))
+	wiped.await(allTasks, "[[south kept]]")
+	wiped.write(task("south", "destroyed"))
+	cut.await("SELECT count(*) FROM tasks", "[[2]]")
+	wiped.wipe()
+	cut.damage("destroyed")
+	cut.launch()
+	wiped.launch("--peer", cut.Listen)
+	time.Sleep(giveUp + time.Second)
+	for _, d := range []*device{cut, wiped} {
+		d.refuses("503 catching_up", query, object{"sql": allTasks})
+	}
+	cut.restart("--give-up-lost-work", "--peer", wiped.Listen)
+	for _, d := range []*device{cut, wiped} {
+		s.eventually(func() { d.write(task("south", d.name)) })
+	}
+	for _, d := range []*device{cut, wiped} {
+		d.await(allTasks, "[[south cut] [south kept] [south wiped]]")
+		d.awaitStatus("synced", "true")
+	}
 }
