@@ -67,7 +67,11 @@ type cell struct {
 
 // Census counts the key's lives. Unless a present life may be older, it reads the history only back to the last delete.
 func (r *Row) Census(a Archive, log Log) (*Census, error) {
-	c, err := r.censusSince(r.Winner(deletes), a, log)
+	var since Stamp
+	if r.divided { // Only such a row's walks let a visit read the history, as completing a census does.
+		since = r.Winner(deletes)
+	}
+	c, err := r.censusSince(since, a, log)
 	if err != nil {
 		return nil, err
 	}
