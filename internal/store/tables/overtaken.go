@@ -125,7 +125,7 @@ func (m *meanwhile) touched(key string, matters func(merge.Item) bool) (found bo
 	row := own.decode(m.fold.rows.peek(key))
 	err := row.Since(&own.archive, m.from, func(write merge.Stamp, it merge.Item) {
 		wasLive := write.Pos <= m.basis && !m.cancelled.Has(write.Pos)
-		found = found || wasLive != own.Live(write.Pos) && matters(it)
+		found = found || wasLive != own.IsJudgedLive(write.Pos) && matters(it)
 		found = found || wasLive && m.isRegained(write.Pos)
 	})
 	m.fold.db.ok(asDamage(err))
