@@ -319,3 +319,22 @@ func TestUnderRulesOneARowIsRestoredButNothingIsDismissed(t *testing.T) {
 	must(0, settle(t, w.hq, "hidden", tidewatch.Settlement{Decision: tidewatch.Apply, Set: map[string]any{"bed": nil}}))
 	w.wantEverywhere(`[[2]]`, `SELECT count(*) FROM evacuees`, carl)
 }
+
+// Under a reworded CHECK an application could hide a row, and so bear on whether it counts itself.
+func TestASettlementIsListedAgainOnceItsColumnCanHideARow(t *testing.T) {
+	const schema = `CREATE ROLE coordinator GRANTED BY founder;
+		CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT CHECK (length(text) < 9));
+		CREATE POLICY manage ON notes USING (has_role('coordinator'));`
+	w := newFloodTown(t, schema)
+	w.exec(w.hq, `INSERT INTO notes VALUES (1, 'first')`)
+	vera := w.enrol("coordinator")
+	w.exec(vera, `UPDATE notes SET text = 'edited'`)
+	w.exec(w.hq, `UPDATE notes SET id = 2`)
+	w.carry(vera, w.hq)
+	must(0, settle(t, w.hq, "stranded", applyTo(2)))
+	w.exec(w.hq, `ALTER TABLE notes ALTER CHECK (length(text) < 9) TO (length(text) < 20)`)
+	w.wantEverywhere(`[[2 "first"]]`, `SELECT * FROM notes`, vera)
+	must(0, settle(t, vera, "stranded", applyTo(2)))
+	w.wantEverywhere(`[[2 "edited"]]`, `SELECT * FROM notes`, vera)
+	w.wantEverywhere(noRows, selectConflicts, vera)
+}
