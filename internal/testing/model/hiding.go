@@ -128,7 +128,7 @@ func (db *database) admits(parent *life, named []op.Seen, cascades bool) bool {
 	}
 	for i, insert := range inserts {
 		isReplaced := slices.ContainsFunc(inserts, func(by share) bool { return replaces(by) && insert.isCoveredBy(by.Ends) })
-		stands := i == len(inserts)-1 || !isReplaced && !db.isEnded(parent, insert.write)
+		stands := i == len(inserts)-1 || !isReplaced && !parent.hasEnded(insert.write)
 		if stands && slices.ContainsFunc(named, insert.isCoveredBy) {
 			return true
 		}

@@ -21,6 +21,7 @@ type life struct {
 	// named is what the last write to set each foreign key names, by the key's id. For one inside
 	// the primary key, it is what every insert names.
 	named map[[16]byte][]op.Seen
+	ends  []op.Seen // of its inserts whose causes hold
 	// uncounted has the writes to counters that are ended, or that came before the counters last became 0.
 	uncounted map[write]bool
 }
@@ -63,21 +64,27 @@ func (w write) lives() []op.Life {
 
 // divide makes a life for each name that a live insert has, and gives each its share of the row's writes.
 func (r *row) divide() {
-	begun := map[op.Life]bool{}
+	begun, byName := map[op.Life]bool{}, map[op.Life]*life{}
 	for _, w := range r.writes {
 		if w.Verb != op.Insert {
 			continue
 		}
 		for _, name := range w.lives() {
 			begun[name] = begun[name] || w.beginsLife()
-			if len(r.livesNamed([]op.Life{name})) == 0 {
-				r.lives = append(r.lives, &life{row: r, name: name})
+			if byName[name] == nil {
+				byName[name] = &life{row: r, name: name}
+				r.lives = append(r.lives, byName[name])
 			}
 		}
 	}
 	ofLastInsert := r.lives
 	for _, w := range r.writes {
-		named := r.livesNamed(w.lives())
+		var named []*life
+		for _, name := range w.lives() {
+			if l := byName[name]; l != nil && !slices.Contains(named, l) {
+				named = append(named, l)
+			}
+		}
 		isOrphan := w.Verb == op.Update && !slices.ContainsFunc(named, func(l *life) bool { return begun[l.name] })
 		switch {
 		case w.Verb == op.Delete:
@@ -87,16 +94,15 @@ func (r *row) divide() {
 		case isOrphan && len(named) == 0:
 			named = ofLastInsert
 		}
-		for _, l := range r.lives {
-			if isNamed := slices.Contains(named, l); isNamed || isOrphan {
-				l.shares = append(l.shares, share{w, !isNamed})
+		for _, l := range named {
+			l.shares = append(l.shares, share{write: w})
+		}
+		for i := 0; isOrphan && i < len(r.lives); i++ {
+			if l := r.lives[i]; !slices.Contains(named, l) {
+				l.shares = append(l.shares, share{write: w, isPartial: true})
 			}
 		}
 	}
-}
-
-func (r *row) livesNamed(names []op.Life) []*life {
-	return slices.DeleteFunc(slices.Clone(r.lives), func(l *life) bool { return !slices.Contains(names, l.name) })
 }
 
 // sets is what the write sets in the life.
@@ -143,13 +149,16 @@ func (l *life) play(db *database) {
 	l.values, l.winners = initialValues(t, l.row.key), make([]write, len(t.Columns))
 	l.named = map[[16]byte][]op.Seen{}
 	for _, s := range l.shares {
+		if db.causeHolds(s.write) {
+			l.ends = append(l.ends, s.Ends)
+		}
 		if s.Verb != op.Update {
 			l.exists = s.Verb == op.Insert
 		}
 		l.playValues(s)
 		l.playReferences(s)
 	}
-	l.playCounters(db)
+	l.playCounters()
 }
 
 // columnOf is a set's column in the view's catalog, or -1 if it has been dropped.
@@ -189,14 +198,14 @@ func isInKey(t *schema.Table, fk schema.ForeignKey) bool {
 	return !slices.ContainsFunc(fk.Columns, func(column int) bool { return !slices.Contains(t.Key, column) })
 }
 
-func (l *life) playCounters(db *database) {
+func (l *life) playCounters() {
 	t := l.row.table
 	l.counts, l.uncounted = make([][]count, len(t.Columns)), map[write]bool{}
 	startsAfresh := l.isReused() // The next opening sets the counters to 0, unless it is a REPLACE.
 	var sources []uint64         // of the openings since the counters last became 0
 	var counting []write         // the writes to counters so far
 	for _, s := range l.shares {
-		isEnded := db.isEnded(l, s.write)
+		isEnded := l.hasEnded(s.write)
 		isOpening := s.Verb == op.Insert && !isEnded
 		if isOpening && startsAfresh && s.Entry != op.Replace {
 			for _, earlier := range counting {
@@ -229,10 +238,8 @@ func (w write) isSameMove(source uint64) bool {
 	return w.Source != 0 && source != 0 && differ>>32 == 0 && (uint16(differ>>16) == 0 || uint16(differ) == 0)
 }
 
-// isEnded reports whether an insert of the life, whose cause holds, has seen w.
-func (db *database) isEnded(l *life, w write) bool {
-	return slices.ContainsFunc(l.shares, func(by share) bool { return w.isCoveredBy(by.Ends) && db.causeHolds(by.write) })
-}
+// hasEnded reports whether an insert of the life, whose cause holds, has seen w.
+func (l *life) hasEnded(w write) bool { return slices.ContainsFunc(l.ends, w.isCoveredBy) }
 
 // causeHolds is true of a cause with an alternative that has no false term.
 func (db *database) causeHolds(w write) bool {
