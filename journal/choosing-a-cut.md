@@ -44,7 +44,7 @@ Nothing here was timed. These tests hold each change.
 - **One list of tips seemed enough for a suspended key.** The old default had a cut for each grant, so that a suspended grant kept only what an earlier revocation had kept. To merge those by chain would have revived
   a suspended grant's work whenever the key had a second, unused grant. So a chain on which any grant is suspended keeps what is live now. If live work under another grant rests on suspended work, that comes back, and the dry run says so.
 - **A revoker that has left out a group seemed to need no `partial` under rules 2,** where every grant is in the root. That was built and taken out. The refusal is also all that stops a cut by time from cancelling the key's whole work in that group,
-  and a grant that is made inside a group is still valid. Its message now names both.
+  and a grant that is made inside a group is still valid. Its message now names both. It has since been narrowed, in a database that began under rules 2, to the groups in which the key could write: see [an independent check](membership-checked.md).
 
 ## What remains
 

@@ -133,6 +133,20 @@ func (a *Author) acceptedGrants(k op.Key) []authority.Grant {
 	return accepted
 }
 
+// grantersGrants is the grants that decide where a key makes others. A grant that it has not accepted must not,
+// or whoever planted that could stop it from granting. The zero key stands for the founders.
+func (a *Author) grantersGrants(k op.Key) []authority.Grant {
+	if a.desk.IsFounder(k) {
+		return nil
+	}
+	return a.acceptedGrants(k)
+}
+
+// PartitionOfGrant is where a key would now make a grant. The zero key stands for the founders.
+func (a *Author) PartitionOfGrant(by op.Key, g op.Grant) string {
+	return a.desk.PartitionOfGrant(a.grantersGrants(by), g)
+}
+
 // MakersFor lists the operations that have made a key's live and revoked grants.
 func (a *Author) MakersFor(k op.Key) (makers []op.ID) {
 	for _, g := range a.desk.Authority().MadeGrants(k) {

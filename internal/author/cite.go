@@ -112,7 +112,7 @@ func (a *Author) whyNoGrant(k op.Key, partition string) string {
 func (a *Author) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error) {
 	const roomForHeads = 256 // A row with the new device's name fits in this too.
 	a.desk.Settle()
-	d, err := a.desk.Draft(k, 0, grants)
+	d, err := a.desk.Draft(a.grantersGrants(k), 0, grants)
 	if err != nil {
 		return 0, err
 	}

@@ -148,7 +148,7 @@ func (p *planner) plan(tips []Pos) (err error) {
 		return err
 	}
 	p.end(theirs)
-	p.checkUnseenGrants(unwritable)
+	p.checkUnseenGrants(theirs, unwritable)
 	if p.moves {
 		if err := p.withdrawStanding(theirs); err != nil {
 			return err
@@ -184,10 +184,15 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 
 // checkUnseenGrants refuses the plan if the revoker could end grants in groups that it does not keep up with,
 // and so cannot know of, or knows of and cannot end. If the revoker has accepted that, it only warns.
-func (p *planner) checkUnseenGrants(unwritable []string) {
+func (p *planner) checkUnseenGrants(theirs []authority.Grant, unwritable []string) {
 	c := p.a.desk.Catalog()
+	// Where honest devices make every grant in the root, a group matters only for the key's work there.
+	matters := func(group string) bool {
+		worksThere := func(g authority.Grant) bool { return g.WorksIn(group) }
+		return p.a.desk.MayHaveGrantsInGroups() || slices.ContainsFunc(theirs, worksThere)
+	}
 	unseen := slices.DeleteFunc(p.a.desk.GroupsUnseen(), func(group string) bool {
-		return !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
+		return !matters(group) || !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
 			isBelow := func(r *schema.Role) bool { return c.Outranks(own.Role, r.ID) }
 			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
 		})
@@ -261,7 +266,7 @@ func (p *planner) isAffordable() bool {
 func (p *planner) costs() map[ledger.Account]uint64 {
 	costs := map[ledger.Account]uint64{}
 	for _, r := range p.revocations {
-		d, _ := p.a.desk.Draft(op.Key{}, 0, r) // Writing it will report whatever is wrong with it.
+		d, _ := p.a.desk.Draft(nil, 0, r) // Writing it will report whatever is wrong with it.
 		paying, cost := p.a.desk.Price(&d, 1)
 		costs[paying] += cost
 	}

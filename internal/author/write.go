@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -190,6 +191,10 @@ func (a *Author) draft(by op.Key, nowMs int64, body op.Body) (_ ledger.Draft, ah
 		}
 		body, ahead = drafted.Schema, spareLists(drafted.ahead)
 	}
-	d, err := a.desk.Draft(by, nowMs, body)
+	var granter []authority.Grant
+	if _, makesGrants := body.(op.Grants); makesGrants {
+		granter = a.grantersGrants(by)
+	}
+	d, err := a.desk.Draft(granter, nowMs, body)
 	return d, ahead, err
 }

@@ -43,7 +43,7 @@ func (e enrolling) HoldsEarlierGrants(offer invite.Offer, key op.Key) bool {
 		return isWhole
 	}
 	for _, right := range offer.Rights {
-		partition := n.replica.Ledger.Desk().PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
+		partition := n.replica.Author.PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
 		if partition != schema.Root && !n.groups.everSynced[partition] {
 			return false
 		}

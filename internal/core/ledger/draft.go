@@ -22,9 +22,9 @@ type Draft struct {
 // Managed is the roles that the draft grants, revokes or restores.
 func (d *Draft) Managed() []schema.Held { return d.managed }
 
-// Draft begins an operation that comes after all that is staged. It finds the body's partition, as that key would choose it,
-// and checks all that does not depend on the author. The zero key stands for the founders. Whatever bears on the body must be settled.
-func (desk Desk) Draft(by op.Key, nowMs int64, body op.Body) (d Draft, err error) {
+// Draft begins an operation that comes after all that is staged. It finds the body's partition, as the holder of some grants would choose it,
+// and checks all that does not depend on the author. Only a body that makes grants depends on those. Whatever bears on the body must be settled.
+func (desk Desk) Draft(granter []authority.Grant, nowMs int64, body op.Body) (d Draft, err error) {
 	l := desk.l
 	if l.log.Len() == 0 {
 		return d, ErrNoDatabase
@@ -39,7 +39,7 @@ func (desk Desk) Draft(by op.Key, nowMs int64, body op.Body) (d Draft, err error
 		d.Partition, err = desk.partitionOfRows(body)
 		return d, err
 	case op.Grants:
-		d.Partition, err = desk.partitionOfGrants(by, body)
+		d.Partition, err = desk.partitionOfGrants(granter, body)
 	case op.Revocation:
 		d.Partition = desk.PartitionOfRevocation(body)
 	case op.Withdrawal:
@@ -74,12 +74,12 @@ func (desk Desk) partitionOfRows(rows op.Rows) (partition string, err error) {
 	return partition, nil
 }
 
-func (desk Desk) partitionOfGrants(by op.Key, grants op.Grants) (partition string, err error) {
+func (desk Desk) partitionOfGrants(granter []authority.Grant, grants op.Grants) (partition string, err error) {
 	if len(grants) > limit.Grants {
 		return "", fmt.Errorf("%w: the operation makes %d grants, and may make %d; split it", op.ErrTooLarge, len(grants), limit.Grants)
 	}
 	for i, g := range grants {
-		next := desk.PartitionOfGrant(by, g)
+		next := desk.PartitionOfGrant(granter, g)
 		if i > 0 && next != partition {
 			return "", fmt.Errorf("%w: some of the grants belong in %s, and some in %s; make them separately",
 				ErrCrossPartition, DescribePartition(partition), DescribePartition(next))

@@ -52,7 +52,7 @@ func (r Reviewer) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
 			continue
 		}
 		l.settle()
-		n, err := l.Desk().Draft(op.Key{}, 0, body)
+		n, err := l.Desk().Draft(nil, 0, body)
 		if err == nil {
 			err = allowAct(l.catalog(), n.act.Kind, n.managed, []schema.Held{foundersGrant.Held})
 		}

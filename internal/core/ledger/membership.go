@@ -123,8 +123,8 @@ func IsGroupRole(c *schema.Catalog, g op.Grant) bool {
 	return isGroupRole(c, schema.Held{Role: role, Scope: g.Scope})
 }
 
-// PartitionOfGrant is where a key would now make a grant. The zero key stands for the founders.
-func (desk Desk) PartitionOfGrant(by op.Key, g op.Grant) string {
+// PartitionOfGrant is where a granter that uses some grants would now make another. The founders have none.
+func (desk Desk) PartitionOfGrant(granter []authority.Grant, g op.Grant) string {
 	l := desk.l
 	c := l.catalog()
 	if !IsGroupRole(c, g) || !l.HasGroup(g.Scope) {
@@ -136,8 +136,7 @@ func (desk Desk) PartitionOfGrant(by op.Key, g op.Grant) string {
 	// A granter whose own grant was made in the group cannot write in the root until that has been renewed.
 	role, _ := c.Role(g.Role)
 	partition := schema.Root
-	for id := range l.authority.LiveGrants(by) {
-		own, _ := l.authority.Grant(id)
+	for _, own := range granter {
 		if !c.Outranks(own.Role, role) || !c.Covers(own.Scope, g.Scope) {
 			continue
 		}
@@ -145,9 +144,6 @@ func (desk Desk) PartitionOfGrant(by op.Key, g op.Grant) string {
 			return schema.Root
 		}
 		partition = own.Partition
-	}
-	if l.isFounder(by) {
-		return schema.Root
 	}
 	return partition
 }

@@ -267,6 +267,12 @@ func TestAGranterWhoseGrantWasMadeInAGroupGoesOnGrantingThereUntilItIsRenewed(t 
 	if partition := madeIn("mentor", "ana", "volunteer"); partition != "north" {
 		t.Errorf("before the renewal, a grant was made in %q", partition)
 	}
+	r.Do(signer("founder"), grant("thief", "coordinator", "north"))
+	madeIn("thief", "mentor", "mentor")
+	r.Do(signer("founder"), op.Schema{Text: "ALTER ROLE mentor ALLOWANCE 1 MB"})
+	if partition := madeIn("mentor", "cem", "volunteer"); partition != "north" {
+		t.Errorf("with a planted grant in the root, a grant was made in %q", partition)
+	}
 	if renewal, next := madeIn("coordinator", "mentor", "mentor"), madeIn("mentor", "ben", "volunteer"); renewal != schema.Root || next != schema.Root {
 		t.Errorf("the renewal was made in %q, and the next grant in %q", renewal, next)
 	}

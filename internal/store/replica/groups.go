@@ -43,7 +43,7 @@ func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement
 		opened[g.Scope] = true
 		switch {
 		case c.Rules() >= 2 && isGroupRole:
-			partition := l.Desk().PartitionOfGrant(by, g.body())
+			partition := r.Author.PartitionOfGrant(by, g.body())
 			placements = append(placements, placement{partition, pays && joinsGroup && partition == schema.Root, g.Scope})
 		case joinsGroup:
 			placements = append(placements, placement{partition: g.Scope, namedIn: g.Scope})

@@ -3,6 +3,7 @@ package groups_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
@@ -61,4 +62,18 @@ func TestAHandoverLeavesARowOnWhichAnotherGroupMayRest(t *testing.T) {
 			WantRows(t, `[[1]]`, must(c.Hub.Query(t.Context(), `SELECT count(*) FROM shifts JOIN people USING (who)`)))
 		})
 	}
+}
+
+func TestANarrowedRevokerIsRefusedOnlyWhereItWouldLoseWork(t *testing.T) {
+	c, ctx := NewCounty(t), t.Context()
+	northerner, southerner := must(tidewatch.DeviceKey(t.TempDir())), must(tidewatch.DeviceKey(t.TempDir()))
+	c.Grant(northerner, "volunteer", "north")
+	c.Grant(southerner, "volunteer", "south")
+	lead, _ := c.Enrol("lead", "*", "north")
+	if warning := must(lead.Revoke(ctx, tidewatch.Revocation{Key: northerner, KeepAll: true})).Warning; warning != "" {
+		t.Errorf("the warning is %q", warning)
+	}
+	WantCode(t, tidewatch.ErrForbidden, second(lead.Revoke(ctx, tidewatch.Revocation{Key: southerner, Since: time.Now()})))
+	Await(t, c.Hub, must(lead.Revoke(ctx, tidewatch.Revocation{Key: southerner, KeepNone: true, Partial: true})))
+	WantRows(t, `[[0]]`, must(c.Hub.Query(ctx, `SELECT count(*) FROM tidewatch_grants WHERE role = 'volunteer' AND status = 'live'`)))
 }
