@@ -76,6 +76,11 @@ It states that it follows nothing, waits, and has the greatest rounds and doubt,
 - Accepting an old disk no longer makes a loss final, and moving the salvage file away no longer accepts one.
 - A hub that hears of a new group makes no default cut until a follower's statement has come, which takes a round trip.
 
+## A backlog that outlasts the overtime
+
+The first build ended every wait for a delivering peer after a minute, and deleted the measure of backlog with the old gate. An independent check of the deleted tests found what that cost, with no liar.
+A phone that was level with a stale neighbour said that it was synced after 60 s, and vouched for others, while its hub was still delivering days of work. `node/lag.go` restores the earlier rule for `synced` alone, and delays no answer.
+
 ## What is left
 
 A filled partition is deaf, so that no peer's word can stop a working replica. A working hub that imports a part from a damaged member therefore passes that on as whole, as it would if it had never heard of the rest.

@@ -199,6 +199,12 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	k.saveSoon()
 
 	// Until it has first been synced, a replica that is being brought a backlog is not, and vouches for nobody.
+	if !was.caughtUp {
+		// What others have written in the root is no sign that the replica has its own groups.
+		following := n.following.Load()
+		isCurrent := !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
+		deliveringUntil = earlier(deliveringUntil, n.saves.lag.until(now, peers, g.deliverers(now), isCurrent))
+	}
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
 	if c.tellPeers(isLagging) || isPending {

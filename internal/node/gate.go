@@ -140,6 +140,14 @@ func (g *gate) deliveringUntil(now time.Time) (until time.Time) {
 	return until
 }
 
+// deliverers counts the peers that have delivered lately and have more, even beyond the overtime.
+func (g *gate) deliverers(now time.Time) (count int) {
+	for _, b := range g.backlogs {
+		count += oneIf(b.until.After(now))
+	}
+	return count
+}
+
 // earlierOf is a time, unless a limit is set and is earlier.
 func earlierOf(t, limit time.Time) time.Time {
 	if t.IsZero() {

@@ -213,6 +213,7 @@ type saveCounts struct {
 	time              time.Duration
 	failing           bool
 	trouble           saveTrouble
+	lag               lag
 
 	rate       float64 // operations a second, over the last whole window
 	windowOps  int
@@ -234,6 +235,7 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 	for _, a := range batch.Ops {
 		switch {
 		case a.Op.Time < freshFrom || a.Op.Time > freshTo:
+			s.lag.noteBacklog(now, len(a.Op.Rest()))
 		case a.Op.Author == n.key:
 			s.written++
 			s.wrote = now
