@@ -68,7 +68,7 @@ func (r *received) add(tag byte, fields wire.Reader) {
 		r.named = r.named || fields.Uint() > 0
 	case tagStart, tagCheckpoints, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted, tagSigned:
 		r.named = true
-	case tagWantLost, tagConfirm, tagOffer:
+	case tagWantLost, tagConfirm, tagOffer, tagStatement:
 		r.named = true
 	case tagAncestors, tagLost:
 		if tag == tagAncestors {
@@ -93,7 +93,7 @@ func dial(ctx context.Context, self wire.Key, world *app.World, to Target, b beh
 	}
 	var salt wire.ID
 	rand.Read(salt[:])
-	l.send(hello(1, salt), followEverything, noTips)
+	l.send(hello(app.LatestRules, salt), followEverything, listenToEverything, noTips)
 	go l.listen()
 	select {
 	case <-l.requested:

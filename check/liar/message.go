@@ -56,7 +56,7 @@ const (
 	tagOffer
 	tagLacking
 	tagListen
-	_
+	tagStatement
 	tagProgress
 )
 
@@ -76,7 +76,7 @@ const (
 	largestSizeClass   = 13
 )
 
-// layouts has the fields of each message, a letter for each. Brackets hold the fields of a list's items, and do not nest.
+// layouts has the fields of each message, a letter for each. Brackets hold the fields of a list's items.
 //
 //	1 byte   4 u32   8 u64   u uint or int   b bytes   i id   n name or entry   s scope
 var layouts = map[byte]string{
@@ -121,6 +121,7 @@ var layouts = map[byte]string{
 	tagOffer:         "[i]",
 	tagProgress:      "uuuii",
 	tagListen:        "us",
+	tagStatement:     "[b1[i][i]]",
 	tagLacking:       "[i]",
 	tagStalled:       "b",
 }
@@ -165,7 +166,7 @@ func walk(r *wire.Reader, layout string, visit func(ShortName)) {
 				r.Text()
 			}
 		case '[':
-			item, _, _ := strings.Cut(layout[i+1:], "]")
+			item := bracketed(layout[i:])
 			for n := r.Uint(); n > 0 && !r.Failed; n-- {
 				walk(r, item, visit)
 			}
@@ -174,14 +175,24 @@ func walk(r *wire.Reader, layout string, visit func(ShortName)) {
 	}
 }
 
+// bracketed is what lies between the bracket with which a layout begins and its partner.
+func bracketed(layout string) string {
+	end := 1
+	for strings.Count(layout[:end], "[") > strings.Count(layout[:end], "]") {
+		end++
+	}
+	return layout[1 : end-1]
+}
+
 func hello(rules uint64, salt wire.ID) wire.Buffer {
 	return wire.Buffer{tagHello}.Bytes(wire.Buffer{}.Uint(wireVersion).Uint(rules).ID(salt))
 }
 
 // These messages never vary.
 var (
-	followEverything = wire.Buffer{tagFollow, 0}
-	noTips           = wire.Buffer{tagTips, 1, 0}
+	followEverything   = wire.Buffer{tagFollow, 0}
+	listenToEverything = wire.Buffer{tagListen, 1, 0}
+	noTips             = wire.Buffer{tagTips, 1, 0}
 )
 
 const withIDFlag = 128
