@@ -56,6 +56,8 @@ The first version counted all a key's lives for each insert or delete. `Benchmar
 Reading only back to the last delete gained the first line. Judging a row that is one life by its own slots, and taking its `REPLACE` like an update, gained the second.
 The last two need 40,000 lives that are all present, which only a liar makes: see [crowded-row-slows-writes](bugs/crowded-row-slows-writes.md).
 
+Counting the earlier lives only when they are asked about had a fault, which one of 10,000 random histories found: it read a chunk while another was being scanned, and reported the tables as damaged.
+
 These still read all a key's inserts: the writer's choice of names on a divided key, an update of a life that has been deleted, and an insert or a constrained update where a hidden life is present.
 
 ## The writer
@@ -82,3 +84,7 @@ The design missed that its children return with it. They are purged too. Where s
 - An addition that is concurrent with a cascade and a new insert stays with the old life. Under rules 1 it joined the new row if it was the later. Its writer is told.
 - A thief removes a row, an honest device enters it again under another parent, and that device later deletes the first parent. After the revocation the old life is hidden with that parent, where rules 1 gave its count back. `TestALaterDeleteInTheTransactionEndsNoRowThatWasEnteredAgain` has both answers.
 - A writer who may not update a row, or whose operation is in another partition, cannot tie its lives. Its delete of one parent then hides only the lives under that.
+
+The last two were at first lost without a word, as an independent check found: the delete had seen those writes, so they were not listed as stranded.
+A tie cannot save the first, since it would revive the old life at once where the thief had only moved it. So both are listed. A removal no longer accounts for a hidden life if it had seen the key's visible one.
+That goes by places within an operation, so the writer puts an insert after the removal whose cascade emptied its key.

@@ -51,6 +51,7 @@ type finder struct {
 	row    *Row
 	// These are nil until they are needed.
 	above    []keyAbove
+	spared   map[*Write]bool  // by removal: see hasSpared
 	counters map[int]*counter // by present column
 }
 

@@ -10,7 +10,8 @@ import (
 // A keyAbove is a row whose removal can have taken another's writes with it.
 type keyAbove struct {
 	*Row
-	isCascading bool // a REPLACE of it removes those writes too
+	isCascading bool  // a REPLACE of it removes those writes too
+	below       []int // the places of the keys that point at it
 }
 
 // strandedBy reports whether a write of the finder's row is stranded, and lists the removals that had not seen it.
@@ -20,15 +21,15 @@ func (f *finder) strandedBy(w *Write) (removals []*Write, isStranded bool) {
 		return nil, false
 	}
 	if f.above == nil {
-		f.above = f.keysAbove()
+		f.above, f.spared = f.keysAbove(), map[*Write]bool{}
 	}
-	for _, above := range f.above {
+	for place, above := range f.above {
 		if above.IsRestorable {
 			return nil, false
 		}
 		for _, by := range slices.Backward(above.Writes) {
 			isRemoval := by.Verb == op.Delete || above.isCascading && by.Entry == op.Replace
-			if isRemoval && f.isKnownTo(by, w) {
+			if isRemoval && f.isKnownTo(by, w) && !f.hasSpared(by, place) {
 				return nil, false
 			}
 			if isRemoval && !f.hasSeen(w, by) {
@@ -37,6 +38,33 @@ func (f *finder) strandedBy(w *Write) (removals []*Write, isStranded bool) {
 		}
 	}
 	return removals, true
+}
+
+// hasSpared reports whether a removal of the key at a place has seen an insert that is still in a row on the way up to that key.
+// Its writer saw that row elsewhere, and did not mean to remove it. A life that went with the key was then lost by accident.
+func (f *finder) hasSpared(removal *Write, place int) (spared bool) {
+	if known, isKnown := f.spared[removal]; isKnown {
+		return known
+	}
+	defer func() { f.spared[removal] = spared }()
+	isSpared := func(w *Write) bool {
+		if w.Verb != op.Insert || w.Fate == InNoRow {
+			return false
+		}
+		return removal.Partition == w.Partition && f.hasSeen(removal, w) || removal.Partition != w.Partition && removal.OrderMs > w.OrderMs
+	}
+	isMet := map[int]bool{place: true}
+	for todo := slices.Clone(f.above[place].below); len(todo) > 0 && place != 0; todo = todo[1:] {
+		if isMet[todo[0]] {
+			continue
+		}
+		below := f.above[todo[0]]
+		if slices.ContainsFunc(below.Writes, isSpared) {
+			return true
+		}
+		isMet[todo[0]], todo = true, append(todo, below.below...)
+	}
+	return false
 }
 
 // isKnownTo reports whether a removal has seen a write of the finder's row. No operation in the root can have seen
@@ -66,6 +94,9 @@ func (f *finder) keysAbove() []keyAbove {
 				parent := f.source.Outline(fk.Parent, key, 0)
 				if _, isKnown := places[parent]; !isKnown {
 					places[parent], above = len(above), append(above, keyAbove{Row: parent})
+				}
+				if below := &above[places[parent]].below; !slices.Contains(*below, i) {
+					*below = append(*below, i)
 				}
 				if fk.OnDelete == schema.Cascade {
 					above[places[parent]].isCascading = true

@@ -173,11 +173,13 @@ func (cs *changeSet) savesCounterBack() bool {
 type rowChange struct {
 	*change
 	row *row
+	at  moment // gives a final change its place
 }
 
 // changes lists what is to be saved. A UNIQUE value goes to the last change that writes it. So those
 // come first that no longer describe their rows, oldest first. The others are in the order in which
-// their rows were first written.
+// their rows were first written, but that a delete, and an insert after a cascade, have the places of their statements.
+// The list of conflicts goes by those to tell what a removal had seen.
 func (cs *changeSet) changes() []rowChange {
 	var past, final []rowChange
 	for _, first := range cs.history {
@@ -187,13 +189,17 @@ func (cs *changeSet) changes() []rowChange {
 		r := cs.latest[first.id]
 		for c := r.last; c != nil; c = c.earlier {
 			if c == r.last && (r.isOpen || c.verb == op.Delete) {
-				final = append(final, rowChange{c, r})
+				final = append(final, rowChange{c, r, first.at})
+				if (c.origin == afterCascade || c.verb == op.Delete) && cs.catalog.HasLives() {
+					final[len(final)-1].at = c.madeAt
+				}
 			} else {
-				past = append(past, rowChange{c, r})
+				past = append(past, rowChange{change: c, row: r})
 			}
 		}
 	}
 	slices.SortFunc(past, func(a, b rowChange) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
+	slices.SortStableFunc(final, func(a, b rowChange) int { return cmp.Compare(a.at, b.at) })
 	return append(past, final...)
 }
 

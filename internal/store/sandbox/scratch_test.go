@@ -78,7 +78,7 @@ var captures = [][2]string{
 	{`UPDATE notes SET id = 2; UPDATE notes SET id = 1`, `delete notes [1]; insert notes [1] body="one"; delete notes [2]`},
 	{`DELETE FROM bins`, `delete bins [2 1]`},
 	{`UPDATE bins SET b = 1, n = n+1`, bin + `n+=1`},
-	{`INSERT INTO notes VALUES (2, 'two'); UPDATE OR REPLACE notes SET id = 1 WHERE id = 2`, `delete notes [2]; insert notes [1] replaced body="two"`},
+	{`INSERT INTO notes VALUES (2, 'two'); UPDATE OR REPLACE notes SET id = 1 WHERE id = 2`, `insert notes [1] replaced body="two"; delete notes [2]`},
 
 	// Counters.
 	{`UPDATE bins SET n = n - 2, m = 40`, bin + `n+=-2 m=40`},

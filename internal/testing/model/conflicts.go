@@ -86,13 +86,31 @@ func (db *database) isStranded(r *row, w write) bool {
 	}
 	for above, isCascade := range db.keysAbove(r) {
 		hasRemoved := func(by write) bool {
-			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && r.isKnownTo(by, w)
+			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && r.isKnownTo(by, w) && !db.hasSpared(by, r, above)
 		}
 		if db.isRestorable(above) || slices.ContainsFunc(above.writes, hasRemoved) {
 			return false
 		}
 	}
 	return true
+}
+
+// hasSpared holds if the removal of a key above a row has seen an insert that is in that row, or in another between the two.
+func (db *database) hasSpared(removal write, r, removed *row) bool {
+	for between := range db.keysAbove(r) {
+		_, isBelow := db.keysAbove(between)[removed]
+		isSpared := func(w write) bool {
+			isKnown := removal.hasSeen(w)
+			if removal.by.Partition != w.by.Partition {
+				isKnown = removal.time > w.time
+			}
+			return w.Verb == op.Insert && between.isInRow(w) && isKnown
+		}
+		if isBelow && removed != r && between != removed && slices.ContainsFunc(between.writes, isSpared) {
+			return true
+		}
+	}
+	return false
 }
 
 // keysAbove has a row, and each row at which a write that is in no row points from one of those, by a foreign key

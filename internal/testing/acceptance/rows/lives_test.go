@@ -67,7 +67,38 @@ func TestAWriterWhoMayNotTieTheLivesStillDeletesTheParent(t *testing.T) {
 	Carry(t, p.founder, closer)
 	must(0, closer.Ready(t.Context()))
 	Play(t, closer, `DELETE FROM shelters WHERE id = 'gym'
-		`+selectTask+` => [["hall" "b" 5 0]]`)
+		`+selectTask+` => [["hall" "b" 5 0]]
+		SELECT table_name, kind FROM tidewatch_conflicts ORDER BY 1 => [["assignments" "stranded"] ["t" "stranded"]]`)
+}
+
+// wantStranded checks whether the insert of 400 is listed as stranded.
+func wantStranded(t *testing.T, db *tidewatch.DB, isListed bool) {
+	t.Helper()
+	found := must(db.Query(t.Context(), `SELECT id FROM tidewatch_conflicts WHERE kind = 'stranded' AND amounts ->> 'n' = 400`))
+	if (len(found.Rows) == 1) != isListed {
+		t.Errorf("the stranded writes of 400 are %v, and whether one should be is %t", found.Rows, isListed)
+	}
+}
+
+func TestARowThatItsOwnCascadeRemovedIsNoConflict(t *testing.T) {
+	const remove, enter = `DELETE FROM shelters WHERE id = 'gym'; `, `INSERT INTO t VALUES ('sweep', 'hall', 'a', 5)`
+	for _, sql := range []string{
+		remove + enter,
+		`UPDATE t SET hours = hours + 1; ` + remove + enter,
+		remove + enter + `; INSERT INTO shelters VALUES ('gym', NULL)`,
+		`UPDATE t SET tag = 'b'; REPLACE INTO shelters VALUES ('gym', NULL); ` + enter,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, tasksAtShelters, `
+				INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL)
+				INSERT INTO t VALUES ('sweep', 'gym', 'a', 400)
+				INSERT INTO assignments VALUES ('sweep', 'vera')`)
+			p.write(p.founder, sql, `REPLACE INTO shelters VALUES ('gym', NULL)`, `DELETE FROM shelters WHERE id = 'gym'`)
+			p.want(`[["hall" "a" 5 0]]`, selectTask)
+			p.want(`[]`, `SELECT * FROM tidewatch_conflicts`)
+		})
+	}
 }
 
 func TestAHiddenLifeDoesNotRejoinItsRowWhenAConstraintIsDropped(t *testing.T) {
