@@ -117,7 +117,7 @@ func (n *Node) logAlerts() {
 		if n.shown.reach(n.life, position+1) != nil {
 			return
 		}
-		if !n.sleep(logGap(report.Keys)) {
+		if !sleep(n.life, logGap(report.Keys)) {
 			return
 		}
 	}

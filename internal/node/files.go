@@ -210,7 +210,7 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 	}
 	err := save(func() error { return im.Stage(c.Checked) })
 	for err == nil && im.Postponed() {
-		err = n.speculateLocally(ctx, costly, func() error { return save(im.Resume) })
+		err = n.speculator.speculateLocally(ctx, costly, func() error { return save(im.Resume) })
 	}
 	return err
 }

@@ -254,7 +254,7 @@ func (k *floorKeeper) keepSaved() {
 		case <-k.node.life.Done():
 			return
 		}
-		for k.save() != nil && k.node.sleep(time.Second) {
+		for k.save() != nil && sleep(k.node.life, time.Second) {
 		}
 	}
 }

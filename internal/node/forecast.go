@@ -27,7 +27,9 @@ type change struct {
 // A forecaster says which operations are costly, before they are in the log. It judges them
 // by the rows that they touch, which one operation can make any number. The step's lock guards it.
 type forecaster struct {
-	node      *Node
+	ledger    *ledger.Ledger
+	shown     *shown
+	saves     *saveCounts
 	estimator replica.Estimator
 
 	// foresight is the time that the save in progress has spent on what barriers would change.
@@ -55,7 +57,7 @@ func (f *forecaster) ofImported(v ledger.Valid) *change {
 }
 
 func (f *forecaster) forecast(v ledger.Valid, isOverdue bool) (rows int, costly *change) {
-	if !f.node.saves.anyoneWroteLately() {
+	if !f.saves.anyoneWroteLately() {
 		return 0, nil
 	}
 	if v.Revises() {
@@ -83,7 +85,7 @@ func (f *forecaster) forecastBarrier(v ledger.Valid, isOverdue bool) (rows int, 
 // forecastCascade counts an operation together with the others that have yet to be shown.
 func (f *forecaster) forecastCascade(v ledger.Valid) (rows int, costly *change) {
 	changes, _ := v.Op().Body.(op.Rows)
-	latest := f.node.shown.current()
+	latest := f.shown.current()
 	defer latest.Release()
 	mayCascade := latest.MayCascade(v.Catalog(), changes)
 	if !mayCascade && !latest.Awaits() {
@@ -105,19 +107,18 @@ func (f *forecaster) forecastCascade(v ledger.Valid) (rows int, costly *change) 
 }
 
 func (f *forecaster) changeOfRows(v ledger.Valid) *change {
-	return &change{author: v.Op().Author, cancelled: f.node.replica.Ledger.Cancelled(), cascade: &v}
+	return &change{author: v.Op().Author, cancelled: f.ledger.Cancelled(), cascade: &v}
 }
 
 // changeOfVerdicts is for the barriers that are staged, together with next.
 func (f *forecaster) changeOfVerdicts(next ...ledger.Valid) (rows int, costly *change) {
-	l := f.node.replica.Ledger
-	foreseen, forecast := l.ForeseeWithin(limit.CostlyGrants, next...)
+	foreseen, forecast := f.ledger.ForeseeWithin(limit.CostlyGrants, next...)
 	if forecast != nil {
 		return limit.CostlyRows, &change{forecast: forecast}
 	}
-	changed := slices.Concat(bitmap.Diff(l.Cancelled(), foreseen))
+	changed := slices.Concat(bitmap.Diff(f.ledger.Cancelled(), foreseen))
 	if len(changed) <= limit.CostlyVerdicts {
-		latest := f.node.shown.current()
+		latest := f.shown.current()
 		defer latest.Release()
 		if rows := f.estimator.VerdictChanges(latest, changed, limit.CostlyRows); rows < limit.CostlyRows {
 			return rows, nil
@@ -141,7 +142,7 @@ func (f *forecaster) reconsider(v ledger.Valid) *change {
 			return costly
 		}
 	}
-	latest := f.node.shown.current()
+	latest := f.shown.current()
 	defer latest.Release()
 	if f.estimator.Cascade(latest, v.Catalog(), v.Op(), limit.CostlyRows) < limit.CostlyRows {
 		return nil

@@ -127,6 +127,8 @@ type Node struct {
 	busy  sync.WaitGroup // calls and goroutines that use the files
 	close func() error
 
+	locks locks // points to saveMu and mu
+
 	// saveMu is the save lock. Only its holder may append to the ledger or use the tables.
 	// It comes before mu.
 	saveMu   sync.Mutex
@@ -231,12 +233,18 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	n.projector, n.speculator = newProjector(n), newSpeculator()
-	n.forecaster.node = n
+	n.locks = locks{save: &n.saveMu, step: &n.mu}
+	n.projector = newProjector(n)
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.waitAside
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.Visits = n.forecaster.visits
+	n.forecaster.ledger, n.forecaster.shown, n.forecaster.saves = r.Ledger, &n.shown, &n.saves
+	n.speculator = &speculator{
+		life: n.life, logger: c.Logger, locks: n.locks, replica: r, history: n.history,
+		shown: &n.shown, projector: n.projector, forecaster: &n.forecaster, appender: n, wakeStep: n.inbox.wake,
+		turn: make(chan struct{}, 1), due: make(chan struct{}, 1),
+	}
 	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.state(s.Has, s.Groups...) }}
 	n.notary = newNotary(n)
 	syncing.Notary = n.notary
@@ -275,7 +283,7 @@ func (n *Node) begin() error {
 	n.step()
 	n.busy.Go(n.loop)
 	n.busy.Go(n.saver)
-	n.busy.Go(n.showCostly)
+	n.busy.Go(n.speculator.showCostly)
 	n.busy.Go(n.scrub)
 	n.busy.Go(n.logAlerts)
 	n.busy.Go(n.floor.keepSaved)
@@ -385,25 +393,4 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 func (n *Node) do(ctx context.Context, f func(context.Context) error) error {
 	_, err := call(ctx, n, func(ctx context.Context) (struct{}, error) { return struct{}{}, f(ctx) })
 	return err
-}
-
-// settled is locked for an f that needs the tables to show the whole log.
-func settled[T any](n *Node, f func() (T, error)) (out T, err error) {
-	n.saveMu.Lock()
-	defer n.saveMu.Unlock()
-	if err := n.projector.settle(); err != nil {
-		return out, err
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return f()
-}
-
-// locked runs f between two saves, when nothing is staged.
-func locked[T any](n *Node, f func() (T, error)) (T, error) {
-	n.saveMu.Lock()
-	defer n.saveMu.Unlock()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return f()
 }

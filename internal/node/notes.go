@@ -101,7 +101,7 @@ func (b *notary) keepSaved() {
 	for isRunning := true; isRunning; {
 		select {
 		case <-b.isDue:
-			isRunning = n.sleep(noteSaveGap)
+			isRunning = sleep(n.life, noteSaveGap)
 		case <-n.life.Done():
 			isRunning = false
 		}

@@ -318,7 +318,7 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 // replica that has forgotten them would not wait for them.
 func (n *Node) rememberPeers() {
 	failures := 0
-	for running := true; running; running = n.sleep(time.Second << min(failures, 5)) {
+	for running := true; running; running = sleep(n.life, time.Second<<min(failures, 5)) {
 		if failures == 0 {
 			select {
 			case <-n.peers.saving:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,12 +15,12 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// sleep reports whether the node still runs.
-func (n *Node) sleep(d time.Duration) bool {
+// sleep ends early if life does, and reports whether it has slept its time.
+func sleep(life context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):
 		return true
-	case <-n.life.Done():
+	case <-life.Done():
 		return false
 	}
 }
@@ -28,9 +29,8 @@ func (n *Node) sleep(d time.Duration) bool {
 func (n *Node) scrub() {
 	next := scrubStart(n.shown.position())
 	isPartial := next > 1
-	for pause := limit.ScrubGap; n.sleep(pause); {
-		latest := n.shown.current()
-		latest.Release()
+	for pause := limit.ScrubGap; sleep(n.life, pause); {
+		latest := n.shown.last()
 		var err error
 		if next, err = latest.Log().Scrub(next, limit.ScrubOps); err != nil {
 			n.fail(err)
@@ -109,7 +109,7 @@ func (r *repair) awaitFirstTry() {
 // awaitRoom is for a disk that is too full for the cut. The replica serves what lies before the
 // damage, and starts again once there is room.
 func (r *repair) awaitRoom() {
-	for pause := seekGap; r.node.sleep(pause); pause = min(2*pause, limit.ScrubGap) {
+	for pause := seekGap; sleep(r.node.life, pause); pause = min(2*pause, limit.ScrubGap) {
 		if oplog.HasRoom(r.node.folder, r.needs) {
 			r.node.fail(fmt.Errorf("%w, and the disk now has room for its repair", oplog.ErrDamaged))
 		}

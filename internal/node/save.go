@@ -46,7 +46,7 @@ func (n *Node) saver() {
 		err := n.commit(n.admitDeferred, n.saveSize)
 		n.saveMu.Unlock()
 		if err != nil {
-			n.sleep(limit.FailureGap)
+			sleep(n.life, limit.FailureGap)
 		} else if n.writers.any() {
 			runtime.Gosched() // or this goroutine could have the lock again first
 		}

@@ -101,7 +101,7 @@ func (s *seeker) run() {
 		}
 		var retry <-chan time.Time // An idle replica does not wake.
 		if !isDone {
-			if !n.sleep(seekGap) {
+			if !sleep(n.life, seekGap) {
 				return
 			}
 			retry = time.After(pause - seekGap)
@@ -301,7 +301,7 @@ func (s *seeker) answersFor(ids []op.ID) iter.Seq[[][]byte] {
 			s.search, s.sought = engine.Search(ids), ids
 		}
 		n.ask(s.search)
-		for until := time.Now().Add(s.patience); n.sleep(answerGap) && time.Now().Before(until); {
+		for until := time.Now().Add(s.patience); sleep(n.life, answerGap) && time.Now().Before(until); {
 			n.mu.Lock()
 			n.engine.AskRest(time.Now(), s.search)
 			n.inbox.wake()

@@ -48,6 +48,13 @@ func (s *shown) current() *replica.Snapshot {
 	return s.latest.Retain()
 }
 
+// last is the latest snapshot, for a caller that does not read its tables.
+func (s *shown) last() *replica.Snapshot {
+	latest := s.current()
+	latest.Release()
+	return latest
+}
+
 func (s *shown) position() replica.Pos {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -28,6 +28,17 @@ import (
 
 // A speculator has the one speculation that there may be at a time.
 type speculator struct {
+	life       context.Context
+	logger     *slog.Logger
+	locks      locks
+	replica    *replica.Replica
+	history    *history.History
+	shown      *shown
+	projector  *projector
+	forecaster *forecaster
+	appender   appender
+	wakeStep   func()
+
 	turn chan struct{} // holds a token while there is one
 	due  chan struct{} // holds a token if the history has a costly operation
 
@@ -40,8 +51,10 @@ type speculator struct {
 	abandon func()          // ends the speculation of that
 }
 
-func newSpeculator() *speculator {
-	return &speculator{turn: make(chan struct{}, 1), due: make(chan struct{}, 1)}
+// An appender makes the save in which a peer's costly operation joins the log.
+type appender interface {
+	appendWith(stage func(now time.Time) error) error
+	admitAppending(now time.Time)
 }
 
 // claim hands over the speculation, if one is ready and wanted.
@@ -67,9 +80,8 @@ func (s *speculator) offer(r *replica.Speculation) {
 
 // reviewCostly sets showCostly to work if it has any. It abandons a speculation that a more
 // urgent one is waiting for, or that is of no use any more. The caller holds the step's lock.
-func (n *Node) reviewCostly() {
-	s := n.speculator
-	next, found := n.history.NextCostly()
+func (s *speculator) reviewCostly() {
+	next, found := s.history.NextCostly()
 	if s.working != nil {
 		isSame := found && next.Op() == s.working.Op() && next.Wanted
 		if !isSame || s.local > 0 {
@@ -84,17 +96,17 @@ func (n *Node) reviewCostly() {
 }
 
 // showCostly shows the peers' costly operations, one after another.
-func (n *Node) showCostly() {
+func (s *speculator) showCostly() {
 	for {
 		select {
-		case <-n.life.Done():
+		case <-s.life.Done():
 			return
-		case <-n.speculator.due:
+		case <-s.due:
 		}
-		if n.speculator.inTurn(n.life, n.showNextCostly) != nil {
-			n.sleep(limit.FailureGap)
+		if s.inTurn(s.life, s.showNextCostly) != nil {
+			sleep(s.life, limit.FailureGap)
 		}
-		n.inbox.wake()
+		s.wakeStep()
 	}
 }
 
@@ -108,35 +120,35 @@ func (s *speculator) inTurn(ctx context.Context, f func() error) error {
 	}
 }
 
-func (n *Node) showNextCostly() error {
-	ctx, abandon := context.WithCancel(n.life)
+func (s *speculator) showNextCostly() error {
+	ctx, abandon := context.WithCancel(s.life)
 	defer abandon()
-	next, costly := n.beginNextCostly(abandon)
+	next, costly := s.beginNextCostly(abandon)
 	if next == nil {
 		return nil
 	}
-	defer n.stopWorking()
+	defer s.stopWorking()
 
 	var speculation *replica.Speculation
 	var took time.Duration
 	if costly != nil {
 		began := time.Now()
-		speculation = n.speculate(ctx, costly)
+		speculation = s.speculate(ctx, costly)
 		took = time.Since(began)
-		n.awaitOtherReplicas(ctx, speculation, min(took, limit.CostlyPatience))
+		s.awaitOtherReplicas(ctx, speculation, min(took, limit.CostlyPatience))
 		if ctx.Err() != nil {
 			speculation.Close()
 			return nil
 		}
 	}
-	defer n.offerVerdicts(costly)()
-	return n.showWith(speculation, next.Op().Author, func() error {
-		return n.appendWith(func(now time.Time) error {
-			n.speculator.working = nil
-			if err := n.history.StageCostly(now, next.Op().ID, took); err != nil {
+	defer s.offerVerdicts(costly)()
+	return s.showWith(speculation, next.Op().Author, func() error {
+		return s.appender.appendWith(func(now time.Time) error {
+			s.working = nil
+			if err := s.history.StageCostly(now, next.Op().ID, took); err != nil {
 				return err
 			}
-			n.admitAppending(now)
+			s.appender.admitAppending(now)
 			return nil
 		})
 	})
@@ -144,39 +156,39 @@ func (n *Node) showNextCostly() error {
 
 // beginNextCostly gives the turn to the next costly operation, if there is one. It also
 // returns what that would change, unless it has ceased to be much.
-func (n *Node) beginNextCostly(abandon func()) (next *history.Costly, costly *change) {
-	_, _ = settled(n, func() (struct{}, error) {
-		if c, found := n.history.NextCostly(); found && n.speculator.local == 0 {
+func (s *speculator) beginNextCostly(abandon func()) (next *history.Costly, costly *change) {
+	_, _ = onceShown(s.locks, s.projector, func() (struct{}, error) {
+		if c, found := s.history.NextCostly(); found && s.local == 0 {
 			next = &c
-			n.speculator.working, n.speculator.abandon = next, abandon
+			s.working, s.abandon = next, abandon
 		}
 		if next != nil && next.Wanted {
-			costly = n.forecaster.reconsider(next.Valid)
+			costly = s.forecaster.reconsider(next.Valid)
 		}
 		return struct{}{}, nil
 	})
 	return next, costly
 }
 
-func (n *Node) stopWorking() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.speculator.working = nil
+func (s *speculator) stopWorking() {
+	s.locks.step.Lock()
+	defer s.locks.step.Unlock()
+	s.working = nil
 }
 
 // awaitOtherReplicas keeps a finished speculation up to date for a while, unless its operation
 // is urgent. Whoever shows that first makes writes that nobody else can show without it, so
 // the quickest replica gives the slower ones time.
-func (n *Node) awaitOtherReplicas(ctx context.Context, speculation *replica.Speculation, patience time.Duration) {
+func (s *speculator) awaitOtherReplicas(ctx context.Context, speculation *replica.Speculation, patience time.Duration) {
 	isUrgent := func() bool {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		next, found := n.history.NextCostly()
+		s.locks.step.Lock()
+		defer s.locks.step.Unlock()
+		next, found := s.history.NextCostly()
 		return !found || next.Urgent
 	}
 	for end := time.Now().Add(patience); speculation != nil && time.Now().Before(end) && !isUrgent(); {
-		n.sleep(limit.Step)
-		if ctx.Err() != nil || n.advanceSpeculation(ctx, speculation) != nil {
+		sleep(s.life, limit.Step)
+		if ctx.Err() != nil || s.advanceSpeculation(ctx, speculation) != nil {
 			return
 		}
 	}
@@ -184,14 +196,14 @@ func (n *Node) awaitOtherReplicas(ctx context.Context, speculation *replica.Spec
 
 // speculate applies a change to a copy of the tables. If it cannot, it returns nil. The
 // tables will then do the work themselves, and meet any error that matters.
-func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
+func (s *speculator) speculate(ctx context.Context, c *change) *replica.Speculation {
 	var speculation *replica.Speculation
-	err := n.speculateOnVerdicts(ctx, c)
+	err := s.speculateOnVerdicts(ctx, c)
 	if err == nil {
-		speculation, err = n.branch(c)
+		speculation, err = s.branch(c)
 	}
 	if err == nil {
-		err = speculation.Follow(ctx, n.lastShown())
+		err = speculation.Follow(ctx, s.shown.last())
 	}
 	if err == nil && c.cascade != nil {
 		err = speculation.ApplyAhead(ctx, c.cascade.Op(), c.cascade.Catalog())
@@ -200,24 +212,24 @@ func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
 		err = speculation.WriteOut(ctx)
 	}
 	if err == nil {
-		err = n.advanceSpeculation(ctx, speculation)
+		err = s.advanceSpeculation(ctx, speculation)
 	}
 	if err == nil {
 		return speculation
 	}
 	if ctx.Err() == nil {
-		n.logger.Warn("writes will wait for a large change", "error", err)
+		s.logger.Warn("writes will wait for a large change", "error", err)
 	}
 	speculation.Close()
 	return nil
 }
 
 // speculateOnVerdicts works out a change's verdicts on a copy of the ledger's state, if it has only a forecast.
-func (n *Node) speculateOnVerdicts(ctx context.Context, c *change) error {
+func (s *speculator) speculateOnVerdicts(ctx context.Context, c *change) error {
 	if c.forecast == nil {
 		return nil
 	}
-	verdicts, _ := locked(n, func() (*ledger.Speculation, error) { return n.replica.Ledger.Speculate(c.forecast), nil })
+	verdicts, _ := betweenSaves(s.locks, func() (*ledger.Speculation, error) { return s.replica.Ledger.Speculate(c.forecast), nil })
 	cancelled, err := verdicts.Run(ctx)
 	if err == nil {
 		c.cancelled, c.verdicts = cancelled, verdicts
@@ -226,11 +238,11 @@ func (n *Node) speculateOnVerdicts(ctx context.Context, c *change) error {
 }
 
 // previewAside is the dry run of a change of very many grants. It takes the turn, so that there is one copy at a time.
-func (n *Node) previewAside(ctx context.Context, forecast *ledger.Forecast) (replica.Effect, error) {
+func (s *speculator) previewAside(ctx context.Context, forecast *ledger.Forecast) (replica.Effect, error) {
 	var effect ledger.Effect
-	err := n.speculator.inTurn(ctx, func() (err error) {
+	err := s.inTurn(ctx, func() (err error) {
 		c := &change{forecast: forecast}
-		if err = n.speculateOnVerdicts(ctx, c); err == nil {
+		if err = s.speculateOnVerdicts(ctx, c); err == nil {
 			effect, err = c.verdicts.Effect()
 		}
 		return err
@@ -238,15 +250,15 @@ func (n *Node) previewAside(ctx context.Context, forecast *ledger.Forecast) (rep
 	if err != nil {
 		return replica.Effect{}, err
 	}
-	return locked(n, func() (replica.Effect, error) { return n.replica.EffectOf(effect), nil })
+	return betweenSaves(s.locks, func() (replica.Effect, error) { return s.replica.EffectOf(effect), nil })
 }
 
 // offerVerdicts hands the ledger what has been worked out for a change, which may be nil, until withdraw is called.
-func (n *Node) offerVerdicts(c *change) (withdraw func()) {
-	offer := func(s *ledger.Speculation) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.replica.Ledger.Offer(s)
+func (s *speculator) offerVerdicts(c *change) (withdraw func()) {
+	offer := func(verdicts *ledger.Speculation) {
+		s.locks.step.Lock()
+		defer s.locks.step.Unlock()
+		s.replica.Ledger.Offer(verdicts)
 	}
 	if c == nil || c.verdicts == nil {
 		return func() {}
@@ -255,26 +267,19 @@ func (n *Node) offerVerdicts(c *change) (withdraw func()) {
 	return func() { offer(nil) }
 }
 
-func (n *Node) branch(c *change) (*replica.Speculation, error) {
-	n.saveMu.Lock()
-	defer n.saveMu.Unlock()
-	if err := n.projector.settle(); err != nil {
+func (s *speculator) branch(c *change) (*replica.Speculation, error) {
+	s.locks.save.Lock()
+	defer s.locks.save.Unlock()
+	if err := s.projector.settle(); err != nil {
 		return nil, err
 	}
-	return n.replica.Speculate(c.cancelled)
-}
-
-// lastShown is the latest snapshot, for a caller that does not read its tables.
-func (n *Node) lastShown() *replica.Snapshot {
-	latest := n.shown.current()
-	latest.Release()
-	return latest
+	return s.replica.Speculate(c.cancelled)
 }
 
 // advanceSpeculation has a speculation follow what has been shown meanwhile, until it is close behind.
-func (n *Node) advanceSpeculation(ctx context.Context, speculation *replica.Speculation) error {
+func (s *speculator) advanceSpeculation(ctx context.Context, speculation *replica.Speculation) error {
 	for range limit.SpeculationRounds {
-		latest := n.lastShown()
+		latest := s.shown.last()
 		if latest.Position()-speculation.Position() <= limit.SpeculationLag {
 			break
 		}
@@ -287,72 +292,52 @@ func (n *Node) advanceSpeculation(ctx context.Context, speculation *replica.Spec
 
 // showWith runs save, and has the tables show what that saves by way of a speculation, if
 // there is one and it helps. It closes the speculation. Author is that of what was speculated on.
-func (n *Node) showWith(speculation *replica.Speculation, author op.Key, save func() error) error {
+func (s *speculator) showWith(speculation *replica.Speculation, author op.Key, save func() error) error {
 	if speculation == nil {
 		return save()
 	}
-	n.forecaster.adopting.Store(&author)
-	defer n.forecaster.adopting.Store(nil)
-	n.speculator.offer(speculation)
-	defer n.speculator.offer(nil)
+	s.forecaster.adopting.Store(&author)
+	defer s.forecaster.adopting.Store(nil)
+	s.offer(speculation)
+	defer s.offer(nil)
 	err := save()
-	n.mu.Lock()
-	saved := n.history.Logged()
-	n.mu.Unlock()
-	n.shown.reach(n.life, saved)
+	s.locks.step.Lock()
+	saved := s.history.Logged()
+	s.locks.step.Unlock()
+	s.shown.reach(s.life, saved)
 	return err
 }
 
 // speculateLocally speculates on the change that an action or an import would make, ahead of
 // any peer's, and then runs save, which should make it.
-func (n *Node) speculateLocally(ctx context.Context, c *change, save func() error) error {
+func (s *speculator) speculateLocally(ctx context.Context, c *change, save func() error) error {
 	addLocal := func(delta int) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.speculator.local += delta
-		n.reviewCostly()
+		s.locks.step.Lock()
+		defer s.locks.step.Unlock()
+		s.local += delta
+		s.reviewCostly()
 	}
 	addLocal(1)
 	defer addLocal(-1)
-	return n.speculator.inTurn(ctx, func() error {
-		speculation := n.speculate(ctx, c)
+	return s.inTurn(ctx, func() error {
+		speculation := s.speculate(ctx, c)
 		if err := ctx.Err(); err != nil {
 			speculation.Close()
 			return err
 		}
-		defer n.offerVerdicts(c)()
-		return n.showWith(speculation, c.author, save)
+		defer s.offerVerdicts(c)()
+		return s.showWith(speculation, c.author, save)
 	})
 }
 
-var errCostly = errors.New("the change must be applied speculatively first")
-
-// saveAct is saveOne for what may be a barrier. If that is costly it is forgotten, and
-// made anew after the speculation, so it descends from the writes saved meanwhile.
-func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
-	var costly *change
-	result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
-		n.replica.Postpones = n.saves.wroteLately()
-		result, err := stage(now)
-		n.replica.Postpones = false
-		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
-			costly = &change{forecast: postponed.Forecast}
+// withVerdicts works out a forecast's verdicts, and runs f while the ledger has them. It takes the turn, as previewAside does.
+func (s *speculator) withVerdicts(ctx context.Context, forecast *ledger.Forecast, f func() error) error {
+	return s.inTurn(ctx, func() error {
+		c := &change{forecast: forecast}
+		if err := s.speculateOnVerdicts(ctx, c); err != nil {
+			return err
 		}
-		if err == nil && n.replica.Ledger.Revising() && n.saves.wroteLately() {
-			costly = n.forecaster.ofStaged()
-		}
-		if costly != nil {
-			err = errCostly
-		}
-		return result, err
+		defer s.offerVerdicts(c)()
+		return f()
 	})
-	if !errors.Is(err, errCostly) {
-		return result, err
-	}
-	result = replica.Result{}
-	err = n.speculateLocally(ctx, costly, func() (err error) {
-		result, err = n.saveOne(stage)
-		return err
-	})
-	return result, err
 }

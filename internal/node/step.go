@@ -41,7 +41,7 @@ func (n *Node) step() *transport.Mesh {
 	wasDue := earlier(start, n.inbox.dueAt())
 	heard := n.receive(start)
 	more := n.admit(start, start.Add(limit.Step))
-	n.reviewCostly()
+	n.speculator.reviewCostly()
 	now := time.Now()
 	n.send(now)
 	if err := n.history.Err(); err != nil {

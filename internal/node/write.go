@@ -346,6 +346,38 @@ func (n *Node) saveOne(stage func(now time.Time) (replica.Result, error)) (resul
 	return result, nil
 }
 
+var errCostly = errors.New("the change must be applied speculatively first")
+
+// saveAct is saveOne for what may be a barrier. If that is costly it is forgotten, and
+// made anew after the speculation, so it descends from the writes saved meanwhile.
+func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
+	var costly *change
+	result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
+		n.replica.Postpones = n.saves.wroteLately()
+		result, err := stage(now)
+		n.replica.Postpones = false
+		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
+			costly = &change{forecast: postponed.Forecast}
+		}
+		if err == nil && n.replica.Ledger.Revising() && n.saves.wroteLately() {
+			costly = n.forecaster.ofStaged()
+		}
+		if costly != nil {
+			err = errCostly
+		}
+		return result, err
+	})
+	if !errors.Is(err, errCostly) {
+		return result, err
+	}
+	result = replica.Result{}
+	err = n.speculator.speculateLocally(ctx, costly, func() (err error) {
+		result, err = n.saveOne(stage)
+		return err
+	})
+	return result, err
+}
+
 // inTurn runs f while no other local write is in progress.
 func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, err error) {
 	select {
@@ -452,7 +484,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 		})
 		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
 			planned := effect
-			effect, err = n.previewAside(ctx, postponed.Forecast)
+			effect, err = n.speculator.previewAside(ctx, postponed.Forecast)
 			effect.Cut, effect.Warning = planned.Cut, planned.Warning
 		}
 		return effect, err
@@ -537,12 +569,7 @@ func (n *Node) reviewInLedger(ctx context.Context, v op.Verified) (replica.Effec
 		if !ok {
 			return effect, err
 		}
-		err = n.speculator.inTurn(ctx, func() error {
-			c := &change{forecast: postponed.Forecast}
-			if err := n.speculateOnVerdicts(ctx, c); err != nil {
-				return err
-			}
-			defer n.offerVerdicts(c)()
+		err = n.speculator.withVerdicts(ctx, postponed.Forecast, func() error {
 			effect, err = review(false)
 			return err
 		})
