@@ -125,6 +125,42 @@ A new case should be played many times before it is trusted, since one pass says
 The run with `no-signature-check` did not end in the time that it was given. It was not stuck. With that patch, some attacks' valid operations never show, and the checker waits 30 s for each of them in turn.
 The forgeries had been shown within the first three seconds, as `judge` found from the unfinished record.
 
+## Following rules 2
+
+The check founded its own database with a genesis of rules 1. So it went on passing after rules 2 had landed, while its runs under load tried none of them.
+
+**The model.** The old one kept a row's state after each write, and undid states when a write came out of order. With lives, one insert or verdict can move any earlier update to another life.
+
+- *Keep such states for each life.* That needs a second set of rules for when they are void, which is where a model goes wrong. It was not built.
+- *Fold a key afresh whenever one of its writes changes, and only the lives that exist.* Chosen. It reads like the protocol's text, and judging 4,900 operations and 15,000 reads takes under 4 s.
+
+It was written from protocol.md alone, and agreed with the engine at its first run: under rules 2, under a raise amid faults, and on folders of the first release. In that run 806 of 8,734 changes named several lives.
+One sentence can be read in two ways: "has the row's latest value", of a `SET NULL` column, may mean the same write or an equal value. The model takes the same write, and no run has disagreed.
+
+**What had become weak without failing.**
+
+| what | why | now |
+| --- | --- | --- |
+| kills and torn writes | A save is fsynced in the journal alone, and the page cache outlives a kill, so the log never lacked anything | Half of the replicas live on an ext4 image. A copy of the image has only what was fsynced. Five cuts took 27 bytes to 43 kB from the log, and lost no write |
+| liars as readers | Their greeting named rules 1, and such a reader's list ends early in a database of rules 2 | They name rules 2, and also ask for statements |
+| damage in stories | They now stop the replica first, or the journal would mend the log | One more story damages the log after a kill, and demands every write back with no peer |
+| an export's statement | The decoder passed over it | Its signature is checked |
+
+The image is copied, and not shut down by ext4's own call for that. A mistaken path would shut down the machine's file system.
+
+**A rule that changed.** The judge allowed no unsynced answer within 5 s of a start. A replica now answers as soon as it has what a member had, and says `"synced": false` while another peer is still delivering.
+An empty disk did so after 2.7 s, and broke the rule 13 times. The replacement asks what such an answer holds: it must lack nothing that all the peers had shown. The same record holds under it.
+The first answer of an old or empty disk is now held to that too, however late it comes. Before, an unsynced one after 5 s was not judged at all.
+The planted bug for this rule only rewrote `synced`. It now makes reads `stale`, and is caught.
+
+**What it found.** None lost data or gave a wrong row.
+
+- A founder whose folder had a replica could not co-sign a succession. The warning that a proposal lacks a succession named the proposal itself.
+- `tidewatch_conflicts` took 0.6, 1.9 and 6.3 s of processor time after 250, 500 and 1,000 deletes, with nothing to list. It showed because every story now compares that table between replicas.
+- For a moment after a cut log was whole again, the replica answered queries, and refused an export as if work were lost.
+- `run -seed 6 -groups -replicas 4 -rate 30 -deliveries 0 -duration 150s -faults "empty disk,old disk,full disk,damaged log,power cut,partition"` destroyed both copies of a group's tail in one round. Both members then waited to the end.
+  That is [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md). The run was left as it is, so any run with groups can meet this. A story shows that one owner's `--give-up-lost-work` frees both.
+
 ## The results at the first release
 
 The manual had these when 4376b9f1 was released. Each promise's result then is in that commit's docs/promises.md.
