@@ -23,6 +23,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
 - [choosing-a-cut.md](choosing-a-cut.md): a cut cancels only what the revoker chose
 - [membership-in-the-root.md](membership-in-the-root.md): membership in the root
+- [membership-checked.md](membership-checked.md): an independent check of membership, successions and accepted grants
 - [merging-schemas.md](merging-schemas.md): merging schemas under rules 2: check again, and mend nothing
 - [schema-transactions.md](schema-transactions.md): a transaction that changes the schema is one operation
 

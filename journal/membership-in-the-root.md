@@ -62,11 +62,10 @@ These are the moves that a thief has, and what stops each.
 
 What is not closed:
 
-- **Proofs are heads.** A puppet's grant now works in the root, so it can be suspended there. Until anyone writes in the root, each write in a group names those
-  proofs as parents, at up to 2.4 KB. Each puppet can do that once, and any grant or revocation ends it. To make such grants not work in the root would close this, but
-  a raise `IN ROOT`, or a new role below theirs, would then never reach them. That was not built.
+- **Proofs are heads.** A puppet's grant now works in the root, so it can be suspended there. Each write in a group named those proofs until anyone wrote in the root.
+  To make such grants not work in the root would have closed this, but a raise `IN ROOT` would then never reach them. A writer [now names them once](membership-checked.md).
 - **[revocations-carry-branches](bugs/revocations-carry-branches.md) now reaches further.** Two stolen coordinators could already carry cancelled branches of 1 MB into the
-  root. Each branch can now have 5 MB. Where a role with an allowance is above another that can grant, one stolen key can do it with its puppets. This was reasoned, and not run.
+  root. Each branch can now have 5 MB. Where a role with an allowance is above another that can grant, one stolen key can do it with its puppets. [An independent check](membership-checked.md) has measured the first of those.
 
 ## What it costs a phone
 

@@ -18,7 +18,7 @@
 A retired key's signature still counts on an operation whose past lacks the succession. So a thief can draft a proposal on an old past, and ask one honest founder for the second signature.
 A founder with only a key cannot walk a past. It can read parents, though. So a proposal names every succession as a parent, and the key's folder lists the successions that it has signed or held. It signs nothing that leaves one out, even with `--force`.
 
-- The first plan recorded a succession when it was drafted too. A drafter who then drafted the retired key's revocation was refused by its own folder. Only co-signing and saving record one now, and `cosign` and `submit` take several files, of which a succession goes last.
+- The first plan recorded a succession when it was drafted too. A drafter who then drafted the retired key's revocation was refused by its own folder. A drafted one [now binds only the proposals that others draft](membership-checked.md), and `cosign` and `submit` take several files, of which a succession goes last.
 - A succession that is signed and then abandoned would stop that key for good. `tidewatch founders forget` is the way out.
 - One file with both the succession and the revocations would have needed a second format of proposal. `submit` instead refuses a succession while a retired key holds a live grant.
 
@@ -27,7 +27,7 @@ A founder with only a key cannot walk a past. It can read parents, though. So a 
 The sync engine asks two things of an operation before it has its parents: is it wanted, and is its relay to blame for its seal? Both used to be exact, since there was one set of founders.
 
 - *Wanted* now counts every key that has ever been a founder. The exact check follows, and condemns only that copy.
-- *Blame* needs more care: a new founder's operation can arrive before the succession has been admitted. So a seal is held against a relay only if the header's catalog is one that the replica knows.
+- *Blame* needs more care: a new founder's operation can arrive before the succession has been admitted. So a seal is held against a relay only if the header's catalog is one that the replica knows. Otherwise that link's copy is passed over, and another link may bring the true one.
 
 `TestSuccessionsAgreeWithTheModel` signs 16,000 operations with random keys on random pasts, and checks the verdict against the slow model, and those two answers against the verdict.
 
