@@ -1,6 +1,6 @@
 # absent-peer-outweighed: a copy can answer without a later write of its own that only an absent peer has
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** A phone wrote while only its hub was linked. It was then restored from an earlier copy, which knew that it was one, while the hub was away. Two other members vouched, and after ten seconds it answered without that write. A write of its own would then fork its key. The lost write itself is safe on the hub. A node with an old disk is promised to catch up before it answers (P16).
 
@@ -14,8 +14,8 @@ A later review looked for a stricter rule, and built none. To wait for every pee
 
 **Under [the floor](../the-floor.md).** The argument stands. Notes of progress do not help, since only the absent peer has the later note. To wait without end for an absent peer that is a superior would pass the test below, whose hub is the founder. It was not built: founders' laptops are away for weeks, and every restored device that had once linked to one would wait. The floor's search meets the case in about one story in 200. The fork loses nothing.
 
-**Test.** `TestBugACopyAnswersWithoutAWriteThatOnlyAnAbsentPeerHas` in bug_absent_peer_outweighed_test.go is expected to fail, with "the copy answers without its own acknowledged write".
+**Test.** `TestACopyThatWritesWithoutAnAbsentPeersPartLosesNothingAndIsTold` in internal/testing/acceptance/catchup/stated_limits_test.go holds that both writes show, and that the device says that it has forked.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check tried two more designs on paper. A copy that took a new key by itself would not fork, but would still answer without the write, and nobody would have granted that key. A copy that said `"synced": false` while any remembered peer is away would say so for ever once one had left, and knows nothing of a peer that it met later. The argument stands.

@@ -1,6 +1,6 @@
 # acked-by-outlasts-drop: `acked_by` names a peer that has since dropped the group
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** A laptop acknowledged a write and then dropped its group. The writer still listed it, though the guarantees say that the write is on the disk of each honest peer there. Another follower had confirmed that it has the write, so nothing was lost.
 
@@ -12,8 +12,10 @@
 
 **Under [the floor](../the-floor.md).** The argument stands, since the floor sends nothing to a writer that is away. The device that drops a group now keeps the group's heads as missing entries, so it cannot pass for whole there again without the write.
 
-**Test.** `TestBugAckedByNamesAPeerThatHasDroppedTheGroup` in bug_acked_by_outlasts_drop_test.go, which is expected to fail. Its writer is now away during the drop.
+**Test.** `TestAWriterThatMissedADropIsToldAtTheNextLinkAndItsWriteIsHeldElsewhere` in internal/testing/acceptance/catchup/stated_limits_test.go holds what is safe.
 
 **Cost.** Protocol: one message. A drop may take a second longer, and fails if `peers.json` cannot be written.
 
 **Attempts to break it.** A reviewer who did not write the fix read the argument, and found no way round it: a writer that gets no message cannot learn of a drop. By reading, a writer is also never told if it has lost its grant in that group, or if the device has fetched the group again before they next link. In that last case the device normally has the write again.
+
+An independent check considered keeping, in `dropped.*.ops`, only the writes of direct peers that have not been told. In a group of up to 30 those are all its writes. Acknowledgements that lapse after a time would need a drop to wait as long. The argument stands.

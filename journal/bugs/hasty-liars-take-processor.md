@@ -17,3 +17,6 @@ The honest backlog then never stood still, but came at only 500 to 750 operation
 To be right in each it must take 533,000 operations in 30 s, which is 17,800 a second. Where several honest peers list the same backlog, a replica could prefer that, but liars can list each other's writes as well. That was not built.
 
 **Test.** `TestBugLiarsWhoWriteQuicklyKeepASlowReplicaBehind` in internal/sync/engine/bug_hasty_liars_take_processor_test.go is expected to fail. It passes without the liars.
+
+**Attempts to break it.** An independent check found, by arithmetic, that the argument does not cover the test. It shows only that honest links cannot be given more than their equal part of the processor. In the test that is 2 of 14 links, or 1,430 operations a second, and 29 s. With ten honest peers it is 4,500 a second, where 500 to 750 were measured.
+So the bug stays open. The fix to try is to give each member's link an equal turn at the processor, whatever its list brings, and to spread one backlog over all the links that list it.

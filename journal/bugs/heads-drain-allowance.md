@@ -1,6 +1,6 @@
 # heads-drain-allowance: a thief's heads spend an honest volunteer's allowance
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** A coordinator's 1,900 puppets kept 7,600 heads in being. A volunteer's allowance was spent after a tenth of its writes, and stayed so after the revocation.
 
@@ -22,8 +22,10 @@ What is left is not silent. Her status and her superiors' warn while the allowan
 
 **Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before, after 31 writes. A writer still names and pays for every head. A top-up from anyone but her granter now also needs her acceptance.
 
-**Test.** `TestBugAThiefsHeadsUseUpAnHonestAllowance` in internal/core/ledger/bug_heads_drain_allowance_test.go, which is expected to fail.
+**Test.** `TestAVolunteerWhoseAllowanceAThiefsHeadsSpendIsWarnedAndLosesNothing` in internal/core/ledger/stated_limits_test.go holds the alerts, the refusal and the top-up.
 
 **Cost.** None known.
 
 **Attempts to break it.** A reviewer who did not write the argument tested it by reasoning against three more designs. If a parent were free the first time that a chain named it, each puppet could name the whole log for nothing. If a head paid in advance for its namers, it would have to know their number. If heads showed only once a key with no allowance had merged them, honest replicas with no such key in reach would never converge. The argument stands.
+
+An independent check found one case that the argument does not cover: the root's heads, which a writer in a group paid for again at every write. [That is fixed](../membership-checked.md). For heads that are new at each write, it stands.

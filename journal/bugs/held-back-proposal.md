@@ -1,6 +1,6 @@
 # held-back-proposal: a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** An honest founder signed a stricter policy that cancelled nothing. A stolen founder's key signed last, waited until a volunteer had reported under the old policy, and sent it as an ordinary operation. The report was cancelled. A signer whose own replica is out of date is misled in the same way.
 
@@ -14,8 +14,10 @@ No other way of signing helps. A further round, such as a last signature by the 
 
 **Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before. None of those bears on when a signed policy is sent. A succession does not help either: the held-back proposal has a whole threshold of the founders in its own past.
 
-**Test.** `TestBugAProposalThatIsHeldBackCancelsNoMoreThanItsSignersSaw` in bug_held_back_proposal_test.go, which is expected to fail.
+**Test.** `TestAWriteThatAHeldBackPolicyCancelsIsReportedAndStaysInTheHistory` in internal/testing/acceptance/members/stated_limits_test.go holds what is safe.
 
 **Cost.** None known.
 
 **Attempts to break it.** A reviewer who did not write the argument looked for a design that it missed, on paper only, and found none. The two histories are indeed the same to every replica. A change in two steps, announced first and in force later, has a second step that can be held back just as well. Barring only the writes that a later revocation disowns, or letting the founders spare a write afterwards, would tell the two histories apart only by a person's word, and the first breaks the promise about concurrent writes.
+
+An independent check asked whether a succession helps. To retire the thief does not void what it holds, whose past lacks the succession. A succession that cancelled such operations would cancel an honest submitter's too, and would give the tie that [succession.md](../succession.md) avoids. The argument stands.

@@ -1,6 +1,6 @@
 # lost-source-leaves-members-waiting: if the last whole copy of a group is lost during a download, its members never answer
 
-**Status:** open.
+**Status:** a stated limit.
 
 **Found by.** The outside check at ac814dc: `run -seed 12003 -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`, which broke `recovers` and `converges`.
 
@@ -16,4 +16,6 @@ So the members cannot tell that the last copy is lost, and only their owner can.
 
 **Under [the floor](../the-floor.md).** The argument stands: a lost copy looks like one that is switched off. The members now know which operations they lack, and `reason` names the source that had them. One owner's `--give-up-lost-work` makes that device whole, which frees every member who did not hear a lost superior itself. The floor's search checks that no device stays stuck after that.
 
-**Test.** `TestBugMembersWhoseOnlySourceIsLostNeverAnswer` shows the wait without end, in a database without groups.
+**Test.** `TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts` in internal/testing/acceptance/catchup/stated_limits_test.go holds the refusal, its reason and the way out.
+
+**Attempts to break it.** An independent check noted that, with every grant in the root, a device can now list the keys that may hold a group. It would still have to hear from each, and the lost one never speaks. The argument stands.

@@ -1,6 +1,6 @@
 # planted-grant-chosen: a device uses a grant from a thief who has its own granter's key
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** In four cases. (1) A volunteer uses a planted grant before a top-up from a coordinator who did not enrol her. (2) She does so too if the thief has her enroller's key. (3) A restored steward that fetched a lower planted grant first used it.
 In each, the thief's revocation cancels honest work. (4) A renewer that fetched a back-dated planted grant first took it for the enrolment, and renewed it.
@@ -19,9 +19,9 @@ That was not built. Her later writes under that grant would overspend it, and a 
 
 The dry run of the thief's revocation lists the work that would be cancelled. A cut that keeps the planted grant saves it, and `recut` can move the cut there later.
 
-**Test.** `TestBugATopUpIsUsedBeforeAGrantThatHerEnrollersThiefPlanted` in internal/core/ledger/bug_planted_grant_chosen_test.go is expected to fail. In planted_test.go beside it, `TestADeviceUsesNoStrangersGrantUntilItIsAccepted` has the first case,
+**Test.** `TestWorkUnderATopUpFromHerEnrollersThiefIsListedAndCanBeKept` in internal/core/ledger/stated_limits_test.go holds the dry run, the alerts and the way back. In planted_test.go beside it, `TestADeviceUsesNoStrangersGrantUntilItIsAccepted` has the first case,
 `TestATicketsGrantIsUsedBeforeAPlantedOne` the second with a ticket, `TestARestoredDeviceKeepsToItsOwnGrantThoughALowerOneComesFirst` the third, and `TestARenewalThatCouldMeanEitherOfTwoRolesIsRefusedUntilOneIsNamed` the fourth.
 
 **Cost.** A top-up or a promotion from a new granter takes one command on the device.
 
-**Attempts to break it.** None yet, of acceptance.
+**Attempts to break it.** An independent check considered refusing to write while a stranger's top-up waits beside the familiar one. Any coordinator of the group could then stop her by a grant, and the thief need only plant when no other top-up is there. The argument stands.

@@ -1,6 +1,6 @@
 # raise-misses-concurrent-grant: a raise of an allowance misses a paid grant that its drafter did not hold
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** The fix of [old-price](old-price.md) caused it. docs/schema.md promises that a raise holds for the grants that exist. A volunteer whom an offline coordinator had enrolled keeps 4 MB after a raise to 8 MB. So does one enrolled while a proposal collects its signatures.
 
@@ -12,8 +12,8 @@
 
 **Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before: the recruit keeps 4 MB. The two histories are still the same bytes. With every grant in the root, a drafter misses only the grants that have not reached it, and never those of a group that it does not follow.
 
-**Test.** `TestBugARaiseMissesAGrantThatHasNotArrived` in internal/core/ledger/bug_raise_misses_concurrent_grant_test.go is expected to fail. `TestAProposedRaiseWarnsOfTheGrantsThatItMisses` in allowance_test.go holds the warning and the second raise.
+**Test.** `TestAGrantThatARaiseHasMissedShowsItsAllowanceAndTheNextReachesIt` in internal/core/ledger/stated_limits_test.go holds what is safe. `TestAProposedRaiseWarnsOfTheGrantsThatItMisses` in allowance_test.go holds the warning.
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent check asked whether grants in the root help. The drafter now lacks only those of a coordinator that is offline, whichever groups it follows, but those are still the same bytes as a thief's. The argument stands.

@@ -24,4 +24,4 @@ with no revocation at all, 250 puppets of the second key carried the same 1,000 
 
 **Cost.** None.
 
-**Attempts to break it.** None yet, of the part that is fixed.
+**Attempts to break it.** An independent check measured this in the root, with the flood schema for groups and two stolen coordinators of one group, of which one is revoked. The other's allowance paid for 4,000 branches under rules 1, and for 19,000 under rules 2, where each can also hold 5 MB in place of 1. That was on one ledger, and not over links. [Its account](../membership-checked.md) has a rule that would close this in the root.

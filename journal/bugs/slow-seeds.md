@@ -20,9 +20,10 @@ the replicas that it compares, three of the nine are within 30 s.
 and the other five are thieves that run the ordinary program. The phone sees the very same in all six. In 30 s it can send under three copies, so in at least four of those histories the honest reader waits longer.
 In a seventh all six are honest, and the uplink needs 66 s.
 
-**Test.** `TestBugThievesTakeMostOfAPhonesUplink` in internal/sync/engine/bug_slow_seeds_test.go is expected to fail, with "until the last reader has it:
-1m23.73s". So is `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s.
+**Test.** `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s, is expected to fail. `TestEveryReaderOfACrowdedPhoneIsServedInTheEnd` in internal/sync/engine/stated_limits_test.go has the phone with six readers, which takes 84 s.
 
 **Cost.** None.
 
 **Attempts to break it.** A reviewer who had not worked on it ran the eleven seeds again, and the test that had replaced them ten times. It failed alike each time, and one reader alone takes 20 s, so the line can carry the backlog in time.
+
+An independent check found that the argument stands for the phone with six readers, which is now a stated limit. It says nothing of the eleven seeds: nobody has worked out the least time that their links allow. So the bug stays open for those.
