@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // Holdings sums up what this replica has.
@@ -43,17 +43,13 @@ func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings)
 	defer from.Close()
 	exporter.Go(func() {
 		to.CloseWithError(n.do(ctx, func(ctx context.Context) error {
-			defer context.AfterFunc(ctx, func() { to.CloseWithError(n.interruption(ctx)) })()
+			interrupt := func() { to.CloseWithError(cmp.Or(context.Cause(n.life), ctx.Err())) }
+			defer context.AfterFunc(ctx, interrupt)()
 			return n.export(ctx, to, except)
 		}))
 	})
 	_, err := io.Copy(w, from)
 	return err
-}
-
-// interruption says why the context of a call has ended.
-func (n *Node) interruption(ctx context.Context) error {
-	return cmp.Or(context.Cause(n.life), ctx.Err())
 }
 
 func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings) error {
@@ -83,13 +79,16 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 // It works while catching up.
 func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
 	// A read from r may never return, and so is waited for only after the node's files are let go.
-	chunks, stop := readChunks(r, opfile.NewReader)
-	defer stop()
+	ops := transfer.ReadOps(r, opfile.NewReader)
+	defer ops.Close()
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
 		file := &importedFile{node: n, partitions: map[string]bool{}}
-		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress), file.takeIn)
+		err := ops.Import(ctx, n.db, size, replica.NewMeter(time.Now, progress), func(c transfer.Chunk) error {
+			file.takeIn(c)
+			return n.importChunk(ctx, im, c)
+		})
 		report, _ := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -104,90 +103,9 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	})
 }
 
-// A chunk is a batch of a file, and what ended the file if anything did.
-type chunk struct {
-	replica.Checked
-	db     op.ID // as the file's header says
-	head   *opfile.Head
-	offset int64
-	notes  opfile.Notes // those of the end mark, in the last chunk
-	err    error
-}
-
-// readChunks reads an export file on a goroutine, for which stop waits. The first chunk is the header alone.
-func readChunks(r io.Reader, newReader func(io.Reader) *opfile.Reader) (_ <-chan chunk, stop func()) {
-	chunks, stopped := make(chan chunk, 1), make(chan struct{})
-	var reader sync.WaitGroup
-	reader.Go(func() {
-		counted := &countingReader{Reader: r}
-		file := newReader(counted)
-		var verifier op.Verifier
-		var c chunk
-		c.db, c.err = file.DB()
-		c.head = file.Head()
-		for {
-			select {
-			case chunks <- c:
-			case <-stopped:
-				return
-			}
-			if c.err != nil {
-				return
-			}
-			c.Checked, c.err = replica.ReadChecked(file, &verifier)
-			c.offset, c.notes = counted.n, file.Notes()
-		}
-	})
-	return chunks, func() {
-		close(stopped)
-		reader.Wait()
-	}
-}
-
-func nextChunk(ctx context.Context, chunks <-chan chunk) (chunk, error) {
-	select {
-	case c := <-chunks:
-		return c, ctx.Err()
-	case <-ctx.Done():
-		return chunk{}, ctx.Err()
-	}
-}
-
-// importFile keeps several batches in flight: one is read, one is verified, one is
-// judged and saved, and the rest are shown. It gives each to takeIn before it is saved.
-func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-chan chunk, size int64, meter *replica.Meter, takeIn func(chunk)) error {
-	header, err := nextChunk(ctx, chunks)
-	if err := cmp.Or(err, header.err, n.checkDB(header.db)); err != nil {
-		return err
-	}
-	for ops := int64(0); ; {
-		c, err := nextChunk(ctx, chunks)
-		if err != nil {
-			return err
-		}
-		c.Wait()
-		founded := c.Founds()
-		foundsAnother := c.db != (op.ID{}) && founded != (op.ID{}) && founded != c.db
-		if foundsAnother && n.db() == (op.ID{}) {
-			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, c.db, founded)
-		}
-		takeIn(c)
-		if err := n.importChunk(ctx, im, c); err != nil {
-			return err
-		}
-		ops += int64(c.Len())
-		meter.Mark(ops, c.offset, size)
-		if errors.Is(c.err, io.EOF) {
-			return nil
-		} else if c.err != nil {
-			return fmt.Errorf("after %d operations: %w", ops, c.err)
-		}
-	}
-}
-
-func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) error {
+func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c transfer.Chunk) error {
 	take := n.appendWith
-	if c.err != nil {
+	if c.Err != nil {
 		take = n.save // the last batch is shown before the answer
 	}
 	var costly *change
@@ -213,25 +131,6 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 		err = n.speculator.speculateLocally(ctx, costly, func() error { return save(im.Resume) })
 	}
 	return err
-}
-
-// checkDB refuses a file that says it is of another database.
-func (n *Node) checkDB(db op.ID) error {
-	if own := n.db(); db != own && db != (op.ID{}) && own != (op.ID{}) {
-		return fmt.Errorf("%w: the file is of the database %s, and this is %s", replica.ErrBadRequest, db, own)
-	}
-	return nil
-}
-
-type countingReader struct {
-	io.Reader
-	n int64
-}
-
-func (r *countingReader) Read(b []byte) (int, error) {
-	n, err := r.Reader.Read(b)
-	r.n += int64(n)
-	return n, err
 }
 
 // Verify checks the whole history again. If it finds damage, the node stops to

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // An importedFile tells the floor of a file that the device's user has given it.
@@ -23,19 +24,19 @@ type importedFile struct {
 }
 
 // takeIn comes before a chunk is saved. That save makes the floor durable first.
-func (f *importedFile) takeIn(c chunk) {
+func (f *importedFile) takeIn(c transfer.Chunk) {
 	n := f.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if f.floor == nil {
 		var stated opfile.Head
-		if f.head = c.head; f.head != nil {
+		if f.head = c.Head; f.head != nil {
 			stated = *f.head
 		}
 		f.floor = n.floor.BeginImport(stated.Writer, stated.Statement)
 		n.catchUp.noteRestored()
 	}
-	f.notes, f.founds = c.notes, f.founds || c.Founds() != op.ID{}
+	f.notes, f.founds = c.Notes, f.founds || c.Founds() != op.ID{}
 	c.AddPartitions(f.partitions)
 	for partition := range f.partitions {
 		f.floor.NoteBrought(partition)

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // sleep ends early if life does, and reports whether it has slept its time.
@@ -126,11 +127,11 @@ func (r *repair) importSalvage() error {
 		return err
 	}
 	defer file.Close()
-	chunks, stop := readChunks(file, opfile.NewSalvageReader)
-	defer stop()
+	ops := transfer.ReadOps(file, opfile.NewSalvageReader)
+	defer ops.Close()
 	im := n.replica.NewImporter()
 	im.Local = r.own.Submitted
-	err = n.importFile(n.life, im, chunks, 0, replica.NewMeter(time.Now, nil), func(chunk) {})
+	err = ops.Import(n.life, n.db, 0, replica.NewMeter(time.Now, nil), func(c transfer.Chunk) error { return n.importChunk(n.life, im, c) })
 	isSpoilt := errors.Is(err, op.ErrMalformed)
 	if err != nil && !isSpoilt {
 		return err

@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // A seeker brings back what no list will. It asks the peers for the floor's missing entries by their ids,
@@ -270,7 +271,7 @@ func (s *seeker) descend(im *replica.Importer, ids []op.ID) (below []op.ID, err 
 	n := s.node
 	waiting := im.Stranded().Count
 	for answer := range s.answersFor(ids) {
-		c := chunk{Checked: replica.CheckAncestors(ids, answer), err: io.EOF}
+		c := transfer.Chunk{Checked: replica.CheckAncestors(ids, answer), Err: io.EOF}
 		if c.Len() == 0 {
 			continue
 		}

@@ -1,4 +1,5 @@
 // Package transfer brings rows in from files that other programs make: CSV, and the dumps of sqlite3.
+// It also reads the files of operations that replicas export (ops.go).
 //
 // A file is read as its author meant it, or is refused with the line and the cause.
 package transfer
