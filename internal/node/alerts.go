@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,14 +14,29 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // alertWait is how long a caller waits for a fresh report. Making one waits for the
 // disk, and the status must answer even while that has stalled.
 const alertWait = 250 * time.Millisecond
 
-// An alertCache keeps the last report.
-type alertCache struct {
+// A reporter makes the reports of what a person should look at, keeps the last one, and logs each new alert.
+type reporter struct {
+	key     op.Key
+	life    context.Context
+	busy    *sync.WaitGroup // the node's
+	logger  *slog.Logger
+	locks   locks
+	replica *replica.Replica
+	shown   *shown
+	names   func(context.Context, []op.Key) (map[op.Key]string, error)
+
+	// These have the alerts that do not follow from the log.
+	engine    *engine.Engine
+	readiness *readiness
+	trouble   *saveTrouble
+
 	// Only the goroutine that makes a report uses these.
 	watch       alert.Watch
 	schemaWatch alert.SchemaWatch
@@ -33,91 +50,89 @@ type alertCache struct {
 }
 
 // expire has the next caller wait for a fresh report, after a change that is no operation.
-func (c *alertCache) expire() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.expiredAt = time.Now()
+func (r *reporter) expire() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expiredAt = time.Now()
 }
 
-// alerts returns a recent report, which the caller must not modify.
-func (n *Node) alerts() alert.Report {
-	c := &n.alertCache
-	position, timeout := n.shown.position(), time.After(alertWait)
-	for making := n.refreshAlerts(position); making != nil; {
+// recent returns a recent report, which the caller must not modify.
+func (r *reporter) recent() alert.Report {
+	position, timeout := r.shown.position(), time.After(alertWait)
+	for making := r.refresh(position); making != nil; {
 		select {
 		case <-making:
-			making = n.refreshAlerts(position) // that one may have begun too early
+			making = r.refresh(position) // that one may have begun too early
 		case <-timeout:
 			making = nil
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return n.saves.trouble.addTo(n.readiness.get().addTo(withDisowning(c.report, n), n.key), n.key)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.trouble.addTo(r.readiness.get().addTo(withDisowning(r.report, r.engine, r.key), r.key), r.key)
 }
 
-// refreshAlerts returns nil if the last report will do for a position. Otherwise it sees
+// refresh returns nil if the last report will do for a position. Otherwise it sees
 // that one is being made. That holds up the step, so a large one is made only now and then.
-func (n *Node) refreshAlerts(wanted replica.Pos) <-chan struct{} {
-	c := &n.alertCache
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	age := time.Since(c.made)
-	current := c.position >= wanted && age < limit.RecentSpending
-	resting := c.report.Keys > limit.QuickAlerts && age < limit.AlertGap
-	if (current || resting) && !c.made.Before(c.expiredAt) {
+func (r *reporter) refresh(wanted replica.Pos) <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	age := time.Since(r.made)
+	current := r.position >= wanted && age < limit.RecentSpending
+	resting := r.report.Keys > limit.QuickAlerts && age < limit.AlertGap
+	if (current || resting) && !r.made.Before(r.expiredAt) {
 		return nil
 	}
-	if c.making != nil {
-		return c.making
+	if r.making != nil {
+		return r.making
 	}
-	position := n.shown.position()
-	c.making = make(chan struct{})
-	n.busy.Go(func() {
+	position := r.shown.position()
+	r.making = make(chan struct{})
+	r.busy.Go(func() {
 		var began time.Time
 		var catalog *schema.Catalog
-		report, _ := locked(n, func() (alert.Report, error) {
-			began, catalog = time.Now(), n.replica.Ledger.Catalog()
-			report := c.watch.Look(n.replica.Ledger, n.key, n.replica.Author.Unaccepted(n.key), began)
-			for _, d := range n.replica.OpenDisputes() {
+		report, _ := betweenSaves(r.locks, func() (alert.Report, error) {
+			began, catalog = time.Now(), r.replica.Ledger.Catalog()
+			report := r.watch.Look(r.replica.Ledger, r.key, r.replica.Author.Unaccepted(r.key), began)
+			for _, d := range r.replica.OpenDisputes() {
 				report.Add(alert.Disputed(d.Key, d.SinceMs, len(d.Ops)))
 			}
 			return report, nil
 		})
-		report.Alerts = append(report.Alerts, c.schemaWatch.Look(catalog, n.key)...)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		close(c.making)
-		c.making, c.report, c.position, c.made = nil, report, position, began
+		report.Alerts = append(report.Alerts, r.schemaWatch.Look(catalog, r.key)...)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		close(r.making)
+		r.making, r.report, r.position, r.made = nil, report, position, began
 	})
-	return c.making
+	return r.making
 }
 
 // logAlerts writes each alert to the log when it begins. An idle replica does not wake for it.
-func (n *Node) logAlerts() {
+func (r *reporter) logAlerts() {
 	type subject struct {
 		kind string
 		key  op.Key
 	}
 	var logged map[subject]bool
 	for {
-		position := n.shown.position()
+		position := r.shown.position()
 		standing := map[subject]bool{}
-		report := n.alerts()
+		report := r.recent()
 		for _, a := range report.Alerts {
 			standing[subject{a.Kind, a.Key}] = true
 			if logged[subject{a.Kind, a.Key}] {
 				continue
 			}
-			names, _ := n.Names(n.life, []op.Key{a.Key})
-			n.logger.Warn("a device "+a.Message, "alert", a.Kind, "key", a.Key, "name", names[a.Key], "this_device", a.Key == n.key,
+			names, _ := r.names(r.life, []op.Key{a.Key})
+			r.logger.Warn("a device "+a.Message, "alert", a.Kind, "key", a.Key, "name", names[a.Key], "this_device", a.Key == r.key,
 				"enrolled_by", a.EnrolledBy.Short(), "command", a.Command)
 		}
 		logged = standing
-		if n.shown.reach(n.life, position+1) != nil {
+		if r.shown.reach(r.life, position+1) != nil {
 			return
 		}
-		if !sleep(n.life, logGap(report.Keys)) {
+		if !sleep(r.life, logGap(report.Keys)) {
 			return
 		}
 	}
@@ -156,8 +171,7 @@ func alertMetrics(r alert.Report) (metrics []Metric) {
 }
 
 // raiseWarning says how many of the linked peers a raise of the rules would cut off.
-func (n *Node) raiseWarning(rules uint32) string {
-	peers := n.engine.Peers()
+func raiseWarning(peers []engine.PeerStatus, rules uint32) string {
 	behind := 0
 	for _, p := range peers {
 		behind += oneIf(p.Rules < uint64(rules))

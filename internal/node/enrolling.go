@@ -88,7 +88,7 @@ func (e enrolling) noteTickets(enrolments ...invite.Enrolment) {
 // Accept lets the device use the grants that an operation has made for it.
 func (n *Node) Accept(ctx context.Context, maker op.ID) error {
 	return n.do(ctx, func(context.Context) error {
-		defer n.alertCache.expire()
+		defer n.alerts.expire()
 		return n.save(func(time.Time) error { return n.replica.Accept(maker) })
 	})
 }

@@ -172,7 +172,7 @@ type Node struct {
 	members     members
 	following   atomic.Pointer[following]
 	sizes       partitionSizes
-	alertCache  alertCache
+	alerts      reporter
 	streams     atomic.Int64
 	verifying   sync.Mutex
 	vouching    sync.Mutex // so that only one caller at a time competes with the steps for mu
@@ -252,6 +252,10 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
 	n.restoreLoans()
+	n.alerts = reporter{
+		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names,
+		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble,
+	}
 	n.members.update(r.Ledger)
 	host := enrolling{n, watched{n}}
 	host.noteTickets(c.enrolments...)
@@ -285,7 +289,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.saver)
 	n.busy.Go(n.speculator.showCostly)
 	n.busy.Go(n.scrub)
-	n.busy.Go(n.logAlerts)
+	n.busy.Go(n.alerts.logAlerts)
 	n.busy.Go(n.floor.keepSaved)
 	n.busy.Go(n.notary.keepSaved)
 	n.busy.Go(n.catchUp.seeker.run)

@@ -119,7 +119,7 @@ func (n *Node) Status() (Status, error) {
 		s.Waiting = int(logged - min(logged, snapshot.Position()))
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot), snapshot.Hash()
-		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts()
+		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts.recent()
 		s.Synced = s.Synced && !s.UpgradeNeeded
 		s.Heads = snapshot.Heads()
 		for _, fork := range snapshot.View().Forks() {
@@ -190,7 +190,7 @@ func (n *Node) Metrics() []Metric {
 		return nil
 	}
 	defer n.busy.Done()
-	metrics := alertMetrics(n.alerts())
+	metrics := alertMetrics(n.alerts.recent())
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	metrics = append(metrics, n.engine.Metrics()...)

@@ -474,7 +474,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 			effect, err := n.replica.DryRun(time.Now(), a)
 			n.replica.Postpones = false
 			if rules, raises := a.Raise(); raises && len(effect.Steps) > 0 {
-				effect.Warning = n.raiseWarning(rules)
+				effect.Warning = raiseWarning(n.engine.Peers(), rules)
 			}
 			if effect.Cut != nil {
 				isLevel := func(p engine.PeerStatus) bool { return p.Key == a.Revoke.Key && p.CaughtUp && p.Behind == 0 }
@@ -500,7 +500,7 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 		draft := func() (replica.Proposal, error) {
 			proposal, err := n.replica.Propose(time.Now(), a)
 			if rules, raises := a.Raise(); raises {
-				proposal.Warning = n.raiseWarning(rules)
+				proposal.Warning = raiseWarning(n.engine.Peers(), rules)
 			}
 			return proposal, err
 		}
