@@ -3,8 +3,10 @@ package node
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // loansFile has the engine's accounts of what peers have had stored for operations that were never
@@ -13,19 +15,23 @@ const loansFile = "loans"
 
 // A loansLog writes loansFile. Its first write replaces the file, and the others append.
 type loansLog struct {
+	folder disk.FS
+	engine *engine.Engine
+	logger *slog.Logger
+
 	size    int64  // of what this run has saved
 	unsaved []byte // what a write has failed to save
 }
 
 // write saves changes, after any that it has failed to save before.
-func (l *loansLog) write(folder disk.FS, changes []byte) (err error) {
+func (l *loansLog) write(changes []byte) (err error) {
 	l.unsaved = append(l.unsaved, changes...)
 	switch {
 	case len(l.unsaved) == 0:
 	case l.size == 0:
-		err = disk.WriteFile(folder, loansFile, l.unsaved)
+		err = disk.WriteFile(l.folder, loansFile, l.unsaved)
 	default:
-		err = l.appendUnsaved(folder)
+		err = l.appendUnsaved()
 	}
 	if err == nil {
 		l.size += int64(len(l.unsaved))
@@ -34,8 +40,8 @@ func (l *loansLog) write(folder disk.FS, changes []byte) (err error) {
 	return err
 }
 
-func (l *loansLog) appendUnsaved(folder disk.FS) error {
-	file, err := folder.Open(loansFile)
+func (l *loansLog) appendUnsaved() error {
+	file, err := l.folder.Open(loansFile)
 	if err != nil {
 		return err
 	}
@@ -46,33 +52,33 @@ func (l *loansLog) appendUnsaved(folder disk.FS) error {
 	return errors.Join(err, file.Close())
 }
 
-// restoreLoans also compacts the file, so that no save has to.
-func (n *Node) restoreLoans() {
-	saved, err := disk.ReadFile(n.folder, loansFile)
+// restore hands the file to the engine. It also compacts the file, so that no save has to.
+func (l *loansLog) restore() {
+	saved, err := disk.ReadFile(l.folder, loansFile)
 	if err == nil {
-		err = n.engine.RestoreLoans(saved)
+		err = l.engine.RestoreLoans(saved)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Warn("cannot read all of which peers have brought cancelled operations; some quotas may start afresh", "error", err)
+		l.logger.Warn("cannot read all of which peers have brought cancelled operations; some quotas may start afresh", "error", err)
 	}
-	if err := n.loans.write(n.folder, n.engine.TakeLoans()); err != nil {
-		n.logger.Warn(cannotSaveLoans, "error", err)
+	if err := l.write(l.engine.TakeLoans()); err != nil {
+		l.logger.Warn(cannotSaveLoans, "error", err)
 	}
 }
 
 const cannotSaveLoans = "cannot save which peers have brought cancelled operations"
 
-// saveLoans goes before a commit, so that the log never has a loan of which the file knows nothing.
-// If it fails, the next commit tries again. The caller holds both locks.
-func (n *Node) saveLoans() {
-	wasFailing := n.loans.unsaved != nil
-	changes := n.engine.TakeLoans()
+// save goes before a commit, so that the log never has a loan of which the file knows nothing.
+// If it fails, the next commit tries again. The caller holds both locks, and aside lets go of the step's.
+func (l *loansLog) save(aside func(func())) {
+	wasFailing := l.unsaved != nil
+	changes := l.engine.TakeLoans()
 	if changes == nil && !wasFailing {
 		return
 	}
 	var err error
-	n.waitAside(func() { err = n.loans.write(n.folder, changes) })
+	aside(func() { err = l.write(changes) })
 	if err != nil && !wasFailing {
-		n.logger.Warn(cannotSaveLoans, "error", err)
+		l.logger.Warn(cannotSaveLoans, "error", err)
 	}
 }

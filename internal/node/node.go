@@ -174,8 +174,8 @@ type Node struct {
 	sizes       partitionSizes
 	alerts      reporter
 	streams     atomic.Int64
+	voucher     voucher
 	verifying   sync.Mutex
-	vouching    sync.Mutex // so that only one caller at a time competes with the steps for mu
 
 	// isCopyUnsaved is set if the start has failed to save what follows from Config.Copied, until SaveCopied has.
 	isCopyUnsaved atomic.Bool
@@ -251,7 +251,9 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
-	n.restoreLoans()
+	n.loans = loansLog{folder: c.Folder, engine: n.engine, logger: c.Logger}
+	n.loans.restore()
+	n.voucher = voucher{life: n.life, stepLock: &n.mu, engine: n.engine, history: n.history}
 	n.alerts = reporter{
 		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names,
 		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble,

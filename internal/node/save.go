@@ -138,7 +138,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	}
 	if err == nil {
 		n.load.beginSave(start)
-		n.saveLoans()
+		n.loans.save(n.waitAside)
 		if err = n.catchUp.beforeCommit(); err == nil {
 			saved, err = n.replica.Commit(start)
 		} else {

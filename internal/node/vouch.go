@@ -1,33 +1,45 @@
 package node
 
 import (
+	"context"
+	"sync"
+
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-// This file has what the mesh needs in order to tell members from former ones before it gives
+// A voucher has what the mesh needs in order to tell members from former ones before it gives
 // out its slots. The sync engine still decides for itself who reads.
+type voucher struct {
+	life     context.Context
+	stepLock *sync.Mutex
+	engine   *engine.Engine
+	history  *history.History
+
+	turn sync.Mutex // so that only one caller at a time competes with the steps for their lock
+}
 
 // credentialsFor is what this device shows to a peer that has read the genesis.
-func (n *Node) credentialsFor(peer op.Key) []byte {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.life.Err() != nil {
+func (v *voucher) credentialsFor(peer op.Key) []byte {
+	v.stepLock.Lock()
+	defer v.stepLock.Unlock()
+	if v.life.Err() != nil {
 		return nil
 	}
-	return n.engine.EncodeCredentials()
+	return v.engine.EncodeCredentials()
 }
 
 // vouch reports whether a caller's credentials show it to be a member.
-func (n *Node) vouch(peer op.Key, encoded []byte) bool {
+func (v *voucher) vouch(peer op.Key, encoded []byte) bool {
 	credentials, err := engine.DecodeCredentials(encoded)
 	if err != nil {
 		return false
 	}
-	n.vouching.Lock()
-	defer n.vouching.Unlock()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.life.Err() == nil && n.history.Access(peer, limit.Rules, credentials).Member
+	v.turn.Lock()
+	defer v.turn.Unlock()
+	v.stepLock.Lock()
+	defer v.stepLock.Unlock()
+	return v.life.Err() == nil && v.history.Access(peer, limit.Rules, credentials).Member
 }

@@ -11,18 +11,18 @@ import (
 func TestOnlyAMembersOwnCredentialsVouchForIt(t *testing.T) {
 	founder := foundHost(t)
 	judge, former := founder.enrol(), founder.enrol()
-	old := former.credentialsFor(judge.key)
+	old := former.voucher.credentialsFor(judge.key)
 	must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: former.key, KeepAll: true}}))
-	judge.eventually("the revocation has come", func() bool { return !judge.vouch(former.key, old) })
+	judge.eventually("the revocation has come", func() bool { return !judge.voucher.vouch(former.key, old) })
 	must(0, judge.Pause())
 
 	newcomer := founder.enrol()
-	credentials := newcomer.credentialsFor(judge.key)
-	if !judge.vouch(newcomer.key, credentials) {
+	credentials := newcomer.voucher.credentialsFor(judge.key)
+	if !judge.voucher.vouch(newcomer.key, credentials) {
 		t.Error("a newcomer's grant does not vouch for it")
 	}
 	fresh := op.GenerateSigner().Key()
-	if judge.vouch(fresh, credentials) || judge.vouch(fresh, old) || judge.vouch(newcomer.key, credentials[:len(credentials)-1]) {
+	if judge.voucher.vouch(fresh, credentials) || judge.voucher.vouch(fresh, old) || judge.voucher.vouch(newcomer.key, credentials[:len(credentials)-1]) {
 		t.Error("another key's credentials, or broken ones, vouch for a caller")
 	}
 }
