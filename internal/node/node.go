@@ -164,6 +164,7 @@ type Node struct {
 	speculator  *speculator
 	forecaster  forecaster
 	shown       shown
+	querier     querier
 	readiness   readiness
 	writes      writeQueue
 	writeLock   writeLock
@@ -173,7 +174,6 @@ type Node struct {
 	following   atomic.Pointer[following]
 	sizes       partitionSizes
 	alerts      reporter
-	streams     atomic.Int64
 	voucher     voucher
 	verifying   sync.Mutex
 
@@ -235,6 +235,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.close = sync.OnceValue(n.shutDown)
 	n.locks = locks{save: &n.saveMu, step: &n.mu}
 	n.projector = newProjector(n)
+	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage}
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.waitAside
 	n.history = history.New(r.Ledger, n.key, c.Folder)

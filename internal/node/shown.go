@@ -2,9 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // shown holds the latest snapshot, which is all that readers see, and wakes
@@ -14,6 +18,8 @@ type shown struct {
 	mu       sync.Mutex
 	latest   *replica.Snapshot
 	watchers map[*watcher]struct{}
+
+	streams atomic.Int64 // how many calls of follow are waiting
 }
 
 // A watcher waits for the first snapshot that it wants. The publisher asks, so
@@ -114,3 +120,19 @@ func (s *shown) await(ctx context.Context, wants func(*replica.Snapshot) bool) e
 
 // reach waits until p is visible.
 func (s *shown) reach(ctx context.Context, p replica.Pos) error { return s.await(ctx, reaches(p)) }
+
+// follow is how a stream waits for a snapshot that concerns it.
+func (s *shown) follow(ctx context.Context, wants func(*replica.Snapshot) bool) error {
+	defer s.streams.Add(-1)
+	if s.streams.Add(1) > limit.Streams {
+		return fmt.Errorf("%w: %d streams are open", ErrOverloaded, limit.Streams)
+	}
+	return s.await(ctx, wants)
+}
+
+// newDraft begins a transaction on the latest snapshot.
+func (s *shown) newDraft(user sandbox.User) (*replica.Draft, error) {
+	latest := s.current()
+	defer latest.Release()
+	return latest.NewDraftFor(user)
+}

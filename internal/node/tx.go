@@ -96,9 +96,9 @@ func (t *Tx) open(ctx context.Context) (err error) {
 	case Immediate:
 		return t.lock(ctx)
 	case ReadOnly:
-		t.draft, err = t.node.newDraft(sandbox.Reader)
+		t.draft, err = t.node.shown.newDraft(sandbox.Reader)
 	default:
-		t.draft, err = t.node.newDraft(sandbox.Client)
+		t.draft, err = t.node.shown.newDraft(sandbox.Client)
 	}
 	return err
 }
@@ -180,7 +180,7 @@ func (t *Tx) lock(ctx context.Context) error {
 }
 
 func (t *Tx) moveToLatest(ctx context.Context) error {
-	draft, err := t.node.newDraft(sandbox.Writer)
+	draft, err := t.node.shown.newDraft(sandbox.Writer)
 	if err != nil {
 		return err
 	}

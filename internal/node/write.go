@@ -290,7 +290,7 @@ func (n *Node) runAndStage(w *write) (result replica.Result, err error) {
 
 // runAndSave runs w's SQL on the latest snapshot, and saves it. The caller holds the write lock.
 func (n *Node) runAndSave(w *write) (replica.Result, error) {
-	draft, err := n.newDraft(sandbox.Writer)
+	draft, err := n.shown.newDraft(sandbox.Writer)
 	if err != nil {
 		return replica.Result{}, err
 	}
@@ -303,12 +303,6 @@ func (n *Node) runAndSave(w *write) (replica.Result, error) {
 		}
 		return n.saveDraft(w.ctx, draft, w.requestID)
 	})
-}
-
-func (n *Node) newDraft(user sandbox.User) (*replica.Draft, error) {
-	latest := n.shown.current()
-	defer latest.Release()
-	return latest.NewDraftFor(user)
 }
 
 func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID string) (replica.Result, error) {

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/budget"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/watch"
+)
+
+// An Update is a live query's whole answer, and how it differs from the last.
+type Update struct {
+	Answer Rows
+	// Reset marks the first answer, and one whose columns have changed.
+	Reset bool
+	// Difference leads from the last answer to this one, unless Reset.
+	watch.Difference
+}
+
+// A Subscription is a live query. Between calls it holds only its last answer.
+type Subscription struct {
+	node     *Node
+	query    Query
+	last     Rows
+	share    budget.Share                 // for the query and that answer
+	outdated func(*replica.Snapshot) bool // nil before the first answer
+	rested   time.Time                    // it does not run again before this
+	lastTook time.Duration                // the length of its last run
+}
+
+// Subscribe makes a live query. The caller must Close it.
+func (n *Node) Subscribe(q Query) *Subscription {
+	q.isLive = true
+	return &Subscription{node: n, query: q, share: n.liveAnswers.Share()}
+}
+
+// Close lets go of the last answer.
+func (s *Subscription) Close() {
+	s.last = Rows{}
+	s.share.Release()
+}
+
+var errLiveAnswers = fmt.Errorf("%w: live queries may keep %d MB of answers together; close some, or ask for fewer rows", ErrOverloaded, limit.HeldBytes>>20)
+
+// holdLast charges the subscription for what it keeps.
+func (s *Subscription) holdLast() error {
+	arguments := [][]op.Value{s.query.Params, slices.Collect(maps.Values(s.query.Named))}
+	answer := budget.SizeOf(s.last.Columns, s.last.Rows) + budget.EscapesIn(s.last.Rows) // A client may never read its JSON.
+	if !s.share.Hold(len(s.query.SQL) + budget.SizeOf(nil, arguments) + answer) {
+		s.Close()
+		return errLiveAnswers
+	}
+	return nil
+}
+
+// Next returns the first answer, or waits for one that differs from the last.
+func (s *Subscription) Next(ctx context.Context) (Update, error) {
+	n := s.node
+	return call(ctx, n, func(ctx context.Context) (Update, error) {
+		for {
+			first := s.outdated == nil
+			var err error
+			if first {
+				err = n.prepare(ctx, s.query.After, s.query.Stale)
+			} else {
+				err = s.awaitChange(ctx)
+			}
+			if err != nil {
+				return Update{}, err
+			}
+			last, began := s.last, time.Now()
+			s.last, s.outdated, err = n.querier.run(ctx, &s.query)
+			for errors.Is(err, sandbox.ErrCrowded) && ctx.Err() == nil { // It has not run yet.
+				began = time.Now()
+				s.last, s.outdated, err = n.querier.run(ctx, &s.query)
+			}
+			if err != nil {
+				return Update{}, err
+			}
+			if err := s.holdLast(); err != nil {
+				return Update{}, err
+			}
+			s.noteRun(began, time.Now())
+			if first || !slices.Equal(last.Columns, s.last.Columns) {
+				return Update{Answer: s.last, Reset: true}, nil
+			}
+			if !slices.EqualFunc(last.Rows, s.last.Rows, slices.Equal) {
+				return Update{Answer: s.last, Difference: watch.Diff(last.Rows, s.last.Rows)}, nil
+			}
+		}
+	})
+}
+
+// noteRun sets how long the query rests. The shorter of its last two runs counts, since the process
+// may have been suspended during one, and an app that wakes must not show stale rows for four times as long.
+func (s *Subscription) noteRun(began, ended time.Time) {
+	took := ended.Sub(began)
+	s.rested = ended.Add(limit.LiveQueryRest * min(took, s.lastTook))
+	s.lastTook = took
+}
+
+// awaitChange waits until the answer may have changed, and the query has rested.
+func (s *Subscription) awaitChange(ctx context.Context) error {
+	if err := s.node.shown.follow(ctx, s.outdated); err != nil {
+		return err
+	}
+	rest := time.Until(s.rested)
+	if rest <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(rest):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

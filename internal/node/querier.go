@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A querier runs each query on the version of the tables that it asks for. Only a past view
+// or a question about the merge state takes the locks.
+type querier struct {
+	locks     locks
+	replica   *replica.Replica
+	shown     *shown
+	projector *projector
+	coverage  func() Coverage
+}
+
+// run answers q, and says which later snapshots might answer otherwise.
+func (r *querier) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
+	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.version(ctx, q) })
+	switch {
+	case !errors.Is(err, tables.ErrUnflushed):
+		return rows, outdated, err
+	case q.past():
+		return Rows{}, nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
+	}
+	// It has asked for the merge state, which takes a flush to read.
+	return r.runOn(ctx, q, func() (*replica.Snapshot, error) { return betweenSaves(r.locks, r.projector.flushed) })
+}
+
+// runOn is run on the snapshot that take gives.
+func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Snapshot, error)) (Rows, func(*replica.Snapshot) bool, error) {
+	covered := r.coverage() // before the snapshot is taken, so that it holds for it
+	snapshot, err := take()
+	if err != nil {
+		return Rows{}, nil, err
+	}
+	defer snapshot.Release()
+	result, reads, err := q.timedOn(ctx, snapshot)
+	if err != nil {
+		return Rows{}, nil, err
+	}
+	position, generation := snapshot.Position(), snapshot.View().Generation
+	following := snapshot.View().Following
+	covered = covered.of(following).upTo(q.At, snapshot.Log())
+	covered.Synced = covered.Synced && !reads.Unsynced
+	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
+		switch {
+		case s.Position() <= position:
+			return false
+		case len(q.At) > 0 && !s.View().Following.HasSameGroups(following):
+			return true
+		case len(q.At) > 0:
+			return len(q.From) == 0 && s.View().Generation != generation
+		}
+		return q.past() || s.Affects(reads)
+	}, nil
+}
+
+// timedOn runs q under its time limit. A live query's time starts with its turn, so that a wait for
+// other queries cannot end it. That wait has a limit of its own, since it holds the snapshot.
+func (q *Query) timedOn(ctx context.Context, snapshot *replica.Snapshot) (result sandbox.Result, reads sandbox.Reads, err error) {
+	query := snapshot.Query
+	if q.isLive {
+		var endTurn func()
+		err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
+			endTurn, err = snapshot.AwaitTurn(ctx)
+			return err
+		})
+		if err != nil {
+			return result, reads, err
+		}
+		defer endTurn()
+		query = snapshot.QueryInTurn
+	}
+	err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
+		result, reads, err = query(ctx, q.Statement)
+		return err
+	})
+	return result, reads, err
+}
+
+// version returns the snapshot that q asks for.
+func (r *querier) version(ctx context.Context, q *Query) (*replica.Snapshot, error) {
+	if !q.past() {
+		return r.shown.current(), nil
+	}
+	var past *ledger.Past
+	latest, err := onceShown(r.locks, r.projector, func() (*replica.Snapshot, error) {
+		named, err := r.replica.Positions(slices.Concat(q.At, q.From))
+		if err != nil {
+			return nil, err
+		}
+		if past, err = r.replica.Ledger.PastView(named[:len(q.At):len(q.At)], named[len(q.At):]); err != nil {
+			return nil, err
+		}
+		return r.projector.flushed()
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer latest.Release()
+	var snapshot *replica.Snapshot
+	err = whileAwake(ctx, limit.PastViewTime, func(ctx context.Context) (err error) {
+		snapshot, err = latest.Past(ctx, past)
+		return err
+	})
+	return snapshot, err
+}
