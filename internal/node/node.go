@@ -228,13 +228,16 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
 		writers:   writers{left: make(chan struct{}, 1)},
 		saves:     saveCounts{since: time.Now()},
-		writes:    writeQueue{turn: make(chan struct{}, 1)},
 		writeLock: writeLock{shares: semaphore.NewWeighted(exclusive)},
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	n.locks = locks{save: &n.saveMu, step: &n.mu}
 	n.projector = newProjector(n)
+	n.writes = writeQueue{
+		life: n.life, writeLock: &n.writeLock, replica: r, shown: &n.shown, projector: n.projector, pacer: &n.pacer,
+		stepWith: n.stepWith, turn: make(chan struct{}, 1),
+	}
 	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage}
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.waitAside
