@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/author"
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -27,13 +25,17 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 	return n.do(ctx, func(ctx context.Context) error {
 		patience, cancel := context.WithTimeout(ctx, limit.CatchUpPatience)
 		defer cancel()
-		confirmed, hasRetracted := map[op.ID]bool{}, false
+		drop := groupDrop{
+			group: group, key: n.key, replica: n.replica, history: n.history, acks: n.peers.acks, readiness: &n.readiness,
+			confirmed: map[op.ID]bool{},
+		}
+		hasRetracted := false
 		for {
 			unconfirmed, err := locked(n, func() ([]op.ID, error) {
-				unconfirmed, err := n.unconfirmed(group, confirmed)
+				unconfirmed, err := drop.unconfirmed()
 				// It stops under the same locks, so that nothing more of the group is saved and acknowledged.
 				if err == nil && len(unconfirmed) == 0 && hasRetracted {
-					n.floor.dropping, n.floor.isDropping = n.hadIn(group), true
+					n.floor.dropping, n.floor.isDropping = drop.had(), true
 					n.stop(ErrStopped)
 				}
 				return unconfirmed, err
@@ -49,7 +51,7 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 				continue
 			}
 			ids := unconfirmed[:min(len(unconfirmed), wire.MaxWanted)]
-			headers, err := locked(n, func() ([]op.SignedHeader, error) { return n.signedHeaders(ids) })
+			headers, err := locked(n, func() ([]op.SignedHeader, error) { return drop.signedHeaders(ids) })
 			if err != nil {
 				return err
 			}
@@ -57,55 +59,10 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 				return cmp.Or(ctx.Err(), n.whyUnconfirmed(group))
 			}
 			for _, id := range ids {
-				confirmed[id] = true
+				drop.confirmed[id] = true
 			}
 		}
 	})
-}
-
-// unconfirmed returns the operations that a peer has yet to confirm.
-func (n *Node) unconfirmed(group string, confirmed map[op.ID]bool) (unconfirmed []op.ID, err error) {
-	if err := n.checkDrop(group); err != nil {
-		return nil, err
-	}
-	// A peer that has an operation has its ancestors. Leftovers are never sent, so only the device's own count.
-	last := n.replica.Log.AppendIDs(nil, n.replica.Ledger.HeadsIn(group))
-	for tip := range n.peers.acks.ownTips {
-		if e := n.history.Entry(tip); e.Leftover && n.history.PartitionOf(e.Author) == group {
-			last = append(last, e.ID)
-		}
-	}
-	unconfirmed = slices.DeleteFunc(last, func(id op.ID) bool { return confirmed[id] })
-	return unconfirmed, n.history.Err()
-}
-
-// hadIn is the heads of a group, and the ends of the device's own chains there.
-func (n *Node) hadIn(group string) (had []coverage.Had) {
-	for tip := range n.peers.acks.ownTips {
-		if e := n.history.Entry(tip); n.history.PartitionOf(e.Author) == group {
-			had = append(had, coverage.Had{Partition: group, ID: e.ID, IsOwn: true})
-		}
-	}
-	for _, id := range n.history.SavedHeads()[group] {
-		had = append(had, coverage.Had{Partition: group, ID: id})
-	}
-	return had
-}
-
-// signedHeaders reads those of some operations that are held.
-func (n *Node) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error) {
-	for _, id := range ids {
-		i := n.history.Find(id)
-		if i == 0 {
-			return nil, cmp.Or(n.history.Err(), fmt.Errorf("the operation %s was lost with a failed save; try again", id.Short()))
-		}
-		o, err := n.history.Op(i)
-		if err != nil {
-			return nil, err
-		}
-		headers = append(headers, o.SignedHeader())
-	}
-	return headers, nil
 }
 
 // retract takes back this device's acknowledgements in a group. It gives the linked peers a
@@ -179,29 +136,6 @@ func (n *Node) whyUnconfirmed(group string) error {
 	}
 	return fmt.Errorf("%w: no peer that follows the group %q has confirmed that it has all that this device has there; connect to one, "+
 		"and if that is not enough, sync with it without --follow, or have it import an export of this device", schema.ErrConstraint, group)
-}
-
-func (n *Node) checkDrop(group string) error {
-	l := n.replica.Ledger
-	if group == schema.Root || !l.Log().Holds(group) {
-		return fmt.Errorf("%w: this device holds nothing of a group %.130q", replica.ErrNotFound, group)
-	}
-	if l.UpgradeNeeded() != 0 {
-		return ledger.ErrUpgradeNeeded
-	}
-	if n.readiness.get().isCut() {
-		return fmt.Errorf("%w: no group is dropped during a repair; %w", ErrCatchingUp, errDamaged)
-	}
-
-	followed, all := l.Followed()
-	if all || slices.Contains(followed, group) {
-		return fmt.Errorf("%w: this device follows the group %q, and would fetch it again; first name the groups to keep with --follow",
-			schema.ErrConstraint, group)
-	}
-	if !l.Membership(n.key).Member {
-		return fmt.Errorf("%w: this device holds no grant any more; delete its whole folder instead", schema.ErrConstraint)
-	}
-	return nil
 }
 
 // CloseAndDropGroup closes the node, and removes from its folder a group that StopToDropGroup
