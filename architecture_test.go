@@ -2,9 +2,14 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"os"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -50,6 +55,39 @@ func TestImportsFollowTheArchitecture(t *testing.T) {
 			}
 		}
 	}
+}
+
+// These two types are within reach of most of the code, so each new job is tempted to become a method.
+func TestNodeAndLedgerStaySmall(t *testing.T) {
+	for _, c := range []struct {
+		dir, name string
+		most      int
+	}{
+		{"internal/node", "Node", 150},
+		{"internal/core/ledger", "Ledger", 170},
+	} {
+		if count := countMethods(c.dir, c.name); count == 0 {
+			t.Errorf("%s has no type %s with methods", c.dir, c.name)
+		} else if count > c.most {
+			t.Errorf("%s has %d methods, and may have %d: give a job to a type that owns its state", c.name, count, c.most)
+		}
+	}
+}
+
+// countMethods counts the methods that a package declares on a type, outside its tests.
+func countMethods(dir, typeName string) (count int) {
+	for _, file := range must(filepath.Glob(filepath.Join(dir, "*.go"))) {
+		if strings.HasSuffix(file, "_test.go") {
+			continue
+		}
+		for _, decl := range must(parser.ParseFile(token.NewFileSet(), file, nil, parser.SkipObjectResolution)).Decls {
+			f, isFunc := decl.(*ast.FuncDecl)
+			if isFunc && f.Recv != nil && strings.TrimPrefix(types.ExprString(f.Recv.List[0].Type), "*") == typeName {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // What is valid, which rows show and the hashes must be the same under every release of Go
