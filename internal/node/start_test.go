@@ -183,3 +183,27 @@ func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T)
 		t.Errorf("it answers with %d operations", restarted.shown.position())
 	}
 }
+
+// The folder may be marked as the original only once SaveCopied has succeeded.
+func TestACopyWhoseFloorCannotBeSavedSaysSoUntilItIs(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	must(0, errors.Join(a.Close(), b.Close()))
+	fs, config := b.fs.Kill(), Config{Signer: b.config.Signer, Offline: true, Copied: true, HasLatestTickets: true}
+	fs.SetHook(func(c disktest.Call) error {
+		if strings.HasPrefix(c.Name, journalFile) {
+			return refuseChanges(c)
+		}
+		return nil
+	})
+	copied := startHost(t, fs, config)
+	if copied.SaveCopied() == nil {
+		t.Fatal("the floor counts as saved")
+	}
+	fs.SetHook(nil)
+	copied.eventually("the floor is saved", func() bool { return copied.SaveCopied() == nil })
+	config.Copied = false
+	if !startHost(t, fs.Crash(nil), config).IsPartlyRestored() {
+		t.Error("the folder has forgotten that it is a copy")
+	}
+}

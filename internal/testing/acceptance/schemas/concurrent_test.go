@@ -30,6 +30,12 @@ func awaitAlert(t *testing.T, db *tidewatch.DB, kind, words string) {
 	})
 }
 
+func underBothRules(t *testing.T, test func(t *testing.T, rules uint32)) {
+	for _, rules := range []uint32{1, 2} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, rules) })
+	}
+}
+
 func raiseRules(t *testing.T, db *tidewatch.DB) {
 	t.Helper()
 	must(migrate(t, db, "RULES 2"))

@@ -1190,15 +1190,17 @@ const usersAndBans = `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE 
 
 // The ban may be refused, but must not delete a user who is not banned.
 func TestAnEditUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
-	Play(t, a, `INSERT INTO users VALUES ('ann')
+	underBothRules(t, func(t *testing.T, rules uint32) {
+		a, b := twoFoundersUnder(t, rules, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+		Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
-	Play(t, b, `DROP VIEW base
+		Play(t, b, `DROP VIEW base
 		CREATE VIEW base AS SELECT id, email AS address FROM banned`)
-	exchange(t, a, b)
-	_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
-	t.Log("the ban gives", err)
-	Play(t, a, `SELECT email FROM users => [["ann"]]`)
+		exchange(t, a, b)
+		_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
+		t.Log("the ban gives", err)
+		Play(t, a, `SELECT email FROM users => [["ann"]]`)
+	})
 }
 
 // The migration may be refused.
@@ -1277,16 +1279,18 @@ func TestANewTriggerFailsIfItTakesReorderedColumnsByPosition(t *testing.T) {
 
 // The ban may be refused, but must not delete a user who is not banned.
 func TestATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
-	Play(t, a, `INSERT INTO users VALUES ('ann')
+	underBothRules(t, func(t *testing.T, rules uint32) {
+		a, b := twoFoundersUnder(t, rules, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+		Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
-	Play(t, b, `DROP VIEW base
+		Play(t, b, `DROP VIEW base
 		CREATE TABLE base (id INT PRIMARY KEY, address TEXT)
 		INSERT INTO base VALUES (1, 'bob')`)
-	exchange(t, a, b)
-	_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
-	t.Log("the ban gives", err)
-	Play(t, a, `SELECT email FROM users => [["ann"]]`)
+		exchange(t, a, b)
+		_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
+		t.Log("the ban gives", err)
+		Play(t, a, `SELECT email FROM users => [["ann"]]`)
+	})
 }
 
 func TestANewTriggerFailsIfWhatLiesUnderAStarViewChangesHands(t *testing.T) {
@@ -1465,15 +1469,17 @@ func TestACopyIsFollowedThroughUpdatesAndOlderTables(t *testing.T) {
 
 // The new view may fail, but must not give one column's values under the other's name.
 func TestANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
-	Play(t, a, `INSERT INTO t VALUES (1, 'aa', 'bb')
+	underBothRules(t, func(t *testing.T, rules uint32) {
+		a, b := twoFoundersUnder(t, rules, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+		Play(t, a, `INSERT INTO t VALUES (1, 'aa', 'bb')
 		CREATE VIEW named (a, b) AS SELECT * FROM base`)
-	Play(t, b, `DROP VIEW base
+		Play(t, b, `DROP VIEW base
 		CREATE VIEW base AS SELECT b, a FROM t`)
-	exchange(t, a, b)
-	if _, err := a.Exec(t.Context(), `SELECT a, b FROM named`); err == nil {
-		Play(t, a, `SELECT a, b FROM named => [["aa" "bb"]]`)
-	}
+		exchange(t, a, b)
+		if _, err := a.Exec(t.Context(), `SELECT a, b FROM named`); err == nil {
+			Play(t, a, `SELECT a, b FROM named => [["aa" "bb"]]`)
+		}
+	})
 }
 
 func TestANewViewFailsOnlyIfItTakesReorderedColumnsByPosition(t *testing.T) {
@@ -1567,14 +1573,16 @@ func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T
 
 // The new view may fail, but must not sort by another column.
 func TestANewViewSortsByTheColumnThatItsAuthorNumbered(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
-	Play(t, a, `INSERT INTO t VALUES (1, 'first', 'z'), (2, 'second', 'y')
+	underBothRules(t, func(t *testing.T, rules uint32) {
+		a, b := twoFoundersUnder(t, rules, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+		Play(t, a, `INSERT INTO t VALUES (1, 'first', 'z'), (2, 'second', 'y')
 		CREATE VIEW v AS SELECT * FROM base ORDER BY 1 LIMIT 1`)
-	Play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT b, a, id FROM t")
-	exchange(t, a, b)
-	if _, err := a.Exec(t.Context(), `SELECT a FROM v`); err == nil {
-		Play(t, a, `SELECT a FROM v => [["first"]]`)
-	}
+		Play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT b, a, id FROM t")
+		exchange(t, a, b)
+		if _, err := a.Exec(t.Context(), `SELECT a FROM v`); err == nil {
+			Play(t, a, `SELECT a FROM v => [["first"]]`)
+		}
+	})
 }
 
 func TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses(t *testing.T) {
@@ -1626,23 +1634,25 @@ func TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses(t *
 
 // Each founder leaves the trigger sound, but the merge can put the first's star over the second's view, which has no email.
 func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
-	for padding := range 6 {
-		for _, afterwards := range []string{"", "\nALTER TABLE sweeps ADD email TEXT"} {
-			a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE TABLE sweeps (n INT);
+	underBothRules(t, func(t *testing.T, rules uint32) {
+		for padding := range 6 {
+			for _, afterwards := range []string{"", "\nALTER TABLE sweeps ADD email TEXT"} {
+				a, b := twoFoundersUnder(t, rules, usersAndBans+`; CREATE TABLE sweeps (n INT);
 				CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base;
 				CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
-			Play(t, a, "DROP VIEW whole\nCREATE VIEW whole AS SELECT * FROM base WHERE TRUE\nINSERT INTO users VALUES ('ann')\nINSERT INTO banned VALUES (1, 'bob')"+afterwards)
-			for i := range padding {
-				Play(t, b, fmt.Sprintf("INSERT INTO banned VALUES (%d, 'eve')", 2+i))
-			}
-			must(b.Do(t.Context(), tidewatch.Action{Schema: `DROP VIEW whole; DROP VIEW base;
+				Play(t, a, "DROP VIEW whole\nCREATE VIEW whole AS SELECT * FROM base WHERE TRUE\nINSERT INTO users VALUES ('ann')\nINSERT INTO banned VALUES (1, 'bob')"+afterwards)
+				for i := range padding {
+					Play(t, b, fmt.Sprintf("INSERT INTO banned VALUES (%d, 'eve')", 2+i))
+				}
+				must(b.Do(t.Context(), tidewatch.Action{Schema: `DROP VIEW whole; DROP VIEW base;
 				CREATE VIEW base AS SELECT email AS address FROM banned; CREATE VIEW whole AS SELECT address AS email FROM base`}))
-			exchange(t, a, b)
-			if _, err := a.Exec(t.Context(), `INSERT INTO sweeps (n) VALUES (1)`); err == nil {
-				Play(t, a, `SELECT email FROM users => [["ann"]]`)
+				exchange(t, a, b)
+				if _, err := a.Exec(t.Context(), `INSERT INTO sweeps (n) VALUES (1)`); err == nil {
+					Play(t, a, `SELECT email FROM users => [["ann"]]`)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestOnlyATableThatIsReadCountsAsCopied(t *testing.T) {
