@@ -675,6 +675,7 @@ func TestANewGroupThatWasNeverFetchedCountsAsUnfollowed(t *testing.T) {
 func TestAHubThatFilesHaveFilledIsNotHeldUpByItsOwnEmptyGroup(t *testing.T) {
 	c := NewCounty(t)
 	north, _ := c.Enrol("coordinator", "north")
+	rover := grantInEveryGroup(c)
 	dir := t.TempDir()
 	c.Grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
 	Await(t, north, must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`)))
@@ -682,20 +683,21 @@ func TestAHubThatFilesHaveFilledIsNotHeldUpByItsOwnEmptyGroup(t *testing.T) {
 	Carry(t, north, lead)
 	Carry(t, c.Hub, lead)
 	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"}))
-	must(lead.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key(), KeepAll: true}))
+	must(lead.Revoke(t.Context(), tidewatch.Revocation{Key: rover, KeepAll: true}))
 }
 
 // A lead's first file is from a device that has left the south out, and its second from one that has not.
 func TestAFileBringsAGroupThatTheFirstFilesWriterHadLeftOut(t *testing.T) {
 	c := NewCounty(t)
-	north, _ := c.Enrol("coordinator", "north")
+	c.Enrol("coordinator", "north")
+	rover := grantInEveryGroup(c)
 	dir := t.TempDir()
 	c.Grant(must(tidewatch.DeviceKey(dir)), "lead", "*")
 	laptop, laptopDir := c.Enrol("lead", "*")
 	laptop = OnlyNorth(c, laptop, laptopDir, c.Hub)
 	lead := c.Open(dir, tidewatch.Options{Offline: true})
 	Carry(t, laptop, lead)
-	revocation := tidewatch.Revocation{Key: north.Key(), KeepAll: true}
+	revocation := tidewatch.Revocation{Key: rover, KeepAll: true}
 	_, err := lead.Revoke(t.Context(), revocation)
 	WantCode(t, tidewatch.ErrForbidden, err)
 	Carry(t, c.Hub, lead)

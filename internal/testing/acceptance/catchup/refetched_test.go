@@ -39,6 +39,7 @@ func TestADroppedGroupWhoseLastWriteIsBarredIsSyncedAgain(t *testing.T) {
 func TestAFileForHoldingsFetchesAnEmptyGroup(t *testing.T) {
 	c := NewCounty(t)
 	north, _ := c.Enrol("coordinator", "north")
+	rover := grantInEveryGroup(c)
 	lead, _ := c.Enrol("lead", "*")
 	must(0, c.Hub.Pause())
 	must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "east"}))
@@ -47,7 +48,14 @@ func TestAFileForHoldingsFetchesAnEmptyGroup(t *testing.T) {
 		must(0, lead.Export(t.Context(), &file, except))
 		must(c.Hub.Import(t.Context(), &file, 0, nil))
 	}
-	if _, err := c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: north.Key(), KeepAll: true}); err != nil {
+	if _, err := c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: rover, KeepAll: true}); err != nil {
 		t.Errorf("the revocation is refused: %v", err)
 	}
+}
+
+// grantInEveryGroup makes a key that could write anywhere, so that its revoker must have the whole of every group.
+func grantInEveryGroup(c *County) tidewatch.Key {
+	key := must(tidewatch.DeviceKey(c.T.TempDir()))
+	c.Grant(key, "volunteer", "*")
+	return key
 }
