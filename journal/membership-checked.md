@@ -30,6 +30,7 @@ These were run:
 - A retired key gets nothing new by link or by export, and is told why. A new founder's ticket works.
 - A device that missed two successions, and meets only the second heir's grantee, trades everything both ways.
 - A coordinator can revoke all its 110 volunteers. So can one of a database from rules 1 that has renewed 220 with one top-up, where each takes two revocations.
+- The released program founded a database, whose coordinator enrolled 111 volunteers. On real processes of this build, it renewed them all after the raise, and then revoked them all.
 
 These were only read:
 
@@ -41,7 +42,10 @@ These were only read:
 
 - **Two stolen coordinators of one group can fill every phone.** By [revocations-carry-branches](bugs/revocations-carry-branches.md), one's allowance carried in 19,000 cancelled branches of the other, of up to 5 MB each. Under rules 1 it was 4,000, of 1 MB.
   By reading, a cut or a withdrawal carries branches in too, so a cap on one revocation's parents would not do. A rule that would: an operation in the root pays a sixteenth of its grant's allowance for each parent that needs the first exemption of the parent rule.
-  A coordinator could then still end grants on five branches of an equal, a superior with no allowance any number, and a thief would carry 16. That was not built. It changes validity, so it takes a new rules number once rules 2 are released.
+  A coordinator could then still end grants on five branches of an equal, a superior with no allowance any number, and a thief would carry 16. That was not built, since it has an honest victim too: once five branches of an equal are in the history, each revocation of that equal's volunteers would pay, unless it named a keeper.
+  It changes validity, so it takes a new rules number once rules 2 are released.
+- **Rules 1 leak more than they did in one case.** A coordinator who meets only other groups gets the root's new rows, and not its own group's revocation. It served those rows to the revoked phone. By the released protocol a notice would have come with the root.
+  To withhold the root until the group is synced would cut off honest volunteers whose only peer is that coordinator, and the thief's phone would itself count as a source. A renewed member's revocation is in the root, and has no such gap.
 - **The reserve does not cover every observer.** A coordinator enrolled 1,428, and its reserve revoked 938. The rest took a top-up. A reserve of a quarter would cover them, and would cost 16 of the 110 volunteers.
 - **A raise `IN ROOT` makes a role dear to revoke,** by reading. Its revocations are then paid from the revoker's allowance in the root, where 1 MB pays for 60. Raise the granter's too.
 - **A device whose first grant was cancelled takes the next to arrive for its first,** by reading, unless it joined by a ticket. It could not write at all otherwise.

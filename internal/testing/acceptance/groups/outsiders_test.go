@@ -163,3 +163,35 @@ func TestUnderRulesOneMembersSyncWithTheirGroupAndTheHubs(t *testing.T) {
 	Await(t, first, task)
 	Await(t, first, secret)
 }
+
+// The north's coordinator meets only the south. Under rules 1 the root reaches it that way, and the north's revocations do not.
+func TestARevocationInAGroupStopsItsFollowersOnlyOnceTheGroupBringsIt(t *testing.T) {
+	c, ctx := NewOldCounty(t), t.Context()
+	stolen, _ := c.Enrol("volunteer", "north")
+	coordinator, dir := c.Enrol("coordinator", "north")
+	southerner, _ := c.Enrol("coordinator", "south")
+	must(0, stolen.Pause())
+	must(0, coordinator.Pause())
+	addShelter := func(id string) tidewatch.Result {
+		return must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('north', ?, 'Hall', 50, 1, 100, 'open')`, id))
+	}
+	revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepNone: true}))
+	first := addShelter("first")
+	Await(t, southerner, first)
+	must(0, c.Hub.Close())
+	Link(coordinator, southerner)
+	Link(stolen, coordinator)
+	Await(t, stolen, first)
+
+	must(0, coordinator.Close())
+	must(0, stolen.Pause())
+	c.Hub = c.Open(c.Dir, tidewatch.Options{})
+	coordinator = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	must(0, c.Hub.Ready(ctx))
+	Await(t, coordinator, revocation)
+	later := addShelter("later")
+	Await(t, coordinator, later)
+	Link(stolen, coordinator)
+	Await(t, stolen, revocation)
+	WantCode(t, tidewatch.ErrNotFound, second(stolen.Op(ctx, *later.Op)))
+}
