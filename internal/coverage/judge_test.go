@@ -145,8 +145,9 @@ func (w *world) watch(d *device) {
 	}
 }
 
-func (w *world) noteSource(d *device, source, p int, said testimony) {
-	if t := &d.truth; (t.unrooted | t.unconsulted).has(p) {
+// noteSource takes in a source of a download that is not over, or a file that begins a partition.
+func (w *world) noteSource(d *device, source, p int, said testimony, isFirstFile bool) {
+	if t := &d.truth; (t.unrooted | t.unconsulted).has(p) || isFirstFile {
 		t.sources[source] |= said.has
 		t.rumours |= said.lacks
 	}
@@ -210,7 +211,7 @@ func (w *world) noteLink(d, s *device, p int, proved set) {
 	t := &d.truth
 	gone := (t.sources[s.id] | t.proved[s.id]) & w.in[p] &^ w.history(s.log, p)
 	t.rumours, t.sources[s.id], t.proved[s.id] = t.rumours|gone, t.sources[s.id]&^gone, t.proved[s.id]&^gone
-	w.noteSource(d, s.id, p, w.testimonyOf(s, p))
+	w.noteSource(d, s.id, p, w.testimonyOf(s, p), false)
 	if s.id != liar {
 		t.proved[s.id] |= proved
 	} else if proved != 0 {

@@ -15,10 +15,17 @@ const (
 )
 
 // IsListening reports whether a statement can add entries to a partition's row. A working replica
-// is deaf wherever its first download is over, so that no peer's word can stop it.
+// is deaf wherever its first download is over, so that no peer's word can stop it. A row that
+// waits on a source's word goes on listening, since only another statement can outweigh that word.
 func (f *Floor) IsListening(partition string) bool {
 	r := f.rowOf(partition)
-	return r.fill != filled || r.isOld
+	return r.fill != filled || r.isOld || r.misses(named|hearsay)
+}
+
+// listensToFiles is IsListening for a file, which the owner has chosen to import. The file that
+// brings a group's first operations is its first download, even if the group was filled while it was empty.
+func (f *Floor) listensToFiles(partition string) bool {
+	return f.IsListening(partition) || !f.log.Holds(partition)
 }
 
 // Hear takes in what a source has stated on a link. The floor must be saved before any operation that followed the statement.
@@ -33,14 +40,14 @@ func (f *Floor) Hear(source op.Key, parts []Part) {
 			}
 		}
 	}
-	f.note(source, parts)
+	f.note(source, parts, f.IsListening)
 }
 
-// note makes entries of what some parts name and the log lacks.
-func (f *Floor) note(source op.Key, parts []Part) {
+// note makes entries of what some parts name and the log lacks, in the partitions that listen.
+func (f *Floor) note(source op.Key, parts []Part, listens func(partition string) bool) {
 	count := f.countEntries()
 	for _, p := range parts {
-		if !f.IsListening(p.Partition) {
+		if !listens(p.Partition) {
 			continue
 		}
 		heads := f.absent(p.Heads)
@@ -207,14 +214,14 @@ func (f *Floor) BeginImport(writer op.Key, s Statement) *Import {
 	for _, p := range s.Parts {
 		im.wasUnfinished[p.Partition] = f.rowOf(p.Partition).isUnfinished()
 	}
-	f.note(writer, s.Parts)
+	f.note(writer, s.Parts, f.listensToFiles)
 	return im
 }
 
 // NoteBrought takes in that the file is about to bring something of a partition. If the file
 // has stated nothing of that partition, its download is unfinished until the file has ended well.
 func (im *Import) NoteBrought(partition string) {
-	if _, isKnown := im.wasUnfinished[partition]; !isKnown && im.floor.IsListening(partition) {
+	if _, isKnown := im.wasUnfinished[partition]; !isKnown && im.floor.listensToFiles(partition) {
 		im.wasUnfinished[partition] = !im.floor.NoteUnfinished(partition)
 	}
 }

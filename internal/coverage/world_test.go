@@ -282,7 +282,7 @@ func (w *world) load(d *device, f *file, budget int) {
 	}
 	for p := range w.wants(d).all() {
 		if f.statements[p].isMade {
-			w.noteSource(d, f.writer, p, f.testimony[p])
+			w.noteSource(d, f.writer, p, f.testimony[p], d.log&w.in[p] == 0)
 		}
 	}
 	endImport := w.rules.beginImport(w, d, f)

@@ -83,10 +83,10 @@ func (f *importedFile) endUnstated(report replica.ImportReport) {
 		isWhole := (f.founds || notes.MadeFor == string(n.key[:])) && !isPart(partition) && !isLacked(partition)
 		s.Parts = append(s.Parts, coverage.Part{Partition: partition, Follows: true, IsWhole: isWhole})
 	}
+	isFinishedHere := func(partition string) bool { return !isPart(partition) || !n.floor.IsListening(partition) }
+	unfinished := slices.DeleteFunc(slices.Collect(maps.Keys(f.partitions)), isFinishedHere)
 	f.floor.End(s, notes.BackupOf == string(n.key[:]), func(coverage.Part) bool { return covers })
-	for partition := range f.partitions {
-		if isPart(partition) && n.floor.IsListening(partition) {
-			n.floor.NoteUnfinished(partition)
-		}
+	for _, partition := range unfinished {
+		n.floor.NoteUnfinished(partition)
 	}
 }

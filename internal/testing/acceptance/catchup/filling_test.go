@@ -851,9 +851,9 @@ func TestAFileWithTheRestCompletesAGroupThatACutLogBegan(t *testing.T) {
 		must(0, from.Export(t.Context(), &file, except))
 		return file.Bytes()
 	}
-	southKey := must(tidewatch.DeviceKey(newClerk(c, "south")))
+	newClerk(c, "south")
 	must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1, 'other')`))
-	must(0, importInto(c, hubDir, stick(c.Hub, tidewatch.Holdings{Key: &southKey})))
+	must(0, importInto(c, hubDir, exportOf(t, c.Hub)))
 	must(0, importInto(c, memberDir, stick(c.Hub, tidewatch.Holdings{Key: new(must(tidewatch.DeviceKey(memberDir)))})))
 	member := c.Open(memberDir, offline)
 	var backups [][]byte
