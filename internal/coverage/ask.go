@@ -133,10 +133,11 @@ func (f *Floor) IsSynced(partition string) bool {
 func (f *Floor) IsWhole(partition string) bool { return f.rowOf(partition).isWhole() }
 
 // MayCut reports whether a default cut or a stricter policy may take the log for all the settled work of a partition.
-// To have settled in this run stands in for being filled, since whoever opened a group may be gone.
+// To have settled in this run stands in for being filled, since whoever opened a group may be gone. So does the
+// owner's accepting an old disk in this run, which is the only way to change a policy when a group has no follower left.
 func (f *Floor) MayCut(partition string) bool {
 	r := f.rowOf(partition)
-	return f.IsClear(partition) && (r.fill == filled || r.isSettled)
+	return f.IsClear(partition) && (r.fill == filled || r.isSettled || f.isAccepted)
 }
 
 // IsUnmet reports whether a group was opened after the replica had filled every group, and has yet to be filled itself.
@@ -203,8 +204,9 @@ func (f *Floor) NarrowingOfPart() []string {
 }
 
 // State is what the replica says of a partition in which its log has some heads.
-func (f *Floor) State(partition string, heads []op.ID) Part {
+// A replica that is offered operations and cannot save them follows nothing, so that no peer settles with it.
+func (f *Floor) State(partition string, heads []op.ID, canSave bool) Part {
 	r := f.rowOf(partition)
-	follows := (f.following.Has(partition) || f.following.IsHub) && f.following.IsGranted
+	follows := (f.following.Has(partition) || f.following.IsHub) && f.following.IsGranted && canSave
 	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), Heads: heads, Lacks: f.missing(r, anyKind)}
 }

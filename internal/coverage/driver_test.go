@@ -141,16 +141,18 @@ func (driver) review(w *world, d *device) {
 	r.save()
 }
 
+func (r *running) isSaved() bool { return r.saved == r.floor.Revision() }
+
 // save leaves the encoding as it is unless the revision has changed, as the node does.
 func (r *running) save() {
-	if r.saved != r.floor.Revision() {
+	if !r.isSaved() && r.device.room != noRoom {
 		r.device.savedFloor, r.saved = r.floor.Encode(), r.floor.Revision()
 	}
 }
 
 func (driver) state(w *world, d *device, p int) statement {
-	part := d.running.floor.State(groupNames[p], idsOf(w.heads(d.log, p)))
-	return statement{whole: part.IsWhole, heads: setOf(part.Heads...), lacks: setOf(part.Lacks...)}
+	part := d.running.floor.State(groupNames[p], idsOf(w.heads(d.log, p)), !d.isBehind)
+	return statement{isMade: true, follows: part.Follows, whole: part.IsWhole, heads: setOf(part.Heads...), lacks: setOf(part.Lacks...)}
 }
 
 func (driver) hear(d *device, source, p int, s statement) {

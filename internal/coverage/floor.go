@@ -64,7 +64,9 @@ type Floor struct {
 
 	// cancelled has the entries that were fetched and found cancelled, since the verdicts last changed.
 	cancelled map[op.ID]bool
-	revision  uint64
+	// isAccepted is set once the owner has accepted an old disk in this run.
+	isAccepted bool
+	revision   uint64
 }
 
 // New returns the floor of an empty folder whose key has never been used.
@@ -237,7 +239,7 @@ func (f *Floor) Accept() {
 		r.stopWaitingFor(had|proved, accepted)
 	}
 	clear(f.open)
-	f.isAllOpen = true
+	f.isAllOpen, f.isAccepted = true, true
 	f.revision++
 }
 

@@ -22,6 +22,8 @@ type truth struct {
 	unconsulted scope // it has been restored, and has since been level with no follower of these
 	nameless    scope // it has lost its record of what it had shown there
 
+	isAcceptedRun bool // its owner has accepted it since it last started
+
 	stoppedBy []note // the notes that have stopped it
 	// backedUp is when the backup from which it runs was made. It is zero once anything has happened to the folder since its rollback.
 	backedUp moment
@@ -136,7 +138,8 @@ func (w *world) watch(d *device) {
 				w.find(goesBack, d, p)
 			}
 		}
-		if (lacksOwn || lacksHeard || (t.unfetched | t.unconsulted).has(p)) && w.rules.mayCut(w, d, p) {
+		isUnfetched := t.unfetched.has(p) && (!t.isAcceptedRun || w.rules.isWhole(w, d, p))
+		if (lacksOwn || lacksHeard || isUnfetched || t.unconsulted.has(p)) && w.rules.mayCut(w, d, p) {
 			w.find(falselyWhole, d, p)
 		}
 	}
@@ -265,6 +268,14 @@ func (w *world) noteDamage(d *device, how start) {
 	}
 }
 
+// forgetUnsaved comes before a run ends. No design can remember what it learnt while its disk took nothing.
+func (w *world) forgetUnsaved(d *device) {
+	if d.room == noRoom {
+		d.truth, w.isDisturbed = d.savedTruth, true
+		d.truth.backedUp = moment{}
+	}
+}
+
 func (w *world) noteLeft(d *device, p int) {
 	d.truth.unrooted |= 1 << p
 	d.truth.unfetched |= 1 << p
@@ -283,7 +294,7 @@ func (w *world) noteDrop(d *device, p int) {
 
 func (w *world) noteAccepted(d *device, givesUp bool) {
 	t := &d.truth
-	t.unanswered, t.unconsulted = 0, 0
+	t.unanswered, t.unconsulted, t.isAcceptedRun = 0, 0, true
 	t.shown, t.proved = t.shown|union(t.proved), [devices]set{}
 	t.excused = t.shown &^ d.log
 	for p := range w.follows(d).all() {
@@ -342,7 +353,7 @@ func (w *world) checkService(d *device, e event, before set) {
 
 func (w *world) checkFile(d, s *device, budget int) {
 	t := &d.truth
-	if budget != uncut || w.hasLied || w.hasLostItsRecord || w.isDisturbed {
+	if budget != uncut || w.hasLied || w.hasLostItsRecord || w.isDisturbed || s.isBehind {
 		return
 	}
 	for p := range (w.follows(d) & w.follows(s)).all() {

@@ -17,7 +17,7 @@ var (
 )
 
 // Seven devices, one of which lies, share a root and three groups. Links and files are cut anywhere. Folders are damaged,
-// wiped, restored and rolled back unawares. Groups are left and dropped, keys are revoked and reinstated, and owners accept
+// wiped, restored and rolled back unawares. Disks fill up, groups are left and dropped, keys are revoked and reinstated, and owners accept
 // or give up. At the end all honest devices link, and have to recover. A finding that begins with "limit:" is a case that
 // no design can tell from a harmless one, and is only counted.
 func TestRandomStories(t *testing.T) {

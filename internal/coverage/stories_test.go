@@ -21,6 +21,7 @@ var verbs = []struct {
 	{"exports", 2}, {"imports an earlier file", 3}, {"imports all of", 5}, {"imports the rest from", 6},
 	{"follows only", 3}, {"drops", 4}, {"accepts", 3}, {"gives up", 1},
 	{"opens the east", 4}, {"revokes", 4}, {"revokes all work of", 3}, {"withdraws", 4}, {"tightens a policy", 3},
+	{"fills its disk", 4}, {"has no room for its log", 3},
 }
 
 // One story in four has just the kinds of event of one of these themes, each of which has shown a bug.
@@ -28,6 +29,7 @@ var themes = [][]string{
 	{"backs up", "is restored"}, {"backs up", "is rolled back unawares"}, {}, {"is damaged with its index"}, {"is damaged"}, {"accepts", "imports all of"},
 	{"revokes", "is wiped", "withdraws"}, {"opens the east", "revokes all work of"}, {"follows only", "drops"}, {"is wiped"},
 	{"follows only", "drops", "tightens a policy"}, {"opens the east", "imports the rest from"},
+	{"fills its disk", "restarts", "is wiped"}, {"accepts", "tightens a policy", "restarts"},
 }
 
 // draw makes a story. Each leaves out some kinds of event and some devices, so that the rest meet more often.
@@ -64,8 +66,15 @@ func draw(seed uint64) story {
 			e.n = dice.IntN(4)
 		}
 		s.events = append(s.events, prepared(e, s.events)...)
+		if slices.ContainsFunc(s.events, event.fillsDisk) && dice.IntN(4) == 0 {
+			s.events = append(s.events, event{verb: "makes room", a: actor()})
+		}
 	}
 	return s
+}
+
+func (e event) fillsDisk() bool {
+	return e.verb == "fills its disk" || e.verb == "has no room for its log"
 }
 
 // prepared fits an event to those before it, or leads up to it, where it would otherwise nearly always do nothing.
@@ -123,6 +132,7 @@ func run(s story) *world {
 func (w *world) heal() {
 	for i := range w.devices {
 		w.devices[i].truth.backedUp = moment{}
+		w.setRoom(&w.devices[i], roomForAll)
 	}
 	for i := range liar {
 		w.narrow(&w.devices[i], everything)
@@ -195,6 +205,7 @@ func (w *world) giveUpWhereStuck(members []*device) {
 	for _, d := range members {
 		if isStuck(d) {
 			w.accept(d, true)
+			w.restart(d, ordinary) // The way out must outlast the run that was accepted.
 			w.gossip(members)
 		}
 	}

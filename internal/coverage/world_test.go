@@ -36,6 +36,15 @@ const (
 	floorLost // both of its copies, together with the log's damage
 )
 
+// A room is what a disk can still save.
+type room int
+
+const (
+	roomForAll room = iota
+	roomForFloor
+	noRoom
+)
+
 // A device is a value, so a backup is a copy of it. A run begins from the floor's encoding.
 type device struct {
 	id            int
@@ -45,8 +54,11 @@ type device struct {
 	had           set           // its heads and own tips, as its journal has them
 	notes         [devices]note // the latest that each other device has left here
 	savedFloor    []byte
+	room          room
+	isBehind      bool // in this run, it has been brought operations for which it has no room
 	running       *running
 	truth         truth
+	savedTruth    truth // as of when its disk came to have no room
 }
 
 type file struct {
@@ -101,19 +113,37 @@ func (w *world) follows(d *device) scope {
 	return w.wants(d)
 }
 
+// keepsUp reports whether a device really follows a partition, and saves what it is brought.
+func (w *world) keepsUp(d *device, p int) bool {
+	return w.follows(d).has(p) && !w.isRevoked(d.log, d.id) && !d.isBehind
+}
+
 func (w *world) followsAll(d *device) bool { return w.wants(d) == everything }
 
 func (w *world) restart(d *device, how start) {
-	d.isToldRevoked = false
+	d.isToldRevoked, d.isBehind, d.truth.isAcceptedRun = false, false, false
 	w.rules.start(w, d, how)
 	w.save(d, 0)
 }
 
-func (w *world) save(d *device, ops set) {
-	d.log = w.grounded(d.log | d.salvage | ops)
-	d.salvage &^= d.log
+// save reports whether the disk had room for all that is new.
+func (w *world) save(d *device, ops set) (isSaved bool) {
+	grown := w.grounded(d.log | d.salvage | ops)
+	if isSaved = d.room == roomForAll || grown == d.log; isSaved {
+		d.log, d.salvage = grown, d.salvage&^grown
+	}
+	d.isBehind = d.isBehind || !isSaved
 	w.rules.review(w, d)
 	w.watch(d)
+	return isSaved
+}
+
+func (w *world) setRoom(d *device, to room) {
+	if d.room != noRoom {
+		d.savedTruth = d.truth
+	}
+	d.room, d.isBehind = to, d.isBehind && to != roomForAll
+	w.save(d, 0)
 }
 
 // say is what a device states to a reader, and the operations that it would list.
@@ -122,7 +152,6 @@ func (w *world) say(s *device, readable scope) (statements [partitions]statement
 		follows := w.follows(s).has(p) && !w.isRevoked(s.log, s.id)
 		if follows || s.log&w.in[p] != 0 { // One that has left a group hands over what it holds.
 			statements[p] = w.rules.state(w, s, p)
-			statements[p].isMade, statements[p].follows = true, follows
 			list |= w.pastOf(w.history(s.log, p))
 		}
 	}
@@ -161,6 +190,9 @@ type note struct {
 }
 
 func (w *world) leaveNote(d, holder *device) {
+	if !d.running.isSaved() || holder.room == noRoom {
+		return
+	}
 	n := note{w.rules.progress(d), w.momentOf(d)}
 	w.signed[d.id] = append(w.signed[d.id], n)
 	if n.IsAhead(holder.notes[d.id].Progress) {
@@ -189,7 +221,7 @@ func (w *world) read(d, s *device, statements [partitions]statement, list, signe
 		}
 	}
 	w.save(d, (w.pastOf(list&^w.cancelled(d.log|list)) &^ d.log).first(budget))
-	if budget != uncut || !isHeeded || w.isRevoked(d.log, s.id) {
+	if budget != uncut || d.isBehind || !isHeeded || w.isRevoked(d.log, s.id) {
 		return
 	}
 	for p, statement := range statements {
@@ -198,8 +230,8 @@ func (w *world) read(d, s *device, statements [partitions]statement, list, signe
 		}
 	}
 	for p, statement := range statements {
-		if statement.isMade {
-			w.noteLevel(d, s, p, statement.follows)
+		if statement.isMade && !d.isBehind {
+			w.noteLevel(d, s, p, statement.follows && (s.id == liar || w.keepsUp(s, p)))
 			w.rules.level(d, p, statement)
 		}
 	}
@@ -228,7 +260,7 @@ func (w *world) lie(d *device, seed uint64) {
 
 func (w *world) sign(d *device, o operation) {
 	mayWrite := w.follows(d).has(o.partition) && !w.isRevoked(d.log, d.id) && w.rules.mayWrite(w, d, o.partition)
-	if len(w.ops) == mostOps || d.log == 0 || !mayWrite {
+	if len(w.ops) == mostOps || d.log == 0 || d.room != roomForAll || !mayWrite {
 		return
 	}
 	w.checkWrite(d, o.partition)
@@ -286,8 +318,7 @@ func (w *world) load(d *device, f *file, budget int) {
 		}
 	}
 	endImport := w.rules.beginImport(w, d, f)
-	w.save(d, come)
-	if budget == uncut {
+	if w.save(d, come) && budget == uncut {
 		w.noteFile(d, f)
 		endImport()
 		w.save(d, 0)
@@ -298,6 +329,7 @@ func (w *world) damage(d *device, nth int, how start) {
 	if d.log == 0 {
 		return
 	}
+	w.setRoom(d, roomForAll) // A repair waits for room.
 	lost := d.log.first(d.log.count() - nth%d.log.count()).last()
 	kept := w.grounded(d.log &^ lost)
 	d.log, d.salvage = kept, d.salvage|d.log&^kept&^lost
@@ -306,6 +338,7 @@ func (w *world) damage(d *device, nth int, how start) {
 }
 
 func (w *world) narrow(d *device, to scope) {
+	w.forgetUnsaved(d)
 	for p := range (w.wants(d) &^ to).all() {
 		w.noteLeft(d, p)
 	}
@@ -316,7 +349,7 @@ func (w *world) narrow(d *device, to scope) {
 func (w *world) drop(d, keeper *device, p int) {
 	needed := w.history(d.log, p) | d.log&w.in[p]&w.by[d.id]
 	isConfirmed := w.follows(keeper).has(p) && needed&^keeper.log == 0
-	if d.narrowing.has(p) || d.log&w.in[p] == 0 || !isConfirmed || !w.rules.answers(w, d) || d.salvage != 0 {
+	if d.narrowing.has(p) || d.log&w.in[p] == 0 || !isConfirmed || !w.rules.answers(w, d) || d.salvage != 0 || d.room == noRoom {
 		return
 	}
 	w.noteDrop(d, p)
@@ -329,6 +362,7 @@ func (w *world) accept(d *device, givesUp bool) {
 	if d.log == 0 {
 		return
 	}
+	w.forgetUnsaved(d)
 	w.noteAccepted(d, givesUp)
 	w.rules.start(w, d, ordinary)
 	w.rules.accept(d, givesUp)
@@ -359,9 +393,19 @@ func (w *world) play(e event) {
 			w.link(d, other, e.n)
 		}
 	case "restarts":
+		w.forgetUnsaved(d)
 		w.restart(d, ordinary)
+	case "fills its disk":
+		w.setRoom(d, noRoom)
+	case "has no room for its log":
+		w.setRoom(d, roomForFloor)
+	case "makes room":
+		w.setRoom(d, roomForAll)
 	case "backs up":
-		w.backups[e.a], w.backedUp[e.a] = new(*d), w.momentOf(d)
+		backup := *d
+		w.forgetUnsaved(&backup)
+		backup.room = roomForAll
+		w.backups[e.a], w.backedUp[e.a] = &backup, w.momentOf(d)
 	case "is restored", "is rolled back unawares":
 		if backup := w.backups[e.a]; backup != nil && e.verb == "is restored" {
 			*d = *backup

@@ -251,7 +251,7 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 	}
 	if mayGiveWay && (c.acceptance == toBeAccepted || c.acceptance == accepted && !k.IsOpen()) {
 		k.Accept()
-		c.acceptance, k.excusesUnfilled = accepted, true
+		c.acceptance = accepted
 	}
 	if k.IsOpen() || !k.MayOpen() || n.isRevoked(n.key) || k.IsCut() && slices.Contains(k.excused, coverage.Cut) {
 		return time.Time{}

@@ -29,8 +29,6 @@ type floorKeeper struct {
 	wasEmpty bool
 	// excused is the causes that keep this run from neither reading nor writing. They stay in the floor.
 	excused []coverage.Cause
-	// excusesUnfilled is set once the owner has accepted an old disk. Such a run may cut where nothing is known to be missing.
-	excusesUnfilled bool
 	// following is what Refresh was last told, in that generation of the ledger.
 	following  coverage.Following
 	generation uint64
@@ -139,11 +137,7 @@ func (k *floorKeeper) CheckWrite(partition string) error {
 }
 
 func (k *floorKeeper) Unsettled() []string {
-	return slices.DeleteFunc(k.following.Partitions(), k.isSettled)
-}
-
-func (k *floorKeeper) isSettled(partition string) bool {
-	return k.MayCut(partition) || k.excusesUnfilled && k.IsClear(partition)
+	return slices.DeleteFunc(k.following.Partitions(), k.MayCut)
 }
 
 // describe says an obstacle in words.
@@ -213,7 +207,7 @@ func (k *floorKeeper) refresh() {
 // noteLackedGroups tells the replica whether a change of rows may depend on a group that it lacks.
 // Anyone above a group can open one that nobody serves, so one that is only unmet does not count.
 func (k *floorKeeper) noteLackedGroups() {
-	isLacked := func(group string) bool { return !k.isSettled(group) && !k.IsUnmet(group) }
+	isLacked := func(group string) bool { return !k.MayCut(group) && !k.IsUnmet(group) }
 	k.node.replica.SetLacksGroup(slices.ContainsFunc(k.following.Groups, isLacked))
 }
 
@@ -226,12 +220,10 @@ func (k *floorKeeper) state(isWanted func(partition string) bool, asked ...strin
 		partitions = append(partitions, asked...)
 	}
 	slices.Sort(partitions)
-	canVouch := k.node.catchUp.canSave()
+	canSave := k.node.catchUp.canSave()
 	for _, partition := range slices.Compact(partitions) {
 		if isWanted(partition) {
-			part := k.State(partition, heads[partition])
-			part.Follows = part.Follows && canVouch
-			s.Parts = append(s.Parts, part)
+			s.Parts = append(s.Parts, k.State(partition, heads[partition], canSave))
 		}
 	}
 	return s
