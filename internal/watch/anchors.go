@@ -50,23 +50,12 @@ func (f *anchorFinder) writesOf(log *oplog.Reader, view *ledger.View, p oplog.Po
 	if writes, found := f.writes[p]; found || !log.Entry(p).Kind.MayHaveRows() {
 		return writes
 	}
-	record, err := log.Read(p)
+	writes := map[signedWrite]bool{}
+	err := visitWrites(log, view, p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
+		writes[signedWrite{table.ID, string(c.Key), at.Time + c.Lift}] = true
+	})
 	if err != nil {
 		return nil
-	}
-	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
-	if err != nil {
-		return nil
-	}
-	catalog, err := view.CatalogOf(log, p)
-	if err != nil {
-		return nil
-	}
-	writes := make(map[signedWrite]bool, len(changes))
-	for _, c := range changes {
-		if c.Settles == 0 {
-			writes[signedWrite{catalog.TableByNumber(c.Table).ID, string(c.Key), timeMs + c.Lift}] = true
-		}
 	}
 	if f.writes == nil || f.size > limit.Changes {
 		f.writes, f.size = map[oplog.Pos]map[signedWrite]bool{}, 0
