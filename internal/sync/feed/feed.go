@@ -161,9 +161,6 @@ func (f *Feed) HasListed(i dag.Index) bool {
 	return f.phase == live && !f.stale && f.announced == f.told.end && f.cursor > i
 }
 
-// Announced is the number of entries that the link has been sent.
-func (f *Feed) Announced() uint64 { return f.announced }
-
 // TakeReads returns how many old operations have been read for the link since the last call.
 func (f *Feed) TakeReads() int {
 	reads := f.reads
