@@ -6,6 +6,7 @@ A † marks a fix that nobody but its author has tried to break yet.
 
 ## Open
 
+- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 The list of [known issues](../../docs/known-issues.md) says what each means for a user.
 
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
