@@ -6,12 +6,12 @@ A † marks a fix that nobody but its author has tried to break yet.
 
 ## Open
 
-- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 The list of [known issues](../../docs/known-issues.md) says what each means for a user.
 
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
+- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
@@ -24,7 +24,7 @@ The list of [known issues](../../docs/known-issues.md) says what each means for 
 
 ## Stated limits
 
-These are not fixed. No design can fix them, and [the guarantees](../../docs/guarantees.md#what-no-design-can-do) state each.
+No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-design-can-do) state each, and none is counted as fixed.
 
 - [absent-peer-outweighed](absent-peer-outweighed.md): a copy can answer without a later write of its own that only an absent peer has
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
