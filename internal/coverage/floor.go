@@ -123,6 +123,10 @@ func (f *Floor) Refresh(following Following) {
 		f.other.fill = unmet
 		f.revision++
 	}
+	// A device that opened its groups while it was narrowed is working, so a group that it gains must not stop it.
+	if !f.isAllOpen && following.IsGranted && !following.isNarrowed() && f.IsOpen() && f.MayOpen() {
+		f.Open()
+	}
 }
 
 // trim removes entries that have arrived, as far as it takes to tell whether a claim misses anything.

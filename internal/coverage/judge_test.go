@@ -351,9 +351,9 @@ func (w *world) checkService(d *device, e event, before set) {
 	}
 }
 
-func (w *world) checkFile(d, s *device, budget int) {
+func (w *world) checkFile(d, s *device) {
 	t := &d.truth
-	if budget != uncut || w.hasLied || w.hasLostItsRecord || w.isDisturbed || s.isBehind {
+	if w.hasLied || w.hasLostItsRecord || w.isDisturbed || s.isBehind {
 		return
 	}
 	for p := range (w.follows(d) & w.follows(s)).all() {

@@ -99,3 +99,15 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestANewGroupDoesNotStopAHubThatOpenedItsGroupsWhileNarrowed(t *testing.T) {
+	f := coverage.New(aLog{})
+	f.Refresh(coverage.Following{Groups: []string{"north"}, Narrowing: []string{"north"}, IsGranted: true})
+	f.Open()
+	f.Refresh(coverage.Following{Groups: []string{"north"}, IsHub: true, IsGranted: true})
+	f.Hear(equal, []coverage.Part{{Partition: "south", Lacks: manyIDs(1, 1)}})
+	f.Refresh(coverage.Following{Groups: []string{"north", "south"}, IsHub: true, IsGranted: true})
+	if !f.IsOpen() || f.IsSynced("south") {
+		t.Errorf("it answers: %t, and the south is synced: %t", f.IsOpen(), f.IsSynced("south"))
+	}
+}

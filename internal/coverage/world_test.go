@@ -300,7 +300,8 @@ func (w *world) export(s, reader *device) *file {
 	return f
 }
 
-func (w *world) load(d *device, f *file, budget int) {
+// load reports whether the file was read to its end, and saved.
+func (w *world) load(d *device, f *file, budget int) (hasEnded bool) {
 	var ops set
 	for p := range w.wants(d).all() {
 		ops |= f.ops & w.in[p]
@@ -318,11 +319,12 @@ func (w *world) load(d *device, f *file, budget int) {
 		}
 	}
 	endImport := w.rules.beginImport(w, d, f)
-	if w.save(d, come) && budget == uncut {
+	if hasEnded = w.save(d, come) && budget == uncut; hasEnded {
 		w.noteFile(d, f)
 		endImport()
 		w.save(d, 0)
 	}
+	return hasEnded
 }
 
 func (w *world) damage(d *device, nth int, how start) {
@@ -437,9 +439,8 @@ func (w *world) play(e event) {
 			w.load(d, f, e.n)
 		}
 	case "imports the rest from":
-		if f := w.export(other, d); f != nil && d != other {
-			w.load(d, f, e.n)
-			w.checkFile(d, other, e.n)
+		if f := w.export(other, d); f != nil && d != other && w.load(d, f, e.n) {
+			w.checkFile(d, other)
 		}
 	case "follows only":
 		w.narrow(d, 1<<root|1<<p)
