@@ -35,12 +35,27 @@ The rules had passed 2,000,000 stories as a model. In porting them I made five c
 
 So the floor tells an unfinished download, which a covering file ends, from somebody's loss, which no file does. It waits for a group that it does not follow only on a superior's word.
 
-One clause is outside the search. A run with `--accept-old-disk` may cut in a partition that it has never filled, if nothing is known to be missing there. The judge rightly calls that a cut without settled work (623 of 30,000 stories). It is the only way to change a policy when a group has no follower left, so the node keeps it, for that run alone, and no statement says that the partition is whole.
+A run with `--accept-old-disk` may cut in a partition that it has never filled, if nothing is known to be missing there. It is the only way to change a policy when a group has no follower left.
+The judge allows that for the accepted run alone, and only while no statement says that the partition is whole.
+
+A disk in a story can have room for the floor and not the log, or for neither. A restart may forget what the replica learnt while it could save nothing, since no design could keep that. A judge that forgets nothing objects in 34 of 10,000 stories.
+These faults were planted to see that the search finds them:
+
+| fault | stories of 10,000 that cut or export a part as whole |
+| --- | --- |
+| A replica that cannot save says that it follows | 56. Three fork a key |
+| An accepted run cuts though something is missing | 119 |
+| The acceptance outlasts its run | 30 |
+
+The first 100,000 stories with those events had five findings. In four the judge was wrong: it expected a file to count though the disk had refused part of it.
+The fifth was real, and needed no full disk. A hub opened each of its groups in turn under `--follow`, and then followed all. It was open already, so it was never opened for every group, and hearsay in a new group stopped its answers. `Refresh` now opens such a floor for good.
 
 ## The five seconds
 
 The old gate waited for any peer that was delivering, since an unnoticed old disk looks like a good one. That wait had no end behind a slow line: with HQ writing 2,000 times a second into 1 Mbit/s, a shelter refused every call for as long as HQ went on.
 Now the start ends when every peer has answered, or after 4.5 s. In the same run the shelter takes its first write after 4.6 s, and says `"synced": false`. The gate lost its measure of progress, its count of members, and its proofs, which are now entries of the floor.
+
+A second laptop that restarts beside the shelter still refused a call just after the shelter's first write. It had been started 0.4 s later, and answered 4.7 s after its own start.
 
 What that gives up is the rolled-back disk that has written nothing since its snapshot. No peer holds a signature that would show it, so it would answer after 4.5 s with less than it once showed. The next section takes that back.
 
@@ -81,8 +96,16 @@ It states that it follows nothing, waits, and has the greatest rounds and doubt,
 The first build ended every wait for a delivering peer after a minute, and deleted the measure of backlog with the old gate. An independent check of the deleted tests found what that cost, with no liar.
 A phone that was level with a stale neighbour said that it was synced after 60 s, and vouched for others, while its hub was still delivering days of work. `node/lag.go` restores the earlier rule for `synced` alone, and delays no answer.
 
+## A group that was filled while it was empty
+
+The first build was deaf in every filled row. A hub that had filled an empty group then took a cut member's file as that group's first operations, ignored the statement, and passed the prefix on as whole. 4376b9f1 did not, and the test that says so had been changed to fit.
+The test is back as it was, and the floor has two more clauses. A file is heard wherever the log is empty, since that file is the group's real first download, and an owner chose to import it. A row that waits on a source's word goes on listening, since only a statement can outweigh that word.
+Without the first clause, 134 of 10,000 stories cut or export a part as whole. Without the second, one does.
+
+To mark the row unfilled instead looked simpler. But a file from a member that lacks nothing, and was merely never filled itself, would then cost the only whole follower its standing. Links stay unheard, or any member could stop an empty group.
+
 ## What is left
 
-A filled partition is deaf, so that no peer's word can stop a working replica. A working hub that imports a part from a damaged member therefore passes that on as whole, as it would if it had never heard of the rest.
+A filled partition that has operations is deaf, so that no peer's word can stop a working replica. A working hub therefore passes on a damaged member's part as whole: see [working-hub-passes-on-part](bugs/working-hub-passes-on-part.md).
 Hearsay in a partition that has never been filled keeps that partition unsynced, until a whole follower is met. A member can cause that in a group that has none.
 [absent-peer-outweighed](bugs/absent-peer-outweighed.md), [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) and [acked-by-outlasts-drop](bugs/acked-by-outlasts-drop.md) stay open. The search counts each as a limit.

@@ -112,6 +112,8 @@ func TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls(t *testing.T) {
 		"it lists the north, and is cut off":    {peer: engine.PeerStatus{Member: true, Started: true, Lists: north, Behind: 1}, breaks: true, waits: true},
 		"it proves a write, and is cut off":     {peer: engine.PeerStatus{Member: true, Started: true, Behind: 1, HasOwn: true, ProvedOwn: true}, breaks: true, waits: true},
 		"a new peer says nothing":               {peer: engine.PeerStatus{Member: true}, waits: true},
+		"it does both, and is cut off":          {peer: engine.PeerStatus{Member: true, Started: true, Lists: north, Behind: 1, HasOwn: true, ProvedOwn: true}, breaks: true, waits: true},
+		"a new peer is no member":               {peer: engine.PeerStatus{}},
 		"it does neither, and is cut off":       {peer: engine.PeerStatus{Member: true, Started: true}, breaks: true},
 		"one who is no member proves a write":   {peer: engine.PeerStatus{Started: true, Behind: 1, HasOwn: true, ProvedOwn: true}, breaks: true},
 	} {
@@ -128,7 +130,11 @@ func TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls(t *testing.T) {
 			if test.breaks {
 				peers = peers[:1]
 			}
-			if answers = s.answersDuring(2, 200, peers...) || answers; answers == test.waits {
+			answers = s.answersDuring(2, 100, peers...) || answers
+			if test.breaks { // It links again, and says nothing.
+				peers = append(peers, engine.PeerStatus{Link: 3, Key: stalled, Member: true})
+			}
+			if answers = s.answersDuring(100, 200, peers...) || answers; answers == test.waits {
 				t.Errorf("the copy answers: %t", answers)
 			}
 			if s.floor.CheckWrite("north") == nil || s.floor.IsSynced("north") {
