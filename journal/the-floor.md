@@ -49,6 +49,7 @@ These faults were planted to see that the search finds them:
 
 The first 100,000 stories with those events had five findings. In four the judge was wrong: it expected a file to count though the disk had refused part of it.
 The fifth was real, and needed no full disk. A hub opened each of its groups in turn under `--follow`, and then followed all. It was open already, so it was never opened for every group, and hearsay in a new group stopped its answers. `Refresh` now opens such a floor for good.
+After both changes those stories broke no promise, and nor did 100,000 fresh ones (`-first-story 8000000`).
 
 ## The five seconds
 
