@@ -78,7 +78,9 @@ var Mutations = []*Mutation{
 			x.request = fmt.Appendf(bytes.TrimSuffix(bytes.Clone(x.request), []byte("]}")), `,{"key":"%s","role":"observer",%s}]}`, liar.Stranger.ID(), scope)
 		}
 	}},
-	{Name: "a revocation ignores its cut", Breaks: []record.Promise{record.Revoked}, proxy: omit("keep_through", "keep_none")},
+	{Name: "a revocation ignores its cut", Breaks: []record.Promise{record.Revoked}, proxy: func(x *exchange) {
+		x.request = regexp.MustCompile(`"keep_through":"\w*"|"keep_none":true`).ReplaceAll(x.request, []byte(`"keep_all":true`))
+	}},
 	{Name: "after is ignored", Breaks: []record.Promise{record.Causal}, Faults: []string{"partition"}, proxy: omit("after")},
 	{Name: "a full disk is an internal error", Breaks: []record.Promise{record.FullDisk}, Faults: []string{record.DiskFull}, proxy: func(x *exchange) {
 		x.statuses[http.StatusInsufficientStorage] = http.StatusInternalServerError

@@ -41,6 +41,15 @@ func (m *Model) newWrite(e *entry, place int) *write {
 
 func (w *write) signedTime() uint64 { return w.Time + w.Lift }
 
+// latestTime is a time that the write passes under no verdicts.
+func (w *write) latestTime() uint64 {
+	time := w.signedTime()
+	for _, a := range w.Anchors {
+		time = max(time, a.Time+max(a.Excess, 1))
+	}
+	return time
+}
+
 // compare is the order of writes, if no anchor holds.
 func compare(a, b *write) int {
 	return cmp.Or(cmp.Compare(a.signedTime(), b.signedTime()), breakTie(a, b))
@@ -65,6 +74,9 @@ func (r *row) time(w *write, isLive func(*entry) bool) uint64 {
 			continue
 		}
 		for _, other := range r.byAuthor[anchor.Author] {
+			if time > anchor.Time {
+				break // The anchor can give no more.
+			}
 			if other.Depth < w.Depth && isLive(other.entry) {
 				time = max(time, 1+min(r.baseTime(other, isLive), anchor.Time, math.MaxInt64-1))
 			}
@@ -97,7 +109,7 @@ func (m *Model) Beaten(id wire.ID) (by []wire.ID) {
 	for _, own := range e.writes {
 		r := own.row
 		for _, w := range slices.Concat(r.writes[r.find(own):], r.anchored) {
-			if w.entry != e && m.canBeat(r, w, own) {
+			if w.entry != e && w.latestTime() >= own.signedTime() && m.canBeat(r, w, own) {
 				by = append(by, w.ID)
 			}
 		}
@@ -111,8 +123,14 @@ func (m *Model) canBeat(r *row, w, own *write) bool {
 		return r.comparer(isLive)(w, own) > 0
 	}
 	return beatsWith(w.entry) || slices.ContainsFunc(w.Anchors, func(a wire.Anchor) bool {
+		if a.Time+max(a.Excess, 1) < own.signedTime() {
+			return false // The anchor cannot reach that far.
+		}
 		if a.IsOnAuthor() {
-			return slices.ContainsFunc(r.byAuthor[a.Author], func(other *write) bool { return beatsWith(other.entry) })
+			return slices.ContainsFunc(r.byAuthor[a.Author], func(other *write) bool {
+				mayReach := len(other.Anchors) > 0 || other.signedTime()+1 >= own.signedTime()
+				return mayReach && beatsWith(other.entry)
+			})
 		}
 		return m.Has(a.Op) && beatsWith(m.ops[a.Op])
 	})
