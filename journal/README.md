@@ -124,3 +124,4 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [lossy-link.md](lossy-link.md): a lossy link for 1,000 replicas on one machine
 - [before-the-release.md](before-the-release.md): the changes up to the first release
 - [slow-model-of-lives.md](slow-model-of-lives.md): the slow model of lives, and the attack on orphans
+- [cost-of-rules-2.md](cost-of-rules-2.md): what rules 2, the journal and the floor cost a whole replica

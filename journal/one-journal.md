@@ -53,7 +53,7 @@ The second row was a wrong guess. The start read the file, reading ahead made Li
 costs a checkpoint of five fsyncs, which the save that fills the lap waits for.
 
 `go test ./internal/store/oplog -bench Log -ops 400000` ran twice, beside 4376b9f1 on the same loaded disk. Saves of 100 operations took 31 µs for each operation, against 52. Saves of 2,000 took the same as before, about 4 µs.
-The folder grew from 262 to 268 bytes an operation. Opening the log went from 110 to 165 ms, probably because a start reads the journal from the disk and not from the cache. A whole replica's peak rate was not measured.
+The folder grew from 262 to 268 bytes an operation. Opening the log went from 110 to 165 ms, probably because a start reads the journal from the disk and not from the cache. A whole replica was [measured later](cost-of-rules-2.md).
 
 ## How it was tested
 
