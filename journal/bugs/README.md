@@ -18,7 +18,7 @@ The list of [known issues](../../docs/known-issues.md) says what each means for 
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
-- [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads by its old grant, where only the root has brought the news
+- [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads the root by its old grant, from a follower that has only the root's half of that
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [root-delete-hides-unseen-write](root-delete-hides-unseen-write.md): a group's offline write is not listed if its parent in the root is deleted later
 - [shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md): under rules 1, a follower that lacks a grant and its revocation serves the root to the revoked key
