@@ -11,9 +11,13 @@ Two kinds of search use it.
 | search | the writer | the judge |
 | --- | --- | --- |
 | `TestCrowdedHistories` | signs anything valid, under both rules, with revocations, schema changes and settlements | the model: rows, hashes and conflicts |
-| the three in `amounts_test.go` | the real one, with several statements in a transaction, groups, deferred keys and added columns | what each writer's tables showed. Every amount is another power of 4 |
+| the four in `amounts_test.go` | the real one, with several statements in a transaction, groups, deferred keys and added columns | what each writer's tables showed. Every amount is another power of 4 |
 
-The judges of the writer found one fault. A transaction that added to a counter, deleted the row and entered it again left the addition out. A concurrent `REPLACE` then kept the old life, without that amount.
+The aim was 100,000 crowded histories, and it has not been met. The present fold has agreed with the model on 30,000, from seed 400000. Earlier builds ran about 50,000.
+Three of those failed, all in listing conflicts, when a lazier census misread a row's history. That is fixed, and their seeds pass: 201248, 201902 and 202775.
+Each of the writer's searches has passed 800 seeds, from 1000. One of them begins under rules 1, and raises the rules while devices are apart.
+
+The judges of the writer found one fault, which is fixed. A transaction that added to a counter, deleted the row and entered it again left the addition out. A concurrent `REPLACE` then kept the old life, without that amount.
 
 They are weaker than those in Python in one way: they do not run a second world without the thieves. They demand that an honest amount is counted only where no honest device deletes, in a table with no parent. Elsewhere it must be counted or listed.
 
