@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/check/agent"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
 )
 
 // renewalBranches is how many branches a key may have before its device gets a new one. Five suspend a key,
@@ -46,11 +47,21 @@ func (r *run) moveToKey(folder replica.Folder, a *agent.Agent) error {
 	}
 	export := filepath.Join(r.data, a.Key().ID().String()+".ops")
 	defer os.Remove(export)
-	// A backup that was made just after a restore may know that it lacks something.
+	// A backup that was made just after a restore may know that it lacks something. Only its operations are carried
+	// over, since the new folder would rightly refuse to write offline if it were told of the rest.
 	file, _, err := folder.ExportCopy(true)
 	if err != nil {
 		return err
 	}
+	ops, err := wire.Import(file)
+	if err != nil {
+		return err
+	}
+	var encoded [][]byte
+	for _, op := range ops {
+		encoded = append(encoded, op.Bytes())
+	}
+	file = wire.Export(a.World.DB, encoded...)
 	if err := errors.Join(os.WriteFile(export, file, 0o600), os.RemoveAll(folder.Dir), folder.WriteNewKey(a.Key().PrivateKey)); err != nil {
 		return err
 	}
