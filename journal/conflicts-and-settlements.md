@@ -38,8 +38,8 @@ The mark of a saved counter holds the value that its writer saw. The list compar
 A write is not stranded if whoever removed its row had seen it. Deletes could sign what they had seen, at 12 bytes for each author and a walk of the row's history. That says nothing of a cascade's children, which are the usual case.
 So the list asks the graph. The search leaps along authors' chains, so a yes takes a few reads and a no reads what is concurrent with the write.
 
-No operation in the root has one of a group in its past. By the graph alone, closing a shelter would list every group's stock there, on a single device. Across partitions the list therefore goes by time.
-So a group's write that is earlier than a concurrent delete in the root is only in `tidewatch_hidden`, until somebody who had not seen it enters its key again.
+No operation in the root has one of a group in its past. By the graph alone, closing a shelter would list every group's stock there, on a single device. Across partitions the list at first went by time alone,
+which [hid an earlier write that the deleter never had](bugs/root-delete-hides-unseen-write.md). Under rules 2 the deleter now says what it has seen, with a merge in the group.
 
 ## The change stream
 

@@ -42,7 +42,7 @@ func (a *Author) WriteAll(s *op.Signer, nowMs int64, bodies []op.Body, receipt o
 			carried = receipt
 		}
 		var err error
-		if staged[i], err = a.writeAfter(headsIn, s, nowMs, body, carried); err != nil {
+		if staged[i], err = a.writeAfter(headsIn, s, nowMs, body, carried, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +64,8 @@ func (a *Author) countIndependent(bodies []op.Body) int {
 }
 
 // WriteAnswer is Write for the last operation of a request, which carries its receipt.
-func (a *Author) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt) (Pos, error) {
+// If the body is in the root and removes rows of some groups, those are given, and a witness in each goes first.
+func (a *Author) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt, groups ...string) (Pos, error) {
 	if genesis, ok := body.(op.Genesis); ok {
 		if a.log.Len() > 0 {
 			return 0, fmt.Errorf("%w: this folder already holds database %s", schema.ErrConstraint, a.log.DB())
@@ -72,11 +73,11 @@ func (a *Author) WriteAnswer(s *op.Signer, nowMs int64, body op.Body, receipt op
 		return a.desk.Stage(s, op.Draft{Seq: 1, Time: max(nowMs, 0), Body: genesis}, nil)
 	}
 	a.desk.Settle()
-	return a.writeAfter(a.desk.HeadsIn, s, nowMs, body, receipt)
+	return a.writeAfter(a.desk.HeadsIn, s, nowMs, body, receipt, groups)
 }
 
 // writeAfter stages an operation that descends from the heads which headsIn gives for the root and its partition.
-func (a *Author) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt) (Pos, error) {
+func (a *Author) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Signer, nowMs int64, body op.Body, receipt op.Receipt, groups []string) (Pos, error) {
 	drafted, ahead, err := a.draft(s.Key(), nowMs, body)
 	if err == nil {
 		err = a.desk.CheckWritable(drafted.Partition)
@@ -95,6 +96,11 @@ func (a *Author) writeAfter(headsIn func(partitions ...string) []Pos, s *op.Sign
 	}
 	if heads, err = a.narrow(s, drafted.Draft, heads); err != nil {
 		return 0, err
+	}
+	if drafted.Partition == schema.Root && len(groups) > 0 {
+		if err := a.witness(s, drafted.Draft, heads, groups); err != nil {
+			return 0, err
+		}
 	}
 	d, parents := a.place(s.Key(), drafted.Draft, heads)
 	d.Receipt = receipt

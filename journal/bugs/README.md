@@ -19,7 +19,6 @@ The list of [known issues](../../docs/known-issues.md) says what each means for 
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
-- [root-delete-hides-unseen-write](root-delete-hides-unseen-write.md): a group's offline write is not listed if its parent in the root is deleted later
 - [shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md): under rules 1, a follower that lacks a grant and its revocation serves the root to the revoked key
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
@@ -646,6 +645,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [revoked-key-completes-part](revoked-key-completes-part.md): a key that was known to be revoked could complete a download
 - [revoked-tail-excuses-kept-writes](revoked-tail-excuses-kept-writes.md): a revocation of an author's last dropped write excused the earlier ones that it kept
 - [rollback-races-with-calls](rollback-races-with-calls.md): the end of any call raced with the rollback of a failed save
+- [root-delete-hides-unseen-write](root-delete-hides-unseen-write.md): a group's offline write is not listed if its parent in the root is deleted later †
 - [root-delete-names-cancelled](root-delete-names-cancelled.md): an honest delete in the root can name a thief's cancelled operation as a parent
 - [root-key-change-hides-other-groups](root-key-change-hides-other-groups.md): a change of a root row's key removes its children in the groups that the writer does not follow
 - [row-copy-drop-allowed](row-copy-drop-allowed.md): a table can be dropped by the transaction that has copied it row by row with a trigger

@@ -1,13 +1,36 @@
 # root-delete-hides-unseen-write: a group's offline write is not listed if its parent in the root is deleted later
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** A trial on real processes, with the example's grouped schema.
 
 **How it showed.** A coordinator who was offline entered a task at a shelter. Another then deleted that shelter. After they had synced, the task was gone, and `tidewatch conflicts` did not list it.
 The same write is listed as stranded if it is later by the clock, or if the schema has no groups. The row is still in `tidewatch_hidden`. Rules 1 hide it too.
 
-**Cause.** No operation in the root has one of a group in its past, so [the list goes by time](../conflicts-and-settlements.md) there. An earlier write counts as seen.
+**Cause.** No operation in the root has one of a group in its past, so [the list went by time](../conflicts-and-settlements.md) there. An earlier write counted as seen.
 
-**What was tried.** Nothing was built. To list every such write would list a shelter's whole stock whenever it is closed. A delete in the root could mark the heads of the groups that its writer follows,
-as a policy change does. That changes the format, and says nothing of the groups that the writer does not follow.
+**Fix.** The root cannot name a group's operations, but a group's can name the root's. So an operation of the deleter's in the group that does not descend from the delete was signed before it,
+and the deleter had all its past. Under rules 2 an earlier write counts as seen only if there is such a *witness*. Just before the delete, the writer signs a merge in each group that loses rows, so that there is one.
+A witness must be live, so every follower of the group has it. No format, verdict or row changes, and all that was listed before still is.
+
+| option | what happens |
+| --- | --- |
+| List every write of a group | Closing a shelter lists its whole stock, even on a single device |
+| Witnesses, with no change to the writer | A hub that never writes in a group lists that group's whole stock |
+| The delete marks the groups' heads, as a policy change does | It arrives in one piece, but changes the format, and tells every member of the root who writes in each group |
+| The deleter dismisses what it has seen | An operation for each write, and it needs the right to have made each |
+| **Witnesses, and a merge before the delete** | Chosen. It is the only one that was built |
+
+**Test.** `TestAGroupsUnseenWriteIsListedWhenItsParentInTheRootIsDeletedLater` and three others, in internal/testing/acceptance/rows/root_delete_test.go. The slow model has the same rule.
+
+**Cost.** None of this was timed.
+
+- One merge in each group that loses rows and has others' news, charged to the deleter's allowance there.
+- A deleter who does not follow a group has seen none of it, so every write to the removed rows there is listed. If it follows the group and cannot write there, those since its last operation there are.
+- A replica that gets the delete before the merge lists the seen writes meanwhile, and may tell their writers on the change stream.
+- A list that meets such a delete reads the log's index once, to find the deleter's chain.
+
+**What is left.** A delete under rules 1 still goes by time. Released builds sign no witnesses, so an upgrade would list the stock of every shelter ever closed, and under rules 1 nothing can be dismissed.
+A device that is restored without its own delete, and writes in the group before it has fetched that, makes a false witness. The list then goes by time for what that write has seen.
+
+**Attacked by.** Nobody yet.

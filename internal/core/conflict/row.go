@@ -20,6 +20,9 @@ type Source interface {
 	Outline(table schema.TableID, key []op.Value, also bitmap.Pos) *Row
 	// HasSeen reports whether one operation has another in its past.
 	HasSeen(later, earlier bitmap.Pos) bool
+	// IsWitnessed reports whether the author of a removal in the root has a live operation in a write's group
+	// that is the write or has seen it, and has not seen the removal.
+	IsWitnessed(removal, write bitmap.Pos) bool
 }
 
 // A Row is one key of a table, whether or not it shows.
@@ -53,6 +56,7 @@ type Change struct {
 	Partition string
 	Depth     uint32
 	TimeMs    int64         // its operation's, by its author's clock
+	Rules     uint32        // of its own catalog
 	Own       *schema.Table // its table, as its own catalog has it
 }
 

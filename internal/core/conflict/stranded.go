@@ -67,8 +67,9 @@ func (f *finder) hasSpared(removal *Write, place int) (spared bool) {
 	return false
 }
 
-// isKnownTo reports whether a removal has seen a write of the finder's row. No operation in the root can have seen
-// one in a group. It counts as having done so if it is later, unless an insert that is in the row has not seen the write.
+// isKnownTo reports whether a removal has seen a write of the finder's row. No operation in the root can have seen one in a group.
+// It counts as having done so if it is later, every insert that is in the row has seen the write,
+// and, from rules 2 on, its author has witnessed the write.
 func (f *finder) isKnownTo(removal, w *Write) bool {
 	if removal.Partition == w.Partition {
 		return f.hasSeen(removal, w)
@@ -76,7 +77,10 @@ func (f *finder) isKnownTo(removal, w *Write) bool {
 	isUnaware := func(insert *Write) bool {
 		return insert.Verb == op.Insert && insert.Fate != InNoRow && !f.hasSeen(insert, w)
 	}
-	return removal.OrderMs >= w.OrderMs && !slices.ContainsFunc(f.row.Writes, isUnaware)
+	if removal.OrderMs < w.OrderMs || slices.ContainsFunc(f.row.Writes, isUnaware) {
+		return false
+	}
+	return removal.Rules < 2 || f.source.IsWitnessed(removal.Pos, w.Pos)
 }
 
 // keysAbove lists the finder's row, and each row at which a write that is in no row points from one of those.

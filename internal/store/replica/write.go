@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
@@ -170,7 +172,7 @@ func (r *Replica) stageSole(now time.Time, d *Draft, step sandbox.Step, requestI
 	if stamped.RestsOnStaged { // This is its only step, so what is staged is another transaction's.
 		return Result{}, ErrNeedsNextGroup
 	}
-	p, err := r.stageStamped(now, stamped, r.receiptFor(requestID, d.outcome()))
+	p, err := r.stageStamped(now, stamped, r.receiptFor(requestID, d.outcome()), groupsToWitness(step)...)
 	if err != nil {
 		return Result{}, err
 	}
@@ -187,7 +189,7 @@ func (r *Replica) stageSchema(now time.Time, basis Pos, step sandbox.Step, recei
 		}
 		change.Rows = stamped.Rows
 	}
-	return r.Author.WriteAnswer(r.Signer, millis(now), change, receipt)
+	return r.Author.WriteAnswer(r.Signer, millis(now), change, receipt, groupsToWitness(step)...)
 }
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
@@ -195,7 +197,7 @@ func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt
 	if err != nil {
 		return 0, err
 	}
-	return r.stageStamped(now, stamped, receipt)
+	return r.stageStamped(now, stamped, receipt, groupsToWitness(step)...)
 }
 
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
@@ -205,8 +207,22 @@ func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Sta
 	})
 }
 
-func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, receipt op.Receipt) (Pos, error) {
-	p, err := r.Author.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt)
+// groupsToWitness lists the groups from which a step removes rows. Under rules 1 no witness is asked for.
+func groupsToWitness(step sandbox.Step) []string {
+	if !step.Catalog.Partitioned() || step.Catalog.Rules() < 2 {
+		return nil
+	}
+	groups := map[string]bool{}
+	for table, key := range step.Removed() {
+		if group, _ := table.PartitionOf(key); group != schema.Root {
+			groups[group] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(groups))
+}
+
+func (r *Replica) stageStamped(now time.Time, stamped tables.Stamped, receipt op.Receipt, groups ...string) (Pos, error) {
+	p, err := r.Author.WriteAnswer(r.Signer, millis(now), stamped.Rows, receipt, groups...)
 	if err == nil {
 		stamped.Keep(r.Log.ID(p), r.Log.Entry(p).Depth)
 	}

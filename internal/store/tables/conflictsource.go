@@ -18,12 +18,14 @@ import (
 
 // A conflictSource is a fold as package conflict reads it. It is good until the fold changes.
 type conflictSource struct {
-	fold     *fold
-	outlines map[outlineName]*conflict.Row
-	ancestry oplog.Ancestry
-	writes   int             // how many the outlines have
-	ops      map[Pos]*rowsOp // see read
-	opBytes  int
+	fold      *fold
+	outlines  map[outlineName]*conflict.Row
+	ancestry  oplog.Ancestry
+	writes    int             // how many the outlines have
+	ops       map[Pos]*rowsOp // see read
+	opBytes   int
+	witnesses map[removalIn][]Pos
+	tips      map[chainName][]Pos // nil until it is needed
 	// asked, unless it is nil, gathers the encoded primary keys that Outline is asked for.
 	asked map[string]bool
 }
@@ -34,7 +36,7 @@ type outlineName struct {
 }
 
 func newConflictSource(f *fold) *conflictSource {
-	return &conflictSource{fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}}
+	return &conflictSource{fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}, witnesses: map[removalIn][]Pos{}}
 }
 
 // trim bounds the memory of a scan, between one row and the next.
@@ -42,6 +44,7 @@ func (s *conflictSource) trim() {
 	const keptWrites = 1 << 16
 	if s.writes > keptWrites {
 		clear(s.outlines)
+		clear(s.witnesses)
 		s.writes = 0
 	}
 	s.fold.rows.trim(s.fold.options.CacheBytes)
@@ -183,7 +186,7 @@ func (s *conflictSource) changeAt(o *rowsOp, place int) conflict.Change {
 			Saved: raw.Saved, Settles: raw.Settles,
 		},
 		ID: conflict.ID{Op: e.ID, Place: place}, Pos: o.pos, Author: log.KeyOf(e.Author), Partition: log.PartitionOf(e.Author),
-		Depth: o.depth, TimeMs: o.time, Own: o.catalog.TableByNumber(raw.Table),
+		Depth: o.depth, TimeMs: o.time, Rules: o.catalog.Rules(), Own: o.catalog.TableByNumber(raw.Table),
 	}
 }
 

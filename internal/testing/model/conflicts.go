@@ -86,7 +86,7 @@ func (db *database) isStranded(r *row, w write) bool {
 	}
 	for above, isCascade := range db.keysAbove(r) {
 		hasRemoved := func(by write) bool {
-			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && r.isKnownTo(by, w) && !db.hasSpared(by, r, above)
+			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && db.isKnownTo(by, r, w) && !db.hasSpared(by, r, above)
 		}
 		if db.isRestorable(above) || slices.ContainsFunc(above.writes, hasRemoved) {
 			return false
@@ -151,13 +151,22 @@ func (db *database) pointedAt(r *row, w write, fk schema.ForeignKey) *row {
 }
 
 // isKnownTo holds if a removal has seen a write of the row. No operation in the root can have seen one in a group.
-// It counts as having done so if it is later, unless an insert that is in the row has not seen the write.
-func (r *row) isKnownTo(removal, w write) bool {
+// It counts as having done so if it is later, every insert that is in the row has seen the write,
+// and, from rules 2 on, its author has witnessed the write.
+func (db *database) isKnownTo(removal write, r *row, w write) bool {
 	if removal.by.Partition == w.by.Partition {
 		return removal.hasSeen(w)
 	}
 	isUnaware := func(insert write) bool { return insert.Verb == op.Insert && r.isInRow(insert) && !insert.hasSeen(w) }
-	return removal.time >= w.time && !slices.ContainsFunc(r.writes, isUnaware)
+	isWitness := func(n *node) bool {
+		if n.Author != removal.by.Author || n.Partition != w.by.Partition {
+			return false
+		}
+		seen := closure([]*node{n})
+		return seen[w.by.ID] && !seen[removal.by.ID]
+	}
+	isWitnessed := removal.by.catalog.Rules() < 2 || slices.ContainsFunc(db.live, isWitness)
+	return removal.time >= w.time && !slices.ContainsFunc(r.writes, isUnaware) && isWitnessed
 }
 
 func (w write) hasSeen(other write) bool {
