@@ -10,7 +10,20 @@ The proposal warns that hidden rows will show again, and the second insert is li
 **Cause.** A cascade is recorded nowhere, so only the foreign key hides the old life. Under rules 1 the new insert ended the old count by its cause. Under rules 2 it begins another life, and ends nothing.
 A sole founder writes over each such life before the drop. Where several must sign, no device may make those writes by itself.
 
-**What was tried.** Nothing was built. A schema change can now carry row changes, so a proposal could hold the purge. That works only for the root, within one operation's size, and for the rows
-that were hidden when it was drafted. To go on hiding by a dropped constraint the lives that it had hidden would cover every case, but is a new rule of the fold.
+The constraint need not be the row's own. With towns, shelters and stock, dropping the shelters' foreign key brought a closed shelter back, and with it the 400 of a stock row that had been entered again elsewhere.
+In that trial, deleting the stock row and entering it once more before the drop kept it at 5, since a delete ends every life of its key.
+
+**What was tried.** Nothing was built. These options were weighed.
+
+| option | what happens |
+| --- | --- |
+| The proposal holds the purge | Covers only the root, one operation's size, and the rows that were hidden when it was drafted. A proposal with row changes is refused now, since a signer who lacks the schema cannot be shown them |
+| The fold goes on hiding the lives that a dropped constraint had hidden | Covers every case, offline devices too. It is a new rule of the fold, and a revocation must still be able to undo what hid them |
+| The device that submits runs the sole founder's purge | It also deletes the wholly hidden rows, which the signers were told would return |
+| That device writes over only the lives that would rejoin a row which shows | Changes nothing that shows, and needs only the right to update those rows. The purge cannot find them as it is: it looks only at the tables that lose a constraint, and counts on having deleted the hidden parents |
+| Refuse to propose or submit while such a life exists | Needs the same search. The way out is to delete each row and enter it again, which loses its children |
+
+**Recommended.** The fourth, with a refusal that names the rows if the submitter may not write them. Find the lives by applying the change to a copy of the tables, and comparing which lives of each shown key are members
+before and after. That covers returning parents at any depth with no second copy of the rules of hiding. Like a sole founder's purge, it misses what an offline device has entered again, and that stays listed as `entered_again`.
 
 **Test.** `TestBugAConstraintThatSeveralFoundersDropBringsAnOldCountBack` in bug_founders_drop_rejoins_test.go, which is expected to fail.
