@@ -22,6 +22,8 @@ A witness must be live, so every follower of the group has it. No format, verdic
 | **Witnesses, and a merge before the delete** | Chosen. It is the only one that was built |
 
 **Test.** `TestAGroupsUnseenWriteIsListedWhenItsParentInTheRootIsDeletedLater` and three others, in internal/testing/acceptance/rows/root_delete_test.go. The slow model has the same rule.
+The older searches missed two planted faults in the fix, since the one that has real writers delete in the root founds its databases under rules 1.
+`TestAGroupsWriteIsListedUnlessADeleterInTheRootHadIt` catches both, and passed 300 histories. It compares the list with the model, and with what each deleter's tables showed.
 
 **Cost.** None of this was timed.
 
