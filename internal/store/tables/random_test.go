@@ -567,11 +567,12 @@ func TestAgreesWithReplay(t *testing.T) { searchHistories(t, randomSchema, rando
 
 // searchHistories runs histories under rules 1, and others in which half of the migrations raise the rules.
 func searchHistories(t *testing.T, text string, migrations []string) {
+	plainSeeds := *seeds
 	if testing.Short() {
-		*seeds = 1
+		plainSeeds = 1
 	}
 	withRaises := slices.Concat(migrations, slices.Repeat([]string{schema.RaiseText(2)}, len(migrations)))
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+plainSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { searchHistory(t, seed, text, migrations) })
 	}
 	for seed := *firstSeed; seed < *firstSeed+*raisedSeeds; seed++ {

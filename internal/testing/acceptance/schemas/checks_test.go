@@ -36,6 +36,7 @@ func TestARowThatFailsATightenedCheckIsHidden(t *testing.T) {
 }
 
 func TestARowThatACheckHidesIsNotLost(t *testing.T) {
+	t.Parallel()
 	const selectAll = `SELECT id, cots, guests, (SELECT count(*) FROM rooms WHERE shelter = t.id) FROM t ORDER BY id => `
 	for change, want := range map[string]string{
 		`ALTER TABLE t ALTER CHECK (cots BETWEEN 0 AND 100) TO (cots BETWEEN 0 AND 200)`: `[[2 200 7 1] [3 40 0 0]]`,
@@ -120,6 +121,7 @@ func TestAWriteThatACheckCouldHideIsChargedForTheChildren(t *testing.T) {
 }
 
 func TestNothingThatDependsOnRowsFollowsTheirReturn(t *testing.T) {
+	t.Parallel()
 	const (
 		drop    = `ALTER TABLE t DROP CHECK (cots <= 100)`
 		loosen  = `ALTER TABLE t ALTER CHECK (cots <= 100) TO (cots <= 900)`

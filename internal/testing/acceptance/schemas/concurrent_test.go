@@ -75,6 +75,7 @@ func takeReservedValue(t *testing.T, founder *tidewatch.DB) {
 
 // One founder reserves some keys while another adds a UNIQUE. In either order, the second change would be refused.
 func TestAMemberCannotHideAReservedRowByAConcurrentUnique(t *testing.T) {
+	t.Parallel()
 	for _, unique := range []string{`CREATE UNIQUE INDEX u ON t (v)`, `ALTER TABLE t ADD UNIQUE (v)`} {
 		for later := range 2 {
 			a, b := twoFounders(t, reservedKeys)
@@ -155,6 +156,7 @@ func TestANewViewShiftsNoValueBetweenOffsetStars(t *testing.T) {
 
 // Both founders migrate twice while they are apart.
 func TestAnOlderTriggerOutlivesTwoRemakesByEachFounder(t *testing.T) {
+	t.Parallel()
 	const (
 		log    = `CREATE TABLE log (n INT PRIMARY KEY, note TEXT)`
 		tables = log + `; CREATE TABLE t (id INT PRIMARY KEY);
@@ -201,6 +203,7 @@ func TestATextOutlivesConcurrentChangesToWhatItDoesNotUse(t *testing.T) {
 }
 
 func TestAnOlderTextTakesTheNamesOfConcurrentRenames(t *testing.T) {
+	t.Parallel()
 	const older = twoColumns + `; CREATE VIEW v AS SELECT a || b FROM t;
 		CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.b || new.a); END`
 	for _, second := range []string{"ALTER TABLE t RENAME b TO y\nALTER TABLE log RENAME m TO line", "ALTER TABLE t RENAME b TO x", "ALTER TABLE t RENAME a TO y"} {
@@ -213,6 +216,7 @@ func TestAnOlderTextTakesTheNamesOfConcurrentRenames(t *testing.T) {
 }
 
 func TestTextsThatRules1HaveRespeltKeepTheirVerdictsAfterARaise(t *testing.T) {
+	t.Parallel()
 	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
 		CREATE VIEW of_@ AS SELECT line FROM t`
 	first := strings.ReplaceAll(clash, "@", "a") + "\nCREATE VIEW lost AS SELECT (SELECT b FROM t) FROM (SELECT 1 AS b)"

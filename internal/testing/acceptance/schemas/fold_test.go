@@ -402,6 +402,7 @@ func TestAFounderMayNotTakeANameThatAFullTextIndexNeeds(t *testing.T) {
 }
 
 func TestAFullTextIndexAndItsTableMayBeCalledOldOrNew(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][2]string{{"search", "old"}, {"search", "new"}, {"new", "notes"}, {"old", "new"}} {
 		t.Run(fmt.Sprint(names), func(t *testing.T) {
 			index, table := names[0], names[1]
@@ -622,6 +623,7 @@ func TestAConcurrentParentThatDoesNotFitLeavesTheSchemaOpenToChange(t *testing.T
 
 // Whichever parent sorts first gets the key, so on one founder's replica the key changes parents.
 func TestReplicasAgreeWhenTwoVersionsGiveAPendingKeyItsParent(t *testing.T) {
+	t.Parallel()
 	for action, want := range map[string]string{"SET NULL": "[[3 2]]", "CASCADE": "[[2 2]]", "NO ACTION": "[[2 2]]"} {
 		t.Run(action, func(t *testing.T) {
 			a, b := twoFounders(t, `CREATE TABLE other (id INTEGER PRIMARY KEY)`)
@@ -650,6 +652,7 @@ func TestNoJSONPathExhaustsTheStack(t *testing.T) {
 }
 
 func TestNoBoundOnAGeneratedColumnBreaksItsNotNull(t *testing.T) {
+	t.Parallel()
 	const table = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, x, y, g AS (%s) NOT NULL)`
 	binary, half := op.Blob(bytes.Repeat([]byte{0xff}, 100)), strings.Repeat("a", 400<<10)
 	for expression, values := range map[string][]op.Value{

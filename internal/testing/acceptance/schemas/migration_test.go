@@ -215,6 +215,7 @@ func TestAViewKeepsItsOwnHoweverItNamesIt(t *testing.T) {
 }
 
 func TestAMergedSchemaCanBeGivenBackThoughNoOneTextCouldSayIt(t *testing.T) {
+	t.Parallel()
 	columns := func(prefix string) (text string) {
 		for i := range 130 {
 			text += fmt.Sprintf("ALTER TABLE t ADD %s%d INTEGER;", prefix, i)
@@ -314,6 +315,7 @@ func TestANewUniqueMayNotLeaveAPolicyWithPartOfACell(t *testing.T) {
 
 // What another constraint does to a row may be a thief's doing, and must end with the thief's revocation.
 func TestDroppingAForeignKeyLeavesAloneWhatOtherConstraintsDo(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ action, theft string }{
 		"a cascade hides the row": {"CASCADE", `DELETE FROM t`},
 		"a UNIQUE hides the row":  {"CASCADE", `INSERT INTO guests VALUES (2, NULL, NULL, 'A1')`},
@@ -484,6 +486,7 @@ func TestAViewKeepsWhatALaterChangeGivesItsNames(t *testing.T) {
 }
 
 func TestRespellingMayMakeAViewLongerThanASchemaChange(t *testing.T) {
+	t.Parallel()
 	db := mergedTwins(t, `ALTER TABLE one ADD n TEXT DEFAULT '@'
 		CREATE VIEW of_@ AS SELECT n FROM one WHERE n IN (n`+strings.Repeat(",n", 25_000)+`)`)
 	Play(t, db, `ALTER TABLE one ADD other TEXT`)
@@ -491,6 +494,7 @@ func TestRespellingMayMakeAViewLongerThanASchemaChange(t *testing.T) {
 
 // An open transaction holds the write lock, so its row is saved after the migration has begun.
 func TestAMigrationIsVettedAgainstTheWritesBeforeIt(t *testing.T) {
+	t.Parallel()
 	for _, change := range []string{`ALTER TABLE t ADD UNIQUE (x)`, `ALTER TABLE t ALTER CHECK (x < 100) TO (x < 10)`} {
 		db := Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, x INTEGER CHECK (x < 100))`)
 		session := db.Session()
@@ -700,6 +704,7 @@ func TestATriggerThatCannotBeRespeltRefusesItsWrites(t *testing.T) {
 
 // Longer names move SQLite's pages, which must not count as another meaning.
 func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
+	t.Parallel()
 	var tables, change, reading string
 	for i := range 60 {
 		number := strings.NewReplacer("#", fmt.Sprint(i))
@@ -745,6 +750,7 @@ func mergedInEitherOrder(t *testing.T, rules uint32, schema, first, second strin
 const twoColumns = `CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT, b TEXT); CREATE TABLE log (id INTEGER PRIMARY KEY AUTOINCREMENT, m TEXT UNIQUE)`
 
 func TestARespeltTriggerOutlivesTheRenameOfATable(t *testing.T) {
+	t.Parallel()
 	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
 		CREATE TRIGGER on_@ AFTER INSERT ON t BEGIN DELETE FROM log WHERE m = 'old'; INSERT INTO log (m) VALUES (new.line); END`
 	for rename, use := range map[string]string{
@@ -758,6 +764,7 @@ func TestARespeltTriggerOutlivesTheRenameOfATable(t *testing.T) {
 }
 
 func TestARespeltTriggerReadsAViewThatHasBeenReplaced(t *testing.T) {
+	t.Parallel()
 	const clash = `ALTER TABLE t ADD line TEXT DEFAULT '@'
 		CREATE TRIGGER on_@ AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT new.line || k FROM n; END`
 	for _, query := range []string{
@@ -870,6 +877,7 @@ func TestAMigrationsRenameLetsNoNameFallToSomethingElse(t *testing.T) {
 }
 
 func TestANewTextReadsAViewThatIsEditedConcurrently(t *testing.T) {
+	t.Parallel()
 	const (
 		tables = twoColumns + `; CREATE VIEW base AS SELECT id, a FROM t; CREATE VIRTUAL TABLE s USING fts5(a, content = 't', content_rowid = 'id')`
 		texts  = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT a || new.b FROM base; END
@@ -901,6 +909,7 @@ func TestANewTextReadsAViewThatIsEditedConcurrently(t *testing.T) {
 }
 
 func TestAnOlderTriggerFollowsATableThatIsMadeAnewDuringARename(t *testing.T) {
+	t.Parallel()
 	const tables = twoColumns + `; CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.a); END`
 	const drop, create, check = "DROP TABLE log\n", "CREATE TABLE log (m TEXT)\n", "INSERT INTO t (a) VALUES ('a')\nSELECT m FROM log => [[\"a\"]]"
 	for _, rename := range []string{`ALTER TABLE log RENAME TO audit`, `ALTER TABLE log RENAME m TO x`, "ALTER TABLE log RENAME TO x\nALTER TABLE x RENAME TO y"} {
@@ -910,6 +919,7 @@ func TestAnOlderTriggerFollowsATableThatIsMadeAnewDuringARename(t *testing.T) {
 }
 
 func TestAViewFailsIfWhatItNamesIsDroppedConcurrently(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ query, change string }{
 		{`SELECT a FROM t`, "ALTER TABLE t DROP COLUMN a\nALTER TABLE t ADD a TEXT DEFAULT 'new'"},
 		{`SELECT a FROM t`, "ALTER TABLE t DROP COLUMN a\nALTER TABLE t RENAME b TO a"},
@@ -925,6 +935,7 @@ func TestAViewFailsIfWhatItNamesIsDroppedConcurrently(t *testing.T) {
 }
 
 func TestAConcurrentDropSparesTextsThatDoNotDependOnIt(t *testing.T) {
+	t.Parallel()
 	inEitherOrder(t, twoColumns, `CREATE VIEW v AS SELECT b AS a, 'log' FROM (SELECT * FROM t)
 		CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET b = 'a'; END`, "ALTER TABLE t DROP COLUMN a\nDROP TABLE log",
 		"INSERT INTO t (id) VALUES (1)\nSELECT * FROM v => [[\"a\" \"log\"]]")
@@ -936,6 +947,7 @@ func TestAConcurrentDropSparesTextsThatDoNotDependOnIt(t *testing.T) {
 }
 
 func TestAConcurrentChangeCapturesNoNameInASubquery(t *testing.T) {
+	t.Parallel()
 	for _, change := range []string{`ALTER TABLE log RENAME m TO a`, `ALTER TABLE log ADD a TEXT`} {
 		inEitherOrder(t, twoColumns, "CREATE VIEW v AS SELECT (SELECT a FROM log) FROM t\nCREATE VIEW sound AS SELECT t.a FROM t, log", change,
 			"SELECT * FROM v => !could not be respelt\nSELECT * FROM sound => []")
@@ -998,6 +1010,7 @@ func TestAConcurrentRenameSparesTextsThatOnlySeemToNameTheColumn(t *testing.T) {
 }
 
 func TestAJoinByNameOutlivesChangesToOtherColumns(t *testing.T) {
+	t.Parallel()
 	for _, change := range []string{`ALTER TABLE t RENAME b TO y`, `ALTER TABLE t DROP COLUMN b`} {
 		t.Run(change, func(t *testing.T) {
 			inEitherOrder(t, twoColumns, `ALTER TABLE t ADD m TEXT DEFAULT 'other'`,
@@ -1009,6 +1022,7 @@ func TestAJoinByNameOutlivesChangesToOtherColumns(t *testing.T) {
 
 // The trigger reads the table a thousand times over, and is compiled once for each of 200 columns.
 func TestTheCheckOfARespellingGivesUpOnATextThatIsSlowToCompile(t *testing.T) {
+	t.Parallel()
 	schema := `CREATE TABLE log (n); CREATE VIEW v0 AS SELECT n FROM log WHERE n + n + n + n + n + n + n + n; CREATE TABLE t (id INTEGER PRIMARY KEY`
 	for i := range 200 {
 		schema += fmt.Sprintf(", c%d INTEGER", i)
@@ -1113,6 +1127,7 @@ func TestARowFromAnOlderSchemaInheritsNothingInANewColumn(t *testing.T) {
 
 // The member writes while the founder's transaction changes the policies. Those before it and those after it allow id 1.
 func TestATransactionThatChangesPoliciesCancelsOnlyWhatItsOutcomeForbids(t *testing.T) {
+	t.Parallel()
 	const (
 		drop   = "DROP POLICY own ON t;"
 		rule   = " ON t USING (has_role('volunteer') AND id < 2);"
@@ -1248,6 +1263,7 @@ func TestAMigrationMayCreateTextsAroundARenameThatSparesThem(t *testing.T) {
 }
 
 func TestANewTriggerOutlivesAHarmlessEditUnderAStarView(t *testing.T) {
+	t.Parallel()
 	const tables = twoColumns + `; CREATE VIEW base AS SELECT id, a FROM t; CREATE VIEW whole AS SELECT * FROM base`
 	const trigger = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT a FROM whole; END`
 	for _, edit := range []string{
@@ -1261,6 +1277,7 @@ func TestANewTriggerOutlivesAHarmlessEditUnderAStarView(t *testing.T) {
 }
 
 func TestANewTriggerFailsIfItTakesReorderedColumnsByPosition(t *testing.T) {
+	t.Parallel()
 	const (
 		tables = twoColumns + `; CREATE TABLE pairs (a TEXT, b TEXT); CREATE VIEW base AS SELECT a, b FROM t; CREATE VIEW whole AS SELECT * FROM base`
 		edit   = "DROP VIEW base\nCREATE VIEW base AS SELECT b, a FROM t"
@@ -1294,6 +1311,7 @@ func TestATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
 }
 
 func TestANewTriggerFailsIfWhatLiesUnderAStarViewChangesHands(t *testing.T) {
+	t.Parallel()
 	const (
 		view    = `CREATE VIEW base AS SELECT id, email FROM banned`
 		falls   = `DELETE FROM users WHERE email IN (SELECT email FROM whole)`
@@ -1316,6 +1334,7 @@ func TestANewTriggerFailsIfWhatLiesUnderAStarViewChangesHands(t *testing.T) {
 }
 
 func TestATriggerOutlivesChangesUnderAViewThatCannotMoveItsNames(t *testing.T) {
+	t.Parallel()
 	const (
 		tables  = twoColumns + `; CREATE TABLE base (n); CREATE VIEW whole AS SELECT * FROM base; CREATE VIEW total AS SELECT count(*) * 2 AS k FROM base;`
 		anew    = "DROP TABLE base\nCREATE TABLE base (n)"
@@ -1334,6 +1353,7 @@ func TestATriggerOutlivesChangesUnderAViewThatCannotMoveItsNames(t *testing.T) {
 
 // The migration may be refused.
 func TestOnlyWhatAStarStandsForLiesUnderIt(t *testing.T) {
+	t.Parallel()
 	const (
 		other   = `CREATE TABLE u (uid INT PRIMARY KEY)`
 		trigger = `CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT count(*) FROM v; END`
@@ -1483,6 +1503,7 @@ func TestANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
 }
 
 func TestANewViewFailsOnlyIfItTakesReorderedColumnsByPosition(t *testing.T) {
+	t.Parallel()
 	const (
 		tables = twoColumns + `; CREATE VIEW base AS SELECT a, b FROM t; CREATE VIEW whole AS SELECT * FROM base; CREATE VIEW wide AS SELECT id FROM t`
 		edit   = "DROP VIEW base\nCREATE VIEW base AS SELECT b, a FROM t\nDROP VIEW wide\nCREATE VIEW wide AS SELECT 1 AS more, id FROM t"
@@ -1514,6 +1535,7 @@ func TestANewViewFailsOnlyIfItTakesReorderedColumnsByPosition(t *testing.T) {
 
 // One of the two new things keeps the name, and the older texts go on using that name.
 func TestAnOlderTextOutlivesWhatBothFoundersMakeAnew(t *testing.T) {
+	t.Parallel()
 	const (
 		tables = twoColumns + `; CREATE VIEW base AS SELECT a FROM t; CREATE VIEW whole AS SELECT * FROM base;
 			CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) SELECT a || new.b FROM whole; END`
@@ -1540,6 +1562,7 @@ func TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew(t *testing.T) {
 }
 
 func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T) {
+	t.Parallel()
 	const (
 		tables = twoColumns + `; CREATE TABLE pairs (a TEXT, b TEXT, ab TEXT AS (b || b)) STRICT; CREATE TABLE twins (a TEXT, b TEXT); CREATE TABLE spares (a TEXT, b TEXT);
 			CREATE VIEW whole AS SELECT * FROM twins; CREATE VIEW named (x, y) AS SELECT * FROM twins`
@@ -1586,6 +1609,7 @@ func TestANewViewSortsByTheColumnThatItsAuthorNumbered(t *testing.T) {
 }
 
 func TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses(t *testing.T) {
+	t.Parallel()
 	const (
 		tables = twoColumns + `; CREATE TABLE twins (a TEXT, b TEXT); CREATE TABLE spares (a TEXT, b TEXT); CREATE TABLE dated (a TEXT, b TEXT, day TEXT);
 			CREATE VIEW one AS SELECT a, b FROM t; CREATE VIEW two AS SELECT a, b FROM t; CREATE VIEW whole AS SELECT * FROM twins;
@@ -1634,6 +1658,7 @@ func TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses(t *
 
 // Each founder leaves the trigger sound, but the merge can put the first's star over the second's view, which has no email.
 func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
+	t.Parallel()
 	underBothRules(t, func(t *testing.T, rules uint32) {
 		for padding := range 6 {
 			for _, afterwards := range []string{"", "\nALTER TABLE sweeps ADD email TEXT"} {
