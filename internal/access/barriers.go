@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // Package authority knows only the barriers that are in force. Who may read also depends on those that
@@ -22,11 +21,6 @@ type barrierIndex struct {
 
 	// byGrant has the revocations of the grants that have been asked about, so that each is read once.
 	byGrant map[authority.GrantID]*grantRevocations
-
-	// inRoot has what may overrule each key's grants in groups. It is empty unless the database began under rules 1.
-	inRoot map[op.Key]rootRevocations
-	// descents remembers the answers of Judge.descends.
-	descents map[[2]Pos]bool
 
 	// inForceAt remembers the answers of Judge.inForceAt, which hold for one generation.
 	inForceAt  map[Pos]Pos
@@ -57,7 +51,6 @@ func (j *Judge) savedBarriers() *barrierIndex {
 	x, v := &j.barriers, j.roster.Saved()
 	if x.byMaker == nil {
 		x.byMaker, x.withdrawals, x.byGrant = map[Pos][]Pos{}, map[Pos][]Pos{}, map[authority.GrantID]*grantRevocations{}
-		x.inRoot, x.descents = map[op.Key]rootRevocations{}, map[[2]Pos]bool{}
 	}
 	if x.inForceAt == nil || x.generation != v.Generation {
 		x.inForceAt, x.generation = map[Pos]Pos{}, v.Generation
@@ -69,11 +62,7 @@ func (j *Judge) savedBarriers() *barrierIndex {
 			revocation := j.roster.Act(p).Withdraws
 			x.withdrawals[revocation] = append(x.withdrawals[revocation], p)
 		case op.KindRevocation:
-			revocation := j.roster.Act(p)
-			x.addRevocation(revocation)
-			if revocation.Partition == schema.Root && j.roster.MayHaveGrantsInGroups() {
-				x.noteRootRevocation(revocation)
-			}
+			x.addRevocation(j.roster.Act(p))
 		}
 	}
 	return x

@@ -18,6 +18,7 @@ The list of [known issues](../../docs/known-issues.md) says what each means for 
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
+- [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads the root by its old grant, from a follower that has only the root's half of that
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md): under rules 1, a follower that lacks a grant and its revocation serves the root to the revoked key
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
@@ -791,7 +792,6 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md): a revoked device that was restored from its key forks it when it is reinstated
-- [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads the root by its old grant, from a follower that has only the root's half of that
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [rowid-join-refused](rowid-join-refused.md): a write that only joins or picks rows by a full-text index's rowid can be refused
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44

@@ -29,7 +29,7 @@ So any rule that goes by those treats the thief and an honest volunteer alike.
 | The same, for exports alone | It closes the last row above. An honest phone's export is then refused too, until a file has gone the other way, and that same file lets the thief in |
 | The revoker also writes in the root that a grant has ended | That is a notice. It must be withdrawn with the revocation and fall with its author, or it locks honest members out. It does nothing for revocations that are already made |
 
-A member whose only grant was made under rules 2 has no such gap. Nor has one that was renewed, [since the root's revocation overrules its old grant](renewed-key-reads-by-old-grant.md).
+A member whose only grant was made under rules 2 has no such gap. One that was renewed [still has](renewed-key-reads-by-old-grant.md).
 
 **Test.** `TestBugUnderRules1ACoordinatorWhoMeetsOnlyOutsidersServesARevokedPhone` in internal/testing/acceptance/groups is expected to fail.
 `TestUnderRules1AVolunteerSyncsWithACoordinatorWhoMeetsOnlyOutsiders` is the same story without the revocation, and a fix must keep that passing.

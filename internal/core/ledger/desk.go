@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,6 +93,13 @@ func (desk Desk) Receipt(p Pos) op.Receipt {
 	receipt, err := op.ReadReceipt(record.Seq, record.Rest)
 	desk.l.source.fail(p, err)
 	return receipt
+}
+
+// Unseen is the operations up to last that are in the past of some heads, or are among them, and are not in the past of others.
+func (desk Desk) Unseen(last Pos, heads, from []Pos) bitmap.Set {
+	unseen, err := span{log: desk.l.source.log, last: last, heads: heads}.outside(context.Background(), from)
+	desk.l.source.fail(last, err)
+	return unseen
 }
 
 // Heads is the ledger's.

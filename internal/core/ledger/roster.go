@@ -3,14 +3,12 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
-	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -53,19 +51,6 @@ func (r Roster) Act(p Pos) *authority.Act { return &r.l.acts.act(&r.l.source, p)
 
 // PartitionAt is the partition of the operation at p.
 func (r Roster) PartitionAt(p Pos) string { return r.l.source.partitionAt(p) }
-
-// RulesAt is the rules number under which the operation at p was made.
-func (r Roster) RulesAt(p Pos) uint32 {
-	s := &r.l.source
-	return s.schemas.under(s.versions(r.l.log.Entry(p).Mark)).Rules()
-}
-
-// Unseen is the operations up to last that are in the past of some heads, or are among them, and are not in the past of others.
-func (r Roster) Unseen(last Pos, heads, from []Pos) bitmap.Set {
-	unseen, err := span{log: r.l.source.log, last: last, heads: heads}.outside(context.Background(), from)
-	r.l.source.fail(last, err)
-	return unseen
-}
 
 // Find is the position of an operation, or zero.
 func (r Roster) Find(id op.ID) Pos { return r.l.find(id) }

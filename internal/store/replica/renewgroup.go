@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -30,11 +29,7 @@ func (r *Replica) planGroupRenewal(group string) (plan, error) {
 		return plan{}, fmt.Errorf("%w: the database is under rules 1, where a volunteer's grant belongs in its group; have the founders raise the rules first", schema.ErrConstraint)
 	}
 	var renewed, leftOut []ledger.Grant
-	readers := access.New(l.Roster())
 	for _, g := range grantsOnlyIn(l.View(), group) {
-		if readers.IsOverruled(authority.GrantAt(r.Log.Find(g.Ref.Op), int(g.Ref.Index))) {
-			continue // Its renewal has been revoked, and the group's half of that may be yet to come.
-		}
 		may, err := r.mayRenewInRoot(g)
 		if err != nil {
 			return plan{}, err
