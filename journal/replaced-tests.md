@@ -48,3 +48,11 @@ Fixtures that had been pinned to one rules number were switched to the other and
 ## A wrong guess
 
 The same 90 statements gave different rows under the released program and under this one, in 1 of 16 histories. The released program also differs from itself there: a `UNIQUE` tie goes by the operations' ids.
+
+## Three failures that did not come back
+
+None of the causes below is proved, and neither change has had an independent check.
+
+- `TestADeviceThatIsRestoredFromAnExportWaitsForAPeer` once waited without end for a hub that had resumed, and then passed 120 times. The acceptance tests are now six processes, whose ports could overlap, and a hub that loses its port resumes where nobody looks. Each process now claims a block of ports. If the wait comes back, suspect the product.
+- `TestConflictsAreSettled` once left its last conflict undismissed. It pressed the first button of that name while the page was being redrawn. It now presses that conflict's own button, as it does for the others. Its assertions are unchanged.
+- `TestKillUnderLoad` once had no write acknowledged for three minutes, under the race detector at a load average of 130. About 185 further runs passed, most of them on one core. Nothing was changed, and this may be a rare hang.

@@ -51,7 +51,8 @@ func TestConflictsAreSettled(t *testing.T) {
 	page.SeeNo("hidden")
 	press("apply", "cots")
 	page.SeeNo("cots")
-	page.Press("Dismiss")
+	page.See("soap")
+	press("dismiss", "soap")
 	page.See("There are no conflicts.")
 
 	const want = `[["cots" 40] ["rice" 1] ["soap" 14] ["tins" 1] ["water" 105]]`

@@ -6,18 +6,33 @@ package ports
 
 import (
 	"fmt"
+	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 )
 
-// No system picks a port of its own accord from this range.
-const first, count = 10_000, 10_000
+// No system picks a port of its own accord from this range. Several packages' tests run at once, so
+// each process takes a block of the range for itself.
+const first, blockSize, blocks = 10_000, 1_400, 16
 
-var given atomic.Int64
+var (
+	given atomic.Int64
+	// claim listens on the first port of this process's block, until the process ends.
+	claim net.Listener
+)
+
+// blockStart is the first port of this process's block. If every block is claimed, it shares one.
+var blockStart = sync.OnceValue(func() (start int) {
+	for i := 0; i < blocks && claim == nil; i++ {
+		start = first + (os.Getpid()+i)%blocks*blockSize
+		claim, _ = net.Listen("tcp", fmt.Sprint("127.0.0.1:", start))
+	}
+	return start
+})
 
 // Listen is a Listen option with a port on loopback that this process has not used lately.
-// Another process may have it, so it must go with AnyPort.
+// Another program may have it, so it must go with AnyPort.
 func Listen() []string {
-	const stride = 3_779 // It keeps processes with close ids apart.
-	return []string{fmt.Sprint("127.0.0.1:", first+(int64(os.Getpid())*stride+given.Add(1))%count)}
+	return []string{fmt.Sprint("127.0.0.1:", blockStart()+1+int(given.Add(1)%(blockSize-1)))}
 }
