@@ -56,3 +56,8 @@ None of the causes below is proved, and neither change has had an independent ch
 - `TestADeviceThatIsRestoredFromAnExportWaitsForAPeer` once waited without end for a hub that had resumed, and then passed 120 times. The acceptance tests are now six processes, whose ports could overlap, and a hub that loses its port resumes where nobody looks. Each process now claims a block of ports. If the wait comes back, suspect the product.
 - `TestConflictsAreSettled` once left its last conflict undismissed. It pressed the first button of that name while the page was being redrawn. It now presses that conflict's own button, as it does for the others. Its assertions are unchanged.
 - `TestKillUnderLoad` once had no write acknowledged for three minutes, under the race detector at a load average of 130. About 185 further runs passed, most of them on one core. Nothing was changed, and this may be a rare hang.
+
+## A slow query under the race detector
+
+Under the race detector, the query of `TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting` took most of the product's ten seconds, at 4376b9f1 too, and was interrupted three times on a busy machine.
+It now counts 100,000 rows there, which still takes longer than the 500,000 of an ordinary build. This has had no independent check.

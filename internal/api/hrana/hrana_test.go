@@ -148,7 +148,7 @@ func TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting(t *testing.T) {
 	a.Exec(`INSERT INTO t VALUES (1, 0)`)
 	carry(a.DB, member)
 
-	const slow = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT max(i) FROM n`
+	const slow = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ` + slowRows + `) SELECT max(i) FROM n`
 	steps := []string{`{"stmt": {"sql": "BEGIN IMMEDIATE"}}`}
 	for i, sql := range []string{`INSERT INTO log (n) SELECT n FROM t RETURNING n`, `UPDATE t SET n = -1`, slow, "COMMIT"} {
 		steps = append(steps, fmt.Sprintf(`{"condition": {"type": "ok", "step": %d}, "stmt": {"sql": %q}}`, i, sql))
@@ -164,7 +164,7 @@ func TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting(t *testing.T) {
 		carry(member, a.DB)
 	}
 	const result = "results.0.response.result."
-	answer := apitest.Parse(<-answered).Want(t, result+"step_errors.4", "null", result+"step_results.3.rows.0.0.value", "500000")
+	answer := apitest.Parse(<-answered).Want(t, result+"step_errors.4", "null", result+"step_results.3.rows.0.0.value", slowRows)
 	told := fmt.Sprintf("[[%s,%s]]", answer.At(result+"step_results.1.last_insert_rowid"), answer.At(result+"step_results.1.rows.0.0.value"))
 	a.WantRows(told, `SELECT id, n FROM log`)
 }
