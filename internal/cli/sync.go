@@ -155,7 +155,7 @@ func (p progress) hasMovedFrom(last progress) bool {
 
 func stalledAt(s tidewatch.Status, state tidewatch.SyncState, patience time.Duration) error {
 	if len(state.Unreached) > 0 && len(s.Peers) > 0 {
-		message := fmt.Sprintf("no peer has answered at %s for %s; see that one is serving", state.Unreached[0], patience)
+		message := fmt.Sprintf("no peer has answered at %s for %s; %s", state.Unreached[0], patience, hintForSilence(s))
 		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
 	}
 	for _, key := range state.Awaited {
@@ -203,6 +203,16 @@ func awaitSync(ctx context.Context, c *client.Client, patience time.Duration, do
 	}
 }
 
+// hintForSilence gives the likeliest cause when no peer answers.
+func hintForSilence(s tidewatch.Status) string {
+	for _, a := range s.Alerts {
+		if a.Kind == "older_peer" {
+			return a.Key.Short() + " " + a.Message
+		}
+	}
+	return "see that one is serving"
+}
+
 func stalled(s tidewatch.Status, patience time.Duration) error {
 	for _, p := range s.Peers {
 		if p.Refusal != "" {
@@ -210,7 +220,7 @@ func stalled(s tidewatch.Status, patience time.Duration) error {
 		}
 	}
 	if len(s.Peers) == 0 {
-		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: fmt.Sprintf("no peer has answered for %s; see that one is serving", patience)}
+		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: fmt.Sprintf("no peer has answered for %s; %s", patience, hintForSilence(s))}
 	}
 	return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: fmt.Sprintf("nothing has arrived for %s", patience)}
 }

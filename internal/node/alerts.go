@@ -36,6 +36,7 @@ type reporter struct {
 	engine    *engine.Engine
 	readiness *readiness
 	trouble   *saveTrouble
+	olderPeer *olderPeer
 
 	// Only the goroutine that makes a report uses these.
 	watch       alert.Watch
@@ -69,7 +70,8 @@ func (r *reporter) recent() alert.Report {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.trouble.addTo(r.readiness.get().addTo(withDisowning(r.report, r.engine, r.key), r.key), r.key)
+	report := withDisowning(r.olderPeer.addTo(r.report, time.Now()), r.engine, r.key)
+	return r.trouble.addTo(r.readiness.get().addTo(report, r.key), r.key)
 }
 
 // refresh returns nil if the last report will do for a position. Otherwise it sees

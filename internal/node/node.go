@@ -156,8 +156,7 @@ type Node struct {
 	groups  groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
-	// warnedOfOlderPeer is when the log last said that a peer runs an older build. Anyone can cause that warning.
-	warnedOfOlderPeer time.Time
+	olderPeer   olderPeer
 
 	inbox       *inbox
 	projector   *projector
@@ -260,7 +259,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.voucher = voucher{life: n.life, stepLock: &n.mu, engine: n.engine, history: n.history}
 	n.alerts = reporter{
 		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names,
-		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble,
+		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer,
 	}
 	n.members.update(r.Ledger)
 	host := enrolling{n, watched{n}}

@@ -182,9 +182,8 @@ func (n *Node) send(now time.Time) {
 		if errors.Is(out.Drop, engine.ErrMisbehaved) && n.mesh != nil {
 			n.mesh.Ban(link.Peer(), limit.BanTime)
 		}
-		if errors.Is(out.Drop, engine.ErrOlderPeer) && now.Sub(n.warnedOfOlderPeer) >= time.Minute {
-			n.warnedOfOlderPeer = now
-			n.logger.Warn("cannot sync with a peer until it is upgraded", "peer", link.Peer(), "error", out.Drop)
+		if errors.Is(out.Drop, engine.ErrOlderPeer) {
+			n.olderPeer.meet(now, link.Peer(), out.Drop, n.logger)
 		}
 		n.forget(now, out.Link)
 	}

@@ -32,12 +32,13 @@ const (
 	UnacceptedGrant = "unaccepted_grant"
 	HeavyWriter     = "heavy_writer"
 	Carrier         = "carrier"
+	OlderPeer       = "older_peer"
 	FailingText     = "failing_text"
 	DroppedUnique   = "dropped_unique"
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, FailingText, DroppedUnique}
 
 // An Alert is one thing that a person should look at.
 type Alert struct {

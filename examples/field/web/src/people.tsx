@@ -11,7 +11,7 @@ import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
 const alertLabels: Partial<Record<Alert["kind"], string>> = {
-  still_member: "Revoke again", suspended: "On hold", forked: "Copied", disputed_cut: "Check what was undone", low_allowance: "Needs a top-up", unaccepted_grant: "New role", heavy_writer: "Writing a lot", carrier: "Suspicious",
+  still_member: "Revoke again", suspended: "On hold", forked: "Copied", disputed_cut: "Check what was undone", low_allowance: "Needs a top-up", unaccepted_grant: "New role", heavy_writer: "Writing a lot", older_peer: "Needs an update", carrier: "Suspicious",
 };
 
 export function People() {
