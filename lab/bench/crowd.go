@@ -23,7 +23,6 @@ import (
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
-	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -241,7 +240,7 @@ func (c *crowdRun) write(ctx context.Context) error {
 		}
 		signer := &c.signers[planned.Origin]
 		signer.Time = time.Now().UnixMilli()
-		id := c.network.Write(signer, history.Rows(planned.Write), parents)
+		id := c.network.Write(signer, c.fixture.Past.Births().Rows(planned.Write), parents)
 		w.Note(load.Answer{N: int64(n), Op: id, Rows: int32(len(planned.Changes)), Tries: 1})
 	}
 	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {

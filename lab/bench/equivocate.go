@@ -85,7 +85,7 @@ func (p *conspiracy) prepare(_ context.Context, r *Run) error {
 		return err
 	}
 	// Each branch is a real write, to a row that never existed and so never shows.
-	body := history.Rows(flood.Write{Changes: []flood.Change{{
+	body := history.Asked(flood.Write{Changes: []flood.Change{{
 		Row: flood.Row{Table: flood.Shelters, Key: flood.GroupName(0) + "/nowhere"}, Verb: flood.Update,
 		Sets: []flood.Set{{Column: 8, Value: "go to the other shelter"}},
 	}}})

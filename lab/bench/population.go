@@ -14,7 +14,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/lab/cluster"
-	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -125,7 +124,7 @@ func (r *Run) writeVirtually(ctx context.Context, busy *sync.WaitGroup) {
 				sent := time.Since(r.Began)
 				signer := &r.population.signers[write.Author]
 				signer.Time = time.Now().UnixMilli()
-				id := gateway.Write(signer, history.Rows(write.Write))
+				id := gateway.Write(signer, r.Past.Births().Rows(write.Write))
 				r.writer.Note(load.Answer{N: int64(n), Op: id, Sent: sent, Saved: time.Since(r.Began), Rows: int32(len(write.Changes)), Tries: 1})
 			}
 		})

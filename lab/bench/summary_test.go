@@ -56,7 +56,7 @@ func newFake() *fake {
 	for n, w := range f.plan {
 		id := op.ID(sha256.Sum256(fmt.Append(nil, n)))
 		f.answers = append(f.answers, load.Answer{N: int64(n), Op: id, Sent: w.Due, Saved: w.Due, Rows: int32(len(w.Changes)), Tries: 1})
-		f.log.Writes[id] = check.Logged{Author: keys[w.Origin], Time: w.Due.Milliseconds(), Depth: uint32(n), Rows: history.Rows(w.Write)}
+		f.log.Writes[id] = check.Logged{Author: keys[w.Origin], Time: w.Due.Milliseconds(), Depth: uint32(n), Rows: history.Asked(w.Write)}
 		tags = append(tags, load.TagOf(id))
 	}
 	model := past.Model.Clone()

@@ -129,7 +129,7 @@ func (l *Log) Audit(plan []load.Planned, answers []load.Answer, keys map[int]op.
 			continue
 		}
 		write := plan[a.N]
-		asked := history.Rows(write.Write)
+		asked := history.Asked(write.Write)
 		times, ok := logged.times(asked)
 		if !ok || logged.Author != keys[write.Author] || int(a.Rows) != len(write.Changes) {
 			problems.Addf("write %d asked replica %d for %v, and was told of %d rows, but %s has %v by %s",

@@ -112,6 +112,26 @@ type Change struct {
 	Sets []Set // by ascending column; an Insert has every column outside the key
 }
 
+// Parent is the row that the foreign key of an inserted row points at. No other change sets a foreign key.
+func (c Change) Parent(s Schema) (parent Row, hasParent bool) {
+	if c.Verb != Insert {
+		return Row{}, false
+	}
+	shelters, key := s.Tables()[0], c.KeyColumns()
+	switch c.Table {
+	case Reports:
+		return Row{shelters, c.Key}, true
+	case Supplies:
+		return Row{shelters, key[1] + "/" + key[2]}, true
+	case Tasks:
+		shelter := c.Sets[len(c.Sets)-2:]
+		return Row{shelters, fmt.Sprint(shelter[0].Value, "/", shelter[1].Value)}, true
+	case Assignments:
+		return Row{Tasks, key[0] + "/" + key[1]}, true
+	}
+	return Row{}, false
+}
+
 // RecountValues is how many values a recount draws from.
 const RecountValues = 2000
 

@@ -42,7 +42,7 @@ func (h *History) Branch(ctx context.Context, dir string, seed uint64, side, ops
 			write := traffic.Next()
 			who := writer(rng, h.Authors(), write, side, lanes)
 			authors[who] = true
-			b.Changes = appendStamped(b.Changes, w.write(who, Rows(write)), write)
+			b.Changes = appendStamped(b.Changes, w.writeRows(who, write), write)
 			b.Levels = max(b.Levels, int(w.Head.Depth-h.End.Head.Depth))
 		}
 		b.Authors = len(authors)
@@ -79,10 +79,10 @@ func (h *History) Theft(ctx context.Context, dir string, seed uint64, puppets, s
 		for n := 0; n < stolen && ctx.Err() == nil; n++ {
 			w.step(quietRate)
 			write := traffic.Next()
-			t.Honest = appendStamped(t.Honest, w.write(writer(rng, h.Authors(), write, 0, 1), Rows(write)), write)
+			t.Honest = appendStamped(t.Honest, w.writeRows(writer(rng, h.Authors(), write, 0, 1), write), write)
 			w.step(quietRate)
 			write = traffic.Next()
-			t.Stolen = appendStamped(t.Stolen, w.write(thief+1+n%puppets, Rows(write)), write)
+			t.Stolen = appendStamped(t.Stolen, w.writeRows(thief+1+n%puppets, write), write)
 		}
 		t.Len = int(w.end().Head.Pos)
 	})

@@ -81,7 +81,7 @@ func generate(ctx context.Context, p Params, out sink) *History {
 	for group := range flood.Groups {
 		for _, write := range traffic.Found(group) {
 			w.settle()
-			feed.add(w.writeIn(write.Partition(), firstLead+group, Rows(write)), write)
+			feed.add(w.writeRows(firstLead+group, write), write)
 		}
 	}
 	w.settle()
@@ -93,16 +93,17 @@ func generate(ctx context.Context, p Params, out sink) *History {
 			w.step(quietRate)
 		}
 		write := traffic.Next()
-		feed.add(w.writeIn(write.Partition(), writer(rng, p.Authors(), write, 0, 1), Rows(write)), write)
+		feed.add(w.writeRows(writer(rng, p.Authors(), write, 0, 1), write), write)
 	}
 	feed.flush()
 	h.End = w.end()
 	return h
 }
 
+var schemaTexts = map[flood.Schema]string{flood.Plain: examples.Flood, flood.Partitioned: examples.FloodGroups}
+
 func (w *generator) found() {
-	text := map[flood.Schema]string{flood.Plain: examples.Flood, flood.Partitioned: examples.FloodGroups}[w.Schema]
-	w.write(founder, op.Genesis{Founders: []op.Key{w.signer(founder).Key()}, Threshold: 1, Schema: text})
+	w.write(founder, op.Genesis{Founders: []op.Key{w.signer(founder).Key()}, Threshold: 1, Schema: schemaTexts[w.Schema]})
 	w.DB, w.Authors[founder].Grant = w.Head.ID, w.Head
 	w.grant(founder, firstSteward, stewards, "steward", everywhere)
 }
@@ -180,8 +181,8 @@ func appendStamped(to []oracle.Stamped, stamp oracle.Stamp, write flood.Write) [
 
 var verbs = [...]op.Verb{flood.Insert: op.Insert, flood.Update: op.Update, flood.Delete: op.Delete}
 
-// Rows is the body of the operation that a write stands for, with no lifts.
-func Rows(write flood.Write) op.Rows {
+// Asked is the changes that a write's SQL asks for, without what a replica adds from its own state. See Births.Rows.
+func Asked(write flood.Write) op.Rows {
 	rows := make(op.Rows, len(write.Changes))
 	for i, c := range write.Changes {
 		rows[i] = op.Change{Table: slices.Index(write.Schema.Tables(), c.Table), Verb: verbs[c.Verb]}

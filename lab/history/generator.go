@@ -3,6 +3,7 @@ package history
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -52,6 +53,7 @@ type edge struct {
 	Now     time.Time
 	Schema  flood.Schema
 	Lengths map[string]int // of each partition, if there are several
+	Births  Births
 }
 
 // A recent is an operation that some authors may not have seen yet.
@@ -86,6 +88,8 @@ func newGenerator(e edge, rng *rand.Rand, out sink) *generator {
 	w := &generator{edge: e, rng: rng, signers: map[int]*op.Signer{}, floor: e.Head.Pos, frontiers: map[string]*frontier{}, out: out}
 	w.Lengths = map[string]int{}
 	w.Authors = slices.Clone(e.Authors)
+	w.Births = Births{}
+	maps.Copy(w.Births, e.Births)
 	if e.Head.Pos > 0 {
 		w.ring[e.Head.Pos%window] = recent{ref: e.Head, at: e.Now, floor: e.Head.Pos - 1}
 	}
@@ -161,10 +165,20 @@ func (w *generator) frontier(partition string) *frontier {
 }
 
 // write makes an author's next operation in the root, now.
-func (w *generator) write(who int, body op.Body) oracle.Stamp { return w.writeIn("", who, body) }
+func (w *generator) write(who int, body op.Body) oracle.Stamp {
+	return w.writeIn("", who, func(uint32) op.Body { return body })
+}
 
-// writeIn is write for any partition.
-func (w *generator) writeIn(partition string, who int, body op.Body) oracle.Stamp {
+// writeRows makes an author's next operation from a write of the traffic's, now.
+func (w *generator) writeRows(who int, write flood.Write) oracle.Stamp {
+	key := w.signer(who).Key()
+	stamp := w.writeIn(write.Partition(), who, func(depth uint32) op.Body { return w.Births.rows(write, dotOf(key, depth)) })
+	w.Births.note(write, stamp.Op, dotOf(key, stamp.Depth))
+	return stamp
+}
+
+// writeIn is write for any partition, and for a body that depends on its operation's depth.
+func (w *generator) writeIn(partition string, who int, bodyAt func(depth uint32) op.Body) oracle.Stamp {
 	a, pos := &w.Authors[who], w.Head.Pos+1
 	r := &w.ring[pos%window]
 	r.Pos, r.at, r.Depth = pos, w.Now, 1
@@ -184,7 +198,7 @@ func (w *generator) writeIn(partition string, who int, body op.Body) oracle.Stam
 			parents = append(parents, named)
 		}
 	}
-	draft := op.Draft{DB: w.DB, Partition: partition, Seq: own.Seq + 1, Prev: own.Tip.ID, Time: w.Now.UnixMilli(), Body: body}
+	draft := op.Draft{DB: w.DB, Partition: partition, Seq: own.Seq + 1, Prev: own.Tip.ID, Time: w.Now.UnixMilli()}
 	if pos > 1 {
 		draft.Catalog = schema.HashOfVersions(w.DB)
 		draft.Uses = []op.GrantRef{{Op: a.Grant.ID, Index: a.GrantIndex}}
@@ -195,7 +209,7 @@ func (w *generator) writeIn(partition string, who int, body op.Body) oracle.Stam
 		draft.Parents[i], positions[i] = p.ID, p.Pos
 		r.Depth = max(r.Depth, p.Depth+1)
 	}
-	draft.Depth = r.Depth
+	draft.Depth, draft.Body = r.Depth, bodyAt(r.Depth)
 	if u, err := w.signer(who).Prepare(draft); err != nil {
 		w.out.fail(err)
 	} else {

@@ -72,6 +72,9 @@ func (h *History) DB() op.ID { return h.End.DB }
 // Len counts the operations.
 func (h *History) Len() int { return int(h.End.Head.Pos) }
 
+// Births has the rows that further writes can update or point at.
+func (h *History) Births() Births { return h.End.Births }
+
 // Device is one of the enrolled keys.
 func (h *History) Device(i int) *op.Signer { return signer(h.Seed, "device", i) }
 
@@ -101,7 +104,7 @@ func Get(ctx context.Context, cache string, p Params) (*History, error) {
 }
 
 // format names the generator. Raise it when one seed gives another history.
-const format = 4
+const format = 5
 
 // fingerprint tells builds apart whose histories differ, so that they can share
 // one cache. It covers the format, the id of a genesis, and the names of the files
