@@ -68,6 +68,8 @@ type ImportReport struct {
 	Refused  int `json:"refused"` // badly signed, invalid, or short of a parent
 	// Refusals says why, for the first 1,000.
 	Refusals []Refusal `json:"refusals"`
+	// Warning says where the file's writer has stated that it lacks operations, if this replica lacks them too.
+	Warning string `json:"warning,omitempty"`
 }
 
 // A Refusal says why an operation was not imported.
@@ -108,7 +110,7 @@ func (db *DB) Import(ctx context.Context, r io.Reader, size int64, progress func
 		return db.node.Load().Import(ctx, r, size, tell)
 	})
 	refusals := mapped(report.Refusals, func(r replica.Refusal) Refusal { return Refusal(r) })
-	return ImportReport{report.Imported, report.Known, report.Refused, refusals}, db.wrap(err)
+	return ImportReport{report.Imported, report.Known, report.Refused, refusals, report.Warning}, db.wrap(err)
 }
 
 // Verify checks every signature, hash and rule in the history again, and

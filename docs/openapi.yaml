@@ -1250,6 +1250,7 @@ components:
         known: {type: integer, format: int64}
         refused: {type: integer, format: int64}
         refusals: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
+        warning: {type: string}
     Refusal:
       type: object
       required: [op, reason]

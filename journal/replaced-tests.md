@@ -19,7 +19,7 @@ Fixtures that had been pinned to one rules number were switched to the other and
 | Three stories of unfetched groups revoked a key of another group, which no longer needs them. One failed, and two had become empty | All held | They revoke a key of every group |
 | A copy whose record cannot be saved | Held | `TestACopyWhoseFloorCannotBeSavedSaysSoUntilItIs` |
 | Nothing caught references that a schema transaction failed to renumber | The planted fault loses a count after a revocation | `TestACascadeAfterASchemaChangeIsNotSavedAsADelete` catches it |
-| `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` was given an easier start | **A wrong answer.** A hub whose group was empty passed on a cut member's part as whole | Fixed, and the test is as it was. The wider case is [open](bugs/working-hub-passes-on-part.md) |
+| `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` was given an easier start | **A wrong answer.** A hub whose group was empty passed on a cut member's part as whole | Fixed, and the test is as it was. The wider case is [a stated limit](bugs/working-hub-passes-on-part.md) |
 
 ## Replaced by tests as strict
 

@@ -107,6 +107,6 @@ To mark the row unfilled instead looked simpler. But a file from a member that l
 
 ## What is left
 
-A filled partition that has operations is deaf, so that no peer's word can stop a working replica. A working hub therefore passes on a damaged member's part as whole: see [working-hub-passes-on-part](bugs/working-hub-passes-on-part.md).
+A filled partition that has operations is deaf, so that no peer's word can stop a working replica. A working hub therefore passes on a damaged member's part as whole. That is a stated limit: see [working-hub-passes-on-part](bugs/working-hub-passes-on-part.md).
 Hearsay in a partition that has never been filled keeps that partition unsynced, until a whole follower is met. A member can cause that in a group that has none.
 [absent-peer-outweighed](bugs/absent-peer-outweighed.md), [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) and [acked-by-outlasts-drop](bugs/acked-by-outlasts-drop.md) stay open. The search counts each as a limit.

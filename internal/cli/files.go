@@ -277,6 +277,7 @@ func (g *globals) imported(r *tidewatch.ImportReport, failure error) error {
 			t.Add("refused", refusal.Op.Short(), refusal.Reason)
 		}
 		t.Print(g.out, "  ")
+		printWarning(g.out, r.Warning)
 	}))
 }
 

@@ -95,6 +95,7 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 		if err == nil && report.Refused == 0 {
 			file.end(report)
 		}
+		report.Warning = file.warning()
 		n.catchUp.seeker.wake()
 		n.peers.changed = true
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready

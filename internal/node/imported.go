@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -60,6 +61,30 @@ func (f *importedFile) end(report replica.ImportReport) {
 	f.floor.End(f.head.Statement, f.head.Writer == n.key, func(p coverage.Part) bool {
 		return !slices.ContainsFunc(heads[p.Partition], func(id op.ID) bool { return !slices.Contains(p.Heads, id) })
 	})
+}
+
+// warning says where the file's writer lacks operations that the log lacks too, or is empty. A working
+// replica waits for nothing on such a word, so its owner has to hear it: see journal/bugs/working-hub-passes-on-part.md.
+func (f *importedFile) warning() string {
+	if f.head == nil {
+		return ""
+	}
+	isAbsent := func(id op.ID) bool { return !f.node.floor.Has(id) }
+	var lacking []string
+	for _, p := range f.head.Statement.Parts {
+		if !p.IsWhole && slices.ContainsFunc(p.Lacks, isAbsent) {
+			lacking = append(lacking, p.Partition)
+		}
+	}
+	if len(lacking) == 0 {
+		return ""
+	}
+	where := describePartition(lacking[0])
+	if len(lacking) > 1 {
+		where += fmt.Sprintf(" and %d more", len(lacking)-1)
+	}
+	return fmt.Sprintf("the file's writer, %s, says that it lacks operations in %s, and this replica lacks them too. "+
+		"Their rows do not show, here or on the devices that this one serves, until a member or a backup brings them", f.head.Writer.Short(), where)
 }
 
 // endUnstated goes by the notes of a file that has no statement.

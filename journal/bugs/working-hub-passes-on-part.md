@@ -1,6 +1,6 @@
 # working-hub-passes-on-part: a working hub passes on a damaged member's part as whole
 
-**Status:** open.
+**Status:** a stated limit.
 
 **How it showed.** A member wrote four tasks, and its log was then cut after the second. It gave the two to a hub that had a task of that group already, in a file whose statement said that more was missing.
 The hub's next file said that the group was whole, and a new device answered from it with three tasks of five. Given the member's own file, the new device would have waited. Nothing was erased, and each task that showed had its whole past.
@@ -10,16 +10,25 @@ The hub's next file said that the group was whole, and a new device answered fro
 
 **Fix.** In part. A file that brings a group's first operations is now heard, even if the group was filled while it was empty. `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` shows that.
 
-These options for the rest were argued, and not built:
+An import now warns when the file's writer says that it lacks operations which the importer lacks too. The member raises `incomplete` until the work is back or given up.
+A hub that hears of the loss only by link is not told, and nor is the new device. Each has what it would have if the member had written the last two tasks offline.
 
-| option | why not |
+**Why no fix is possible.** The test's own steps are also an attack. A thief with any member's device writes four tasks, changes one byte of its log, and exports. It needs no other program. The hub gets the same bytes from the thief as from an honest member, so no proof can tell the two apart: not the member's signatures on the lost tasks, nor its note of progress, nor a receipt from a puppet.
+If the new device waits in the honest case, it waits in the thief's, for tasks that will never come. Every member can write in the root, so one stolen phone would stop every enrolment and every restore, against P109. A time limit on the wait gives the same three tasks later.
+
+An independent check tried to refute that, and built four rules. Each ran 4,000 stories of `go test ./internal/coverage`:
+
+| rule | result |
 | --- | --- |
-| Hear every link | An honest member who has lost two tasks looks like a liar who names two that never existed. Any member could make every hub unsynced, and stop every newcomer |
-| Hear every file | A member whose owner has accepted a loss states it in each later file. No file excuses anything, so where sticks are the only path, every importer would be unsynced until its own owner gave the work up, and again after the next file |
-| Pass the ids on, and go on working | The hub stays synced, but each newcomer that it serves waits for work that may never come. One member's file would stop every enrolment through that hub |
+| A working replica hears what any link says it lacks | It stops working on a peer's word in 1,859 stories |
+| It hears that only from its superiors | The same in 615. Nor does that reach this case, in which the member is the hub's junior |
+| It goes on working, and passes on the ids that links and files say they lack | A device never answers, though it is linked to whole followers, in 333 stories. In 349 one never recovers though nothing is lost |
+| The same, for files alone | No finding, and it would make this new device wait. But the search ends each story by linking all devices, and a hub that passes such ids on is not whole in its files. Where sticks are the only path, one member's file would stop every enrolment through that hub, and spoil the hub's own backups. The next file would do so again after the owner had given the work up. A member who came by link would be passed on as before |
 
-**Test.** `TestBugAWorkingHubPassesOnAPartAsWhole` in bug_working_hub_passes_on_part_test.go is expected to fail, with "it answers with".
+The last is the nearest to a fix. It was refused because it lets a bare claim take away a working hub's power to vouch, and the wait brings back no task.
+
+**Test.** `TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack` in internal/testing/acceptance/catchup/stated_limits_test.go holds what is safe. The member and the importer are told, the hub and the new device work, and a backup brings the lost tasks to both.
 
 **Cost.** A member who lies in the first file of a group, or a first file that is cut short, leaves that group unsynced on the importer until the rest comes, a whole follower links, or the owner gives the work up.
 
-**Attempts to break it.** The floor's seeded search judges the part that is fixed. Nobody else has tried yet.
+**Attempts to break it.** The floor's seeded search judges the part that is fixed.

@@ -24,6 +24,8 @@ type ImportReport struct {
 	Refused  int `json:"refused"` // badly signed, invalid, or short of a parent
 	// Refusals says why, for the first 1,000.
 	Refusals []Refusal `json:"refusals"`
+	// Warning is for the caller to set, from what the file states.
+	Warning string `json:"warning,omitempty"`
 }
 
 // A Refusal says why an operation was not accepted.

@@ -1,7 +1,10 @@
 package catchup_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -78,5 +81,53 @@ func TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts(t *test
 	wantAnswer(t, member)
 	if s := must(member.Status()); s.Position < held || s.Synced {
 		t.Errorf("it had %d operations, and now has %d, with synced %t", held, s.Position, s.Synced)
+	}
+}
+
+// The hub has a task of the north already. A member whose log is cut brings the first two of its four, and says that it lacks more.
+func TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	memberDir, newDir := newClerk(c, "north"), newClerk(c, "north")
+	offline := tidewatch.Options{Offline: true}
+	stick := func(from *tidewatch.DB, readerDir string) []byte {
+		var file bytes.Buffer
+		must(0, from.Export(t.Context(), &file, tidewatch.Holdings{Key: new(must(tidewatch.DeviceKey(readerDir)))}))
+		return file.Bytes()
+	}
+	must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 9, 'earlier')`))
+	must(0, importInto(c, memberDir, stick(c.Hub, memberDir)))
+	member := c.Open(memberDir, offline)
+	for id, body := range []string{"first", "before", decaying, "after"} {
+		must(member.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, id, body))
+	}
+	backup := exportOf(t, member)
+	must(0, member.Close())
+	decay(memberDir, decaying)
+	must(0, os.Remove(filepath.Join(memberDir, "tables.db"))) // so that the start reads the whole log
+
+	carry := func(file []byte, to *tidewatch.DB) (warning string) {
+		return must(to.Import(t.Context(), bytes.NewReader(file), 0, nil)).Warning
+	}
+	member = c.Open(memberDir, offline)
+	Eventually(t, "the member says what it lacks", func() bool {
+		return slices.ContainsFunc(must(member.Status()).Alerts, func(a tidewatch.Alert) bool {
+			return a.Kind == "incomplete" && strings.Contains(a.Message, `"north"`)
+		})
+	})
+	part := stick(member, c.Dir)
+	if warning := carry(part, c.Hub); !strings.Contains(warning, member.Key().Short()) || !strings.Contains(warning, `"north"`) {
+		t.Errorf("the import warns %q, which does not name the member and its group", warning)
+	}
+	must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 10, 'later')`))
+	newcomer := c.Open(newDir, offline)
+	carry(stick(c.Hub, newDir), newcomer)
+	wantAnswer(t, newcomer)
+	WantRows(t, `[["north" 4]]`, TasksOf(t, newcomer))
+
+	carry(backup, c.Hub)
+	carry(stick(c.Hub, newDir), newcomer)
+	WantRows(t, `[["north" 6]]`, TasksOf(t, newcomer))
+	if warning := carry(part, c.Hub); warning != "" {
+		t.Errorf("the hub has the lost tasks, and the import warns %q", warning)
 	}
 }
