@@ -78,6 +78,7 @@ type Config struct {
 	Signer  *op.Signer
 	DB      op.ID // needed if the folder holds no database, unless Offline
 	Logger  *slog.Logger
+	Carrier transport.Carrier // nil for the real network
 
 	// tidewatch.Options says what each switch here gains, why it is off and when to turn it on, and names its journal
 	// entry.

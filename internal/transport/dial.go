@@ -211,7 +211,7 @@ func (m *Mesh) link(ctx context.Context, from origin, proved func(op.Key)) (*Lin
 	}
 	release := func() {}
 	defer func() { release() }()
-	p, err := m.dial(ctx, from.dialled, linkProtocol(m.config.DB), func(k op.Key) error {
+	p, err := m.dialLink(ctx, from.dialled, func(k op.Key) error {
 		proved(k)
 		err := m.claim(k, true)
 		if err == nil {

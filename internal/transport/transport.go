@@ -61,6 +61,8 @@ type Config struct {
 	Known []Addr
 	// Lost is likewise what Mesh.Lost returned.
 	Lost []LostPeer
+	// Carrier, if set, makes the links in place of the network. Tests run whole replicas on a clock of their own that way.
+	Carrier Carrier
 	// Congestion is "auto" (the default), "bbr" or "cubic".
 	Congestion string
 	// Metered limits reading to what links Earn, and an allowance that they share.
@@ -198,6 +200,9 @@ func (m *Mesh) start() (err error) {
 			return fmt.Errorf("listen on %s: %w", s, err)
 		}
 		loops = append(loops, loop)
+	}
+	if m.config.Carrier != nil {
+		loops = append(loops, m.acceptCarried)
 	}
 	if m.config.Discovery {
 		if m.discovery, err = newDiscovery(m); err != nil {
