@@ -1,5 +1,5 @@
 // Package console holds the web pages that every replica serves: plain
-// JavaScript modules with no build step, and nothing from outside the binary.
+// JavaScript modules, some built from web/, and nothing from outside the binary.
 //
 // The pages are public and hold no data. They call the HTTP API with its token,
 // which they keep in the tab's sessionStorage.

@@ -1,23 +1,13 @@
-// The writes that wait for a person's decision, and the dialog that applies one.
-
+// Generated from internal/console/web by npm run build.
+"use strict";
 import { parse, records, stringify, writer } from "./api.js";
 import { dialog, empty, facts, field, form, h } from "./dom.js";
 import { badge, joined, time, value } from "./format.js";
 import { keyLink, opLink, rowName } from "./history.js";
 import { live } from "./live.js";
-
-/**
- * @typedef {Record<string, unknown>} Values
- * @typedef {{id: string, kind: string, table_name: string, key: unknown[], op: string, author: string, time: number, reason: string,
- *   written: Values, amounts: Values, recounts: Values, others: {op: string, author: string, verb: string, amounts: Values}[]}} Conflict
- */
-
 const shownConflicts = 200;
 const settle = writer("/v1/settlements");
-
 const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount" };
-
-/** @returns {Promise<Conflict[]>} */
 async function load() {
   const rows = await records("SELECT * FROM tidewatch_conflicts LIMIT ?", [shownConflicts + 1]);
   for (const row of rows) {
@@ -25,32 +15,30 @@ async function load() {
   }
   return rows;
 }
-
-/** @param {Values} values */
 const spell = (values) => Object.keys(values).length > 0 && joined(Object.entries(values).map(([column, v]) => [h("bdi", column), " = ", value(v)]));
-
-/** @param {Conflict} conflict */
 function askAndApply(conflict, onSettled) {
   const isStranded = conflict.kind === "stranded";
   const row = h("input", { value: stringify(conflict.key), spellcheck: "false" });
   const set = h("input", { placeholder: '{"column": "value"}', spellcheck: "false" });
   async function submit() {
-    await settle({ conflict: conflict.id, decision: "apply", row: isStranded ? parse(row.value) : undefined, set: parse(set.value || "{}") });
+    await settle({ conflict: conflict.id, decision: "apply", row: isStranded ? parse(row.value) : void 0, set: parse(set.value || "{}") });
     sheet.close();
     onSettled();
   }
-  const sheet = dialog(applying[conflict.kind], form("form", submit,
+  const sheet = dialog(applying[conflict.kind], form(
+    "form",
+    submit,
     isStranded ? field("The row's primary key, as JSON", row) : h("p", "The row comes back with its children, if its values are free."),
     field("Other values for its columns, as JSON", set),
-    h("button.primary", "Apply")));
+    h("button.primary", "Apply")
+  ));
 }
-
-/** @param {Conflict} conflict */
 function drawConflict(conflict, onSettled) {
   const { id, kind, others } = conflict;
   const decide = (decision, text) => form("form", () => settle({ conflict: id, decision }).then(onSettled), h("button", { "data-key": `${decision} ${id}` }, text));
   const needsInput = kind === "stranded" || kind === "hidden";
-  return h("li.card",
+  return h(
+    "li.card",
     h("div.line", h("strong", rowName(conflict.table_name, conflict.key)), badge(kind.replace("_", " "), "warn"), h("span.push.muted", time(conflict.time))),
     facts(
       ["Written by", [keyLink(conflict.author), " in ", opLink(conflict.op)]],
@@ -58,17 +46,19 @@ function drawConflict(conflict, onSettled) {
       ["Values", spell(conflict.written)],
       ["Amounts", spell(conflict.amounts)],
       ["It met", others.length > 0 && others.map((other) => h("div", opLink(other.op, other.verb), " by ", keyLink(other.author), " ", spell(other.amounts)))],
-      ["If applied", spell(conflict.recounts)]),
-    h("div.line",
+      ["If applied", spell(conflict.recounts)]
+    ),
+    h(
+      "div.line",
       needsInput ? h("button", { "data-key": `apply ${id}`, onclick: () => askAndApply(conflict, onSettled) }, applying[kind]) : decide("apply", applying[kind]),
-      decide("dismiss", "Dismiss")));
+      decide("dismiss", "Dismiss")
+    )
+  );
 }
-
-/** @param {AbortSignal} signal */
 export function conflicts(signal) {
   const page = live(signal, load, (all) => all.length === 0 ? empty("There are no conflicts.") : [
     h("ol.stack", all.slice(0, shownConflicts).map((conflict) => drawConflict(conflict, () => page.reload()))),
-    all.length > shownConflicts && h("p.muted", `These are the first ${shownConflicts}.`),
+    all.length > shownConflicts && h("p.muted", `These are the first ${shownConflicts}.`)
   ]);
   return [h("div.toolbar", h("h1", "Conflicts")), page];
 }

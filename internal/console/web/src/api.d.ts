@@ -1,0 +1,6 @@
+// What the TypeScript pages use of assets/api.js.
+
+export function parse(json: string): unknown;
+export function stringify(value: unknown): string;
+export function records(sql: string, params?: unknown[]): Promise<Record<string, unknown>[]>;
+export function writer(path: string): (body: object) => Promise<{ repeated: boolean }>;

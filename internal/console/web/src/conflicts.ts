@@ -1,0 +1,81 @@
+// The writes that wait for a person's decision, and the dialog that applies one.
+
+import { parse, records, stringify, writer } from "./api.js";
+import { dialog, empty, facts, field, form, h } from "./dom.js";
+import { badge, joined, time, value } from "./format.js";
+import { keyLink, opLink, rowName } from "./history.js";
+import { type LiveElement, live } from "./live.js";
+
+type Values = Record<string, unknown>;
+
+/** A row of tidewatch_conflicts, with its JSON parsed. */
+type Conflict = {
+  id: string;
+  kind: keyof typeof applying;
+  table_name: string;
+  key: unknown[];
+  op: string;
+  author: string;
+  time: number;
+  reason: string;
+  written: Values;
+  amounts: Values;
+  recounts: Values;
+  others: { op: string; author: string; verb: string; amounts: Values }[];
+};
+
+const shownConflicts = 200;
+const settle = writer("/v1/settlements");
+
+const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount" };
+
+async function load(): Promise<Conflict[]> {
+  const rows = await records("SELECT * FROM tidewatch_conflicts LIMIT ?", [shownConflicts + 1]);
+  for (const row of rows) {
+    for (const column of ["key", "written", "amounts", "recounts", "others"]) row[column] = parse(row[column] as string);
+  }
+  return rows as Conflict[];
+}
+
+const spell = (values: Values) => Object.keys(values).length > 0 && joined(Object.entries(values).map(([column, v]) => [h("bdi", column), " = ", value(v)]));
+
+function askAndApply(conflict: Conflict, onSettled: () => void) {
+  const isStranded = conflict.kind === "stranded";
+  const row = h("input", { value: stringify(conflict.key), spellcheck: "false" });
+  const set = h("input", { placeholder: '{"column": "value"}', spellcheck: "false" });
+  async function submit() {
+    await settle({ conflict: conflict.id, decision: "apply", row: isStranded ? parse(row.value) : undefined, set: parse(set.value || "{}") });
+    sheet.close();
+    onSettled();
+  }
+  const sheet = dialog(applying[conflict.kind], form("form", submit,
+    isStranded ? field("The row's primary key, as JSON", row) : h("p", "The row comes back with its children, if its values are free."),
+    field("Other values for its columns, as JSON", set),
+    h("button.primary", "Apply")));
+}
+
+function drawConflict(conflict: Conflict, onSettled: () => void) {
+  const { id, kind, others } = conflict;
+  const decide = (decision: "apply" | "dismiss", text: string) => form("form", () => settle({ conflict: id, decision }).then(onSettled), h("button", { "data-key": `${decision} ${id}` }, text));
+  const needsInput = kind === "stranded" || kind === "hidden";
+  return h("li.card",
+    h("div.line", h("strong", rowName(conflict.table_name, conflict.key)), badge(kind.replace("_", " "), "warn"), h("span.push.muted", time(conflict.time))),
+    facts(
+      ["Written by", [keyLink(conflict.author), " in ", opLink(conflict.op)]],
+      ["Because", conflict.reason],
+      ["Values", spell(conflict.written)],
+      ["Amounts", spell(conflict.amounts)],
+      ["It met", others.length > 0 && others.map((other) => h("div", opLink(other.op, other.verb), " by ", keyLink(other.author), " ", spell(other.amounts)))],
+      ["If applied", spell(conflict.recounts)]),
+    h("div.line",
+      needsInput ? h("button", { "data-key": `apply ${id}`, onclick: () => askAndApply(conflict, onSettled) }, applying[kind]) : decide("apply", applying[kind]),
+      decide("dismiss", "Dismiss")));
+}
+
+export function conflicts(signal: AbortSignal) {
+  const page: LiveElement = live(signal, load, (all) => all.length === 0 ? empty("There are no conflicts.") : [
+    h("ol.stack", all.slice(0, shownConflicts).map((conflict) => drawConflict(conflict, () => page.reload()))),
+    all.length > shownConflicts && h("p.muted", `These are the first ${shownConflicts}.`),
+  ]);
+  return [h("div.toolbar", h("h1", "Conflicts")), page];
+}

@@ -1,0 +1,14 @@
+// What the TypeScript pages use of assets/dom.js.
+
+/** What can be drawn. A string becomes only text. */
+export type Child = Node | string | number | false | null | undefined | Child[];
+
+type Attributes = Record<string, string | number | boolean | null | undefined | ((event: Event) => unknown)>;
+
+export function h(selector: "input", attributes: Attributes): HTMLInputElement;
+export function h(selector: string, first?: Attributes | Child, ...children: Child[]): HTMLElement;
+export function dialog(title: string, ...children: Child[]): { close(): void; signal: AbortSignal };
+export function field(label: string, control: Child): HTMLElement;
+export function form(selector: string, submit: () => Promise<unknown>, ...children: Child[]): HTMLElement;
+export function empty(...text: Child[]): HTMLElement;
+export function facts(...pairs: [name: string, value: Child][]): HTMLElement;
