@@ -39,7 +39,7 @@ A write is not stranded if whoever removed its row had seen it. Deletes could si
 So the list asks the graph. The search leaps along authors' chains, so a yes takes a few reads and a no reads what is concurrent with the write.
 
 No operation in the root has one of a group in its past. By the graph alone, closing a shelter would list every group's stock there, on a single device. Across partitions the list at first went by time alone,
-which [hid an earlier write that the deleter never had](bugs/root-delete-hides-unseen-write.md). Under rules 2 the deleter now says what it has seen, with a merge in the group.
+which [hid an earlier write that the deleter never had](bugs/root-delete-hides-unseen-write.md). The deleter now says what it has seen, with a merge in the group.
 
 ## The change stream
 

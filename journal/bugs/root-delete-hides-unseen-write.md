@@ -10,7 +10,7 @@ The same write is listed as stranded if it is later by the clock, or if the sche
 **Cause.** No operation in the root has one of a group in its past, so [the list went by time](../conflicts-and-settlements.md) there. An earlier write counted as seen.
 
 **Fix.** The root cannot name a group's operations, but a group's can name the root's. So an operation of the deleter's in the group that does not descend from the delete was signed before it,
-and the deleter had all its past. Under rules 2 an earlier write counts as seen only if there is such a *witness*. Just before the delete, the writer signs a merge in each group that loses rows, so that there is one.
+and the deleter had all its past. An earlier write counts as seen only if there is such a *witness*. Just before the delete, the writer signs a merge in each group that loses rows, so that there is one.
 A witness must be live, so every follower of the group has it. No format, verdict or row changes, and all that was listed before still is.
 
 | option | what happens |
@@ -32,7 +32,13 @@ The older searches missed two planted faults in the fix, since the one that has 
 - A replica that gets the delete before the merge lists the seen writes meanwhile, and may tell their writers on the change stream.
 - A list that meets such a delete reads the log's index once, to find the deleter's chain.
 
-**What is left.** A delete under rules 1 still goes by time. Released builds sign no witnesses, so an upgrade would list the stock of every shelter ever closed, and under rules 1 nothing can be dismissed.
-A device that is restored without its own delete, and writes in the group before it has fetched that, makes a false witness. The list then goes by time for what that write has seen.
+**Attacked by.** An independent check, which reproduced three ways in which a write still vanished unlisted. Each is fixed, and has a test in the same file.
 
-**Attacked by.** Nobody yet.
+- **A delete under rules 1 went by time alone.** That had been chosen, because released builds sign no witnesses. A merge is valid under rules 1, so this build now signs witnesses there too, and there is one rule for all deletes.
+  For a released build's delete, two histories have the same bytes: in one the deleter had the write, and in the other it had not. Listing only where a later operation of the deleter's proves that it lacked the write would miss the usual case, a hub that never writes in the group.
+  So such writes are all listed. A needless line can be dismissed once the rules are raised, and a missing line cannot be noticed.
+- **A device that was put back to a backup made a false witness,** if it wrote in the group before it had fetched its own delete. A witness must now be no later than the delete, and both times are by one device's clock.
+- **A delete in an open transaction hid a child that arrived before the `COMMIT`,** with or without groups. The operation descends from all that has arrived, so it counted as having seen the child.
+  Such a `COMMIT` now fails with "database is locked", as it did for a write to the deleted row itself. The check walks the rows below, so it costs about what the cascade does.
+
+**What is left.** Two copies of one key that are in use at once are taken for one writer. If one has seen a write and said so, the other's later delete does not list it.

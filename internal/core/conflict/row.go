@@ -21,7 +21,7 @@ type Source interface {
 	// HasSeen reports whether one operation has another in its past.
 	HasSeen(later, earlier bitmap.Pos) bool
 	// IsWitnessed reports whether the author of a removal in the root has a live operation in a write's group
-	// that is the write or has seen it, and has not seen the removal.
+	// that is the write or has seen it, and neither has seen the removal nor is later by its clock.
 	IsWitnessed(removal, write bitmap.Pos) bool
 }
 
@@ -56,7 +56,6 @@ type Change struct {
 	Partition string
 	Depth     uint32
 	TimeMs    int64         // its operation's, by its author's clock
-	Rules     uint32        // of its own catalog
 	Own       *schema.Table // its table, as its own catalog has it
 }
 

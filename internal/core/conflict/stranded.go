@@ -69,7 +69,7 @@ func (f *finder) hasSpared(removal *Write, place int) (spared bool) {
 
 // isKnownTo reports whether a removal has seen a write of the finder's row. No operation in the root can have seen one in a group.
 // It counts as having done so if it is later, every insert that is in the row has seen the write,
-// and, from rules 2 on, its author has witnessed the write.
+// and its author has witnessed the write.
 func (f *finder) isKnownTo(removal, w *Write) bool {
 	if removal.Partition == w.Partition {
 		return f.hasSeen(removal, w)
@@ -80,7 +80,7 @@ func (f *finder) isKnownTo(removal, w *Write) bool {
 	if removal.OrderMs < w.OrderMs || slices.ContainsFunc(f.row.Writes, isUnaware) {
 		return false
 	}
-	return removal.Rules < 2 || f.source.IsWitnessed(removal.Pos, w.Pos)
+	return f.source.IsWitnessed(removal.Pos, w.Pos)
 }
 
 // keysAbove lists the finder's row, and each row at which a write that is in no row points from one of those.

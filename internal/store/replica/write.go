@@ -207,9 +207,9 @@ func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Sta
 	})
 }
 
-// groupsToWitness lists the groups from which a step removes rows. Under rules 1 no witness is asked for.
+// groupsToWitness lists the groups from which a step removes rows.
 func groupsToWitness(step sandbox.Step) []string {
-	if !step.Catalog.Partitioned() || step.Catalog.Rules() < 2 {
+	if !step.Catalog.Partitioned() {
 		return nil
 	}
 	groups := map[string]bool{}

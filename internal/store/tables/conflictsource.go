@@ -186,7 +186,7 @@ func (s *conflictSource) changeAt(o *rowsOp, place int) conflict.Change {
 			Saved: raw.Saved, Settles: raw.Settles,
 		},
 		ID: conflict.ID{Op: e.ID, Place: place}, Pos: o.pos, Author: log.KeyOf(e.Author), Partition: log.PartitionOf(e.Author),
-		Depth: o.depth, TimeMs: o.time, Rules: o.catalog.Rules(), Own: o.catalog.TableByNumber(raw.Table),
+		Depth: o.depth, TimeMs: o.time, Own: o.catalog.TableByNumber(raw.Table),
 	}
 }
 

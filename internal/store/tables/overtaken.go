@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -23,14 +25,15 @@ var ErrOvertaken = errors.New("database is locked")
 // Mostly it merges with that just as a concurrent write would. It does not if it would
 // replace a value, for then neither writer would be told, or if it would name another
 // row under a parent's key than the one that it read, or rest on a row that no longer shows.
-// Nor does it if it writes to a row that was held but hidden, in a group that has been regained since.
+// Nor does it if it removes a row with a write below that has arrived, which would not be listed as stranded,
+// or if it writes to a row that was held but hidden, in a group that has been regained since.
 func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, following ledger.Following) error {
 	mayHaveRegained := following.Limited && !following.HasSameGroups(t.fold.following)
 	if len(steps) == 0 || steps[0].Basis == t.Position() && !mayHaveRegained {
 		return nil
 	}
 	basis := steps[0].Basis
-	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, following: following, from: basis, own: insertedOrDeletedBy(steps)}
+	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, following: following, from: basis, own: insertedOrDeletedBy(steps), below: map[string]bool{}}
 	if !bitmap.Same(cancelled, t.fold.cancelled) {
 		added, removed := bitmap.Diff(cancelled, t.fold.cancelled)
 		for _, p := range slices.Concat(added, removed) {
@@ -72,7 +75,8 @@ type meanwhile struct {
 	following ledger.Following // as of basis
 	from      Pos              // no operation up to here has another verdict now, or is in a group that has been regained
 
-	own map[merge.RowKey]bool // the rows that the transaction inserts or deletes, and so may not have read
+	own   map[merge.RowKey]bool // the rows that the transaction inserts or deletes, and so may not have read
+	below map[string]bool       // the rows that checkBelow has met
 }
 
 func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
@@ -84,6 +88,11 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 		hasClash := m.touched(string(l.appendKey(nil, e.Key)), func(it merge.Item) bool { return clashes(e, table, l, it) })
 		if hasClash || e.Verb == op.Update && m.isGone(table.ID, e.Key) {
 			return errOvertaken("%s %.100v", table.Name, e.Key)
+		}
+	}
+	if current := m.fold.catalog.TableByID(table.ID); current != nil && (e.Verb == op.Delete || e.Prior == merge.Replaced) {
+		if err := m.checkBelow(m.fold.tableOf(current), e); err != nil {
+			return err
 		}
 	}
 	for i := range table.ForeignKeys {
@@ -101,6 +110,34 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 	for _, claim := range claimsOf(table, &e.Change) {
 		if m.touched(claimKey(claim), func(merge.Item) bool { return true }) {
 			return errOvertaken("a UNIQUE value of %s %.100v", table.Name, e.Key)
+		}
+	}
+	return nil
+}
+
+// checkBelow fails if a write has arrived to a row that would go with the row which an edit deletes or replaces.
+func (m *meanwhile) checkBelow(t *table, e *merge.Edit) error {
+	type row struct {
+		table *table
+		key   []op.Value
+	}
+	rows := []row{{t, e.Key}}
+	for i := 0; i < len(rows); i++ {
+		r := rows[i]
+		if i > 0 && m.touched(string(r.table.layout.appendKey(nil, r.key)), func(merge.Item) bool { return true }) {
+			return errOvertaken("%s %.100v", r.table.Name, r.key)
+		}
+		for _, fk := range r.table.children {
+			outlastsReplace := i == 0 && e.Verb != op.Delete && fk.OnDelete != schema.Cascade
+			if fk.Nulls() || outlastsReplace {
+				continue
+			}
+			m.fold.db.each(selectChildren{fk}, func(s *sqlite3.Stmt) {
+				child := row{fk.child, readColumns(nil, s)}
+				if key := string(child.table.layout.appendKey(nil, child.key)); !m.below[key] {
+					m.below[key], rows = true, append(rows, child)
+				}
+			}, r.key...)
 		}
 	}
 	return nil

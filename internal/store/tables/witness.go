@@ -30,13 +30,15 @@ func (s *conflictSource) IsWitnessed(removal, write Pos) bool {
 	return slices.ContainsFunc(witnesses, func(witness Pos) bool { return s.HasSeen(witness, write) })
 }
 
-// lastWitnesses has, for each branch of the remover's chain in the group, the last live operation that has not seen the removal.
+// lastWitnesses has, for each branch of the remover's chain in the group, the last live operation that was signed before the removal.
+// A device that has been put back to a backup has not seen its own removal, so the times are compared too.
 func (s *conflictSource) lastWitnesses(name removalIn) (witnesses []Pos) {
 	log := s.fold.log
+	removedMs := s.timeOf(name.removal)
 	for _, tip := range s.tipsOf(chainName{log.KeyOf(log.Entry(name.removal).Author), name.group}) {
 		unaware := sort.Search(int(log.Entry(tip).Seq), func(i int) bool { return s.HasSeen(log.Ancestor(tip, uint32(i+1)), name.removal) })
 		p := log.Ancestor(tip, uint32(unaware))
-		for p != 0 && !s.fold.own.IsJudgedLive(p) {
+		for p != 0 && (!s.fold.own.IsJudgedLive(p) || s.timeOf(p) > removedMs) {
 			p = log.Entry(p).Prev
 		}
 		if p != 0 {
@@ -44,6 +46,16 @@ func (s *conflictSource) lastWitnesses(name removalIn) (witnesses []Pos) {
 		}
 	}
 	return witnesses
+}
+
+// timeOf is an operation's time, by its author's clock.
+func (s *conflictSource) timeOf(p Pos) (timeMs int64) {
+	record, err := s.fold.log.Read(p)
+	if err == nil {
+		timeMs, _, err = op.SplitRows(record.Seq, record.Rest)
+	}
+	s.fold.db.ok(err)
+	return timeMs
 }
 
 // tipsOf lists the ends of a chain's branches, among the operations that are folded. A log's reader

@@ -152,21 +152,20 @@ func (db *database) pointedAt(r *row, w write, fk schema.ForeignKey) *row {
 
 // isKnownTo holds if a removal has seen a write of the row. No operation in the root can have seen one in a group.
 // It counts as having done so if it is later, every insert that is in the row has seen the write,
-// and, from rules 2 on, its author has witnessed the write.
+// and its author has witnessed the write.
 func (db *database) isKnownTo(removal write, r *row, w write) bool {
 	if removal.by.Partition == w.by.Partition {
 		return removal.hasSeen(w)
 	}
 	isUnaware := func(insert write) bool { return insert.Verb == op.Insert && r.isInRow(insert) && !insert.hasSeen(w) }
 	isWitness := func(n *node) bool {
-		if n.Author != removal.by.Author || n.Partition != w.by.Partition {
+		if n.Author != removal.by.Author || n.Partition != w.by.Partition || n.Time > removal.by.Time {
 			return false
 		}
 		seen := closure([]*node{n})
 		return seen[w.by.ID] && !seen[removal.by.ID]
 	}
-	isWitnessed := removal.by.catalog.Rules() < 2 || slices.ContainsFunc(db.live, isWitness)
-	return removal.time >= w.time && !slices.ContainsFunc(r.writes, isUnaware) && isWitnessed
+	return removal.time >= w.time && !slices.ContainsFunc(r.writes, isUnaware) && slices.ContainsFunc(db.live, isWitness)
 }
 
 func (w write) hasSeen(other write) bool {

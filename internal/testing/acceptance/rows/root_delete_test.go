@@ -1,6 +1,9 @@
 package rows_test
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +27,7 @@ func wantListed(t *testing.T, want string, devices ...*tidewatch.DB) {
 		Carry(t, devices[0], db)
 	}
 	for _, db := range devices {
-		WantRows(t, want, must(db.Query(t.Context(), `SELECT kind, key ->> 1 FROM tidewatch_conflicts`)))
+		WantRows(t, want, must(db.Query(t.Context(), `SELECT kind, key ->> 1 FROM tidewatch_conflicts ORDER BY 2`)))
 	}
 }
 
@@ -70,13 +73,68 @@ func TestADeleteInTheRootListsTheWritesOfAGroupThatItsAuthorDoesNotFollow(t *tes
 	WantRows(t, `[]`, must(north.Query(t.Context(), `SELECT kind FROM tidewatch_conflicts`)))
 }
 
-// Writers under rules 1 sign no witnesses, and what is listed there cannot be dismissed.
-func TestUnderRulesOneADeleteInTheRootListsNoEarlierWrite(t *testing.T) {
+func TestUnderRulesOneADeleteInTheRootListsOnlyWhatItsAuthorLacked(t *testing.T) {
 	c := NewOldCounty(t)
 	phone, _ := c.Enrol("coordinator", "north")
 	must(0, phone.Pause())
 	must(AddTask(t, phone, "north", "seen"))
 	Carry(t, phone, c.Hub)
+	must(AddTask(t, phone, "north", "unseen"))
 	closeGym(t, c.Hub)
-	wantListed(t, `[]`, c.Hub, phone)
+	wantListed(t, `[["stranded" "unseen"]]`, c.Hub, phone)
+}
+
+// The deleter is put back to a backup, hears of the task, and writes in the group before it has its own delete again.
+func TestARestoredDeletersLaterWriteIsNoWitness(t *testing.T) {
+	c := NewCounty(t)
+	courier, _ := c.Enrol("coordinator", "north")
+	must(0, courier.Pause())
+	deleter, dir := c.Enrol("coordinator", "north")
+	must(0, deleter.Close())
+	backup := BackUp(t, dir)
+	must(0, os.Chmod(filepath.Join(backup, "key"), 0o600))
+
+	must(AddTask(t, c.Hub, "north", "unseen"))
+	deleter = c.Open(dir, tidewatch.Options{Offline: true})
+	closeGym(t, deleter)
+	Carry(t, deleter, courier)
+	must(0, deleter.Close())
+
+	time.Sleep(2 * time.Millisecond)
+	restored := c.Open(backup, tidewatch.Options{Offline: true, AcceptOldDisk: true})
+	Carry(t, c.Hub, restored)
+	must(AddTask(t, restored, "north", "later"))
+	wantListed(t, `[["stranded" "later"] ["stranded" "unseen"]]`, courier, restored)
+}
+
+// The delete would descend from the item, and so count as having seen it, though its transaction never could.
+func TestARemovalIsOvertakenByAWriteBelowItsRow(t *testing.T) {
+	const tree = `CREATE TABLE sites (id TEXT PRIMARY KEY);
+		CREATE TABLE rooms (id TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE);
+		CREATE TABLE t (id TEXT PRIMARY KEY, room TEXT REFERENCES rooms ON DELETE CASCADE, n INTEGER)`
+	const rows = `INSERT INTO sites VALUES ('gym'), ('mill')
+		INSERT INTO rooms VALUES ('hall', 'gym'), ('loft', 'mill')
+		INSERT INTO t VALUES ('cot', 'hall', 1)`
+	for _, test := range []struct {
+		removal, arrival string
+		isOvertaken      bool
+	}{
+		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'hall', 1)`, true},
+		{`DELETE FROM sites WHERE id = 'gym'`, `UPDATE t SET n = 2`, true},
+		{`REPLACE INTO sites VALUES ('gym')`, `INSERT INTO t VALUES ('pump', 'hall', 1)`, true},
+		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'loft', 1)`, false},
+	} {
+		t.Run(test.removal+"/"+test.arrival, func(t *testing.T) {
+			founder, member := TwoFounded(t, tree, rows)
+			tx := must(founder.Begin(t.Context()))
+			defer tx.Rollback()
+			must(tx.Exec(t.Context(), test.removal))
+			must(member.Exec(t.Context(), test.arrival))
+			Carry(t, member, founder)
+			_, err := tx.Commit()
+			if isLocked := err != nil && strings.Contains(err.Error(), "database is locked"); isLocked != test.isOvertaken || err != nil && !isLocked {
+				t.Errorf("the commit gives %v", err)
+			}
+		})
+	}
 }
