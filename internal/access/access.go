@@ -2,7 +2,8 @@
 // docs/protocol.md specifies that under "Who may read".
 //
 // A member reads what its live grants cover. A grant counts only if this replica would hear of its revocation: it
-// was made in the root, or in a group that the replica syncs. A former member reads up to the position since
+// was made in the root, or in a group that the replica syncs. A revocation in the root may overrule a grant
+// that was made in a group (overruled.go). A former member reads up to the position since
 // which it has been out without a break (ended.go), which is how it learns of that. A key that has been
 // reinstated can show what lifted its revocation (lifted.go).
 //
@@ -96,17 +97,33 @@ type shownGrants struct {
 
 func (j *Judge) hear(k op.Key, credentials []op.Verified, lifted lifts) *hearing {
 	h := &hearing{Judge: j, key: k, lifted: lifted}
+	var overruled end   // the latest overruling of the key's live grants
+	var hiding []string // the scopes in which the earliest live grant is overruled
 	h.access.Membership = j.roster.MembershipWithout(k, func(g authority.Grant) bool {
-		return !h.heeds(g.Partition) || j.roster.IsTentative(g.ID)
+		if !h.heeds(g.Partition) || j.roster.IsTentative(g.ID) {
+			return true
+		}
+		e := h.overruling(g)
+		if e.since != 0 {
+			hiding = append(hiding, g.Scope)
+		}
+		if e.since > overruled.since {
+			overruled = e
+		}
+		return e.since != 0
 	})
+	if len(hiding) > 0 {
+		h.admitLaterGrants(hiding)
+	}
 	if !h.access.Member {
 		h.access.Reason = j.whyUnknown(k)
 		if retired := j.roster.RetiredAt(k); retired != 0 {
 			h.access.Until, h.access.Reason = retired, j.roster.WhyNoMember(k)
 		}
+		h.extendUntil(overruled)
 		for _, id := range j.roster.EndedGrants(k) {
-			if h.heeds(j.roster.PartitionAt(id.Pos())) {
-				h.extendUntil(j.endOf(id))
+			if g, _ := j.roster.Grant(id); h.heeds(j.roster.PartitionAt(id.Pos())) {
+				h.extendUntil(j.endOf(id).orOverruled(h.overruling(g)))
 			}
 		}
 	}
@@ -157,7 +174,9 @@ func (h *hearing) weigh(o *op.Op) {
 // weighHeld takes in a grant that the key has shown, and that is in the log.
 func (h *hearing) weighHeld(id authority.GrantID) {
 	g, exists := h.roster.Grant(id)
-	switch e := h.endOf(id); {
+	switch e, overruling := h.endOf(id), h.overruling(g); {
+	case overruling.since != 0:
+		h.noteEnded(e.orOverruled(overruling))
 	case e.since != 0 && !h.wouldRevive(h.lifted, id):
 		h.noteEnded(e)
 	case exists && (e.since != 0 || !h.roster.IsTentative(id)):
@@ -171,11 +190,12 @@ func (h *hearing) weighShown(id op.ID, grants shownGrants) {
 	}
 	h.shown[id] = grants
 	for _, g := range grants.made {
-		switch {
-		case g.Key != h.key:
-		case grants.ended.since != 0:
-			h.noteEnded(grants.ended)
-		default:
+		if g.Key != h.key {
+			continue
+		}
+		if e := grants.ended.sooner(h.overruling(g)); e.since != 0 {
+			h.noteEnded(e)
+		} else {
 			h.admit(g.Scope)
 		}
 	}
@@ -219,7 +239,7 @@ func (h *hearing) noteLostGroups() {
 			inRoot[g.Scope] = max(inRoot[g.Scope], e.since)
 		} else if e.since != 0 && h.heeds(g.Partition) {
 			inGroups = append(inGroups, g.Partition)
-			h.access.noteLost(g.Partition, e.since)
+			h.access.noteLost(g.Partition, e.orOverruled(h.overruling(g)).since)
 		}
 		if looked++; looked == limit.Uses {
 			break

@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // Package authority knows only the barriers that are in force. Who may read also depends on those that
@@ -21,6 +22,9 @@ type barrierIndex struct {
 
 	// byGrant has the revocations of the grants that have been asked about, so that each is read once.
 	byGrant map[authority.GrantID]*grantRevocations
+
+	// inRoot has what may overrule each key's grants in groups. It is empty unless the database began under rules 1.
+	inRoot map[op.Key]namedGrants
 
 	// inForceAt remembers the answers of Judge.inForceAt, which hold for one generation.
 	inForceAt  map[Pos]Pos
@@ -51,6 +55,7 @@ func (j *Judge) savedBarriers() *barrierIndex {
 	x, v := &j.barriers, j.roster.Saved()
 	if x.byMaker == nil {
 		x.byMaker, x.withdrawals, x.byGrant = map[Pos][]Pos{}, map[Pos][]Pos{}, map[authority.GrantID]*grantRevocations{}
+		x.inRoot = map[op.Key]namedGrants{}
 	}
 	if x.inForceAt == nil || x.generation != v.Generation {
 		x.inForceAt, x.generation = map[Pos]Pos{}, v.Generation
@@ -62,7 +67,11 @@ func (j *Judge) savedBarriers() *barrierIndex {
 			revocation := j.roster.Act(p).Withdraws
 			x.withdrawals[revocation] = append(x.withdrawals[revocation], p)
 		case op.KindRevocation:
-			x.addRevocation(j.roster.Act(p))
+			revocation := j.roster.Act(p)
+			x.addRevocation(revocation)
+			if revocation.Partition == schema.Root && j.roster.MayHaveGrantsInGroups() {
+				x.noteRootRevocation(revocation)
+			}
 		}
 	}
 	return x

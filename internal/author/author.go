@@ -6,6 +6,7 @@
 package author
 
 import (
+	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
@@ -15,8 +16,9 @@ type Pos = ledger.Pos
 
 // An Author drafts and stages operations on one ledger, under the same lock. Each call says which key signs.
 type Author struct {
-	desk ledger.Desk
-	log  *oplog.Log
+	desk    ledger.Desk
+	log     *oplog.Log
+	readers *access.Judge
 
 	consent        Consent    // see SetConsent
 	dropped        *LastWrite // see RecallLastWrite
@@ -32,7 +34,7 @@ type Author struct {
 
 // New returns the author of a ledger that has just been opened.
 func New(desk ledger.Desk) *Author {
-	return &Author{desk: desk, log: desk.Log(), openedAt: desk.Log().Len()}
+	return &Author{desk: desk, log: desk.Log(), readers: access.New(desk.Roster), openedAt: desk.Log().Len()}
 }
 
 // seq is the number in its chain of the operation at p, or zero for none.

@@ -38,8 +38,11 @@ type renewer struct {
 	a      *Author
 	key    op.Key
 	mine   []authority.Grant
-	theirs []authority.Grant // live, in order of arrival
+	theirs []authority.Grant // live and not overruled, in order of arrival
 }
+
+// WasRevoked reports whether a key is out by a revocation or a succession, so that no ticket may enrol it again.
+func (a *Author) WasRevoked(k op.Key) bool { return a.readers.WasRevoked(k) }
 
 // PlanRenewal works out what by may renew of another key's live grants.
 func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error) {
@@ -47,7 +50,7 @@ func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 		return Renewal{}, ledger.ErrNoDatabase
 	}
 	a.desk.Settle()
-	r := renewer{request, a, by, a.acceptedGrants(by), a.desk.LiveGrants(request.Target)}
+	r := renewer{request, a, by, a.acceptedGrants(by), slices.DeleteFunc(a.desk.LiveGrants(request.Target), a.readers.IsOverruled)}
 	if len(r.theirs) == 0 {
 		return Renewal{}, fmt.Errorf("%w: the device %s holds no live grant; invite its owner afresh", ledger.ErrNotFound, r.Target.Short())
 	}

@@ -82,6 +82,19 @@ func (a *Author) planRevocation(mine []authority.Grant, target op.Key, keep Keep
 	return Plan{p.revocations, p.withdrawals, proposed, strings.Join(r.warnings, "; "), p.remaining}, nil
 }
 
+// WarnOfWithdrawal says if a key would still read nothing once a revocation in a group had been withdrawn.
+func (a *Author) WarnOfWithdrawal(revocation Pos) string {
+	for _, target := range a.desk.Act(revocation).Revokes {
+		for _, id := range target.Grants {
+			if g, _ := a.desk.Grant(id); a.readers.IsOverruled(g) {
+				return fmt.Sprintf("key %s was revoked in the root too, and reads nothing new until revocation %s is also withdrawn, or the key is granted its role again",
+					g.Key.Short(), a.log.ID(a.readers.OverruledBy(g)).Short())
+			}
+		}
+	}
+	return ""
+}
+
 // A revoker is what proposing a cut and planning its revocations have in common.
 type revoker struct {
 	a      *Author

@@ -81,6 +81,6 @@ func inspect[T any](h Host, f func(*replica.Replica) (T, error)) (out T, err err
 }
 
 func wasRevoked(h Host, k op.Key) (revoked bool) {
-	h.Inspect(func(r *replica.Replica) { revoked = r.Ledger.Roster().WasRevoked(k) })
+	h.Inspect(func(r *replica.Replica) { revoked = r.Author.WasRevoked(k) })
 	return revoked
 }

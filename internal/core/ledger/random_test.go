@@ -311,7 +311,13 @@ func (t *trial) compareHistory(view ledger.View) {
 func (t *trial) compareMembers(view ledger.View, now *model.View) {
 	t.Helper()
 	for _, s := range t.signers {
-		want := slices.ContainsFunc(now.Grants, func(g op.GrantRef) bool { return t.holder(g) == s.Key() })
+		isHeld := func(g op.GrantRef) bool { return t.holder(g) == s.Key() }
+		isMember := slices.ContainsFunc(now.Grants, isHeld)
+		if got := t.r.Membership(s.Key()); got.Member != isMember {
+			t.Fatalf("Membership(%s) = %+v", s.Key().Short(), got)
+		}
+		want := slices.ContainsFunc(now.Grants, func(g op.GrantRef) bool { return isHeld(g) && !t.held.IsOverruled(g) })
+		t.reached.when(isMember && !want, "an overruled member")
 		if got := t.r.Access(s.Key()); got.Member != want {
 			t.Fatalf("Access(%s) = %+v", s.Key().Short(), got)
 		}

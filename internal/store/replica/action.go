@@ -101,10 +101,11 @@ func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	case a.Founders != nil:
 		return r.planSuccession(*a.Founders, by)
 	case a.Withdraw != nil:
-		if p := r.Log.Find(*a.Withdraw); p == 0 || r.Log.Entry(p).Kind != op.KindRevocation {
+		p := r.Log.Find(*a.Withdraw)
+		if p == 0 || r.Log.Entry(p).Kind != op.KindRevocation {
 			return plan{}, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)
 		}
-		return plan{bodies: []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}}, nil
+		return plan{bodies: []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}, warning: r.Author.WarnOfWithdrawal(p)}, nil
 	}
 	if err := a.CheckBase(r.Ledger.Catalog()); err != nil {
 		return plan{}, err

@@ -30,13 +30,13 @@ func (r *Replica) planGroupRenewal(group string) (plan, error) {
 	}
 	var renewed, leftOut []ledger.Grant
 	for _, g := range grantsOnlyIn(l.View(), group) {
-		may, err := r.mayRenewInRoot(g)
-		if err != nil {
+		switch may, err := r.mayRenewInRoot(g); {
+		case errors.Is(err, ledger.ErrNotFound): // An earlier renewal was revoked, and the group's half of that may be yet to come.
+		case err != nil:
 			return plan{}, err
-		}
-		if may {
+		case may:
 			renewed = append(renewed, g)
-		} else {
+		default:
 			leftOut = append(leftOut, g)
 		}
 	}
