@@ -167,7 +167,9 @@ func (p *planner) plan(tips []Pos) (err error) {
 			return err
 		}
 	} else if !p.isAffordable() {
-		p.endOnlyLive(theirs)
+		p.endOnlyLive(theirs, "this device's allowance is too small to name")
+	} else if !p.a.desk.CanNameMakers(p.mine, theirs) {
+		p.endOnlyLive(theirs, "were made on more branches of one key than this device may name")
 	}
 	return nil
 }
@@ -231,7 +233,7 @@ func (p *planner) checkUnseenGrants(theirs []authority.Grant, unwritable []strin
 // endOnlyLive makes the plan one that ends the live ones among some grants. A thief who has
 // been revoked long since may have made the rest, and they must not shield those.
 // Such a plan does less than was asked, so it is refused unless the revoker has accepted that.
-func (p *planner) endOnlyLive(theirs []authority.Grant) {
+func (p *planner) endOnlyLive(theirs []authority.Grant, obstacle string) {
 	a := p.a
 	live := slices.DeleteFunc(slices.Clone(theirs), func(g authority.Grant) bool {
 		return a.desk.Now().Cancelled.Has(g.ID.Pos()) || a.desk.IsRevoked(g.ID)
@@ -240,8 +242,8 @@ func (p *planner) endOnlyLive(theirs []authority.Grant) {
 		return
 	}
 	p.end(live)
-	reason := fmt.Sprintf("key %s has %d revoked or cancelled grants, which this device's allowance is too small to name, "+
-		"and by which a withdrawal could make it a member again", p.target.Short(), len(theirs)-len(live))
+	reason := fmt.Sprintf("key %s has %d revoked or cancelled grants, which %s, "+
+		"and by which a withdrawal could make it a member again", p.target.Short(), len(theirs)-len(live), obstacle)
 	if p.acceptsPartial {
 		p.warn("%s; only its live ones are ended, so have someone of higher rank revoke it too", reason)
 	} else if p.refusal == nil {

@@ -12,4 +12,13 @@
 
 **Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before. To leave out a cancelled grant that the member never accepted looked possible, and is not: acceptance binds only an honest device, and whoever has the revoked key would use that grant if it came back.
 
+**Tried a third time,** by building it. A planner that leaves out every grant whose maker is a leftover passes the test below. It fails five earlier tests, and in three of those the revoked key is a member again,
+among them `TestARevocationEndsAGrantThatItRevives`, where the revocation itself brings the grant back. So that was taken out. Three other ways were reasoned:
+
+- *A second revocation for the leftover grants, which peers take only once such a grant is in their history.* The revoker's next write has that revocation as its prev, and carries the thief's work in all the same.
+- *A revocation that ends every grant to the key which does not descend from the revocation.* It needs no parent. But liveness would then ask whether one operation is in another's past, which can take a walk of the whole log, and a thief's revocation would cancel honest top-ups that it has never seen.
+- *Naming a grant by its id, role and scope.* This is sound. It takes a new field in the body, grants that are revoked before they are made, and a rule for a claim that proves false. That is a large change to liveness, for a fault that shows no wrong row.
+
+[Named branches](../named-branches.md) now bound the harm: one revoker with an allowance carries in at most 16 branches of the thief's, each within the thief's allowance.
+
 **Test.** `TestBugRetiringAMemberCarriesTheWorkOfAThiefWhoPlantedAGrantOnIt` in internal/core/ledger/bug_planted_grant_carries_thiefs_work_test.go is expected to fail.

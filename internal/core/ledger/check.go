@@ -207,6 +207,9 @@ func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	if l.forks.flagged.Len() == 0 {
 		return nil
 	}
+	if err := l.namings.check(v, grants, prev); err != nil {
+		return err
+	}
 	v.suspects = l.flaggedLineage(v.uses)
 	return l.checkParents(v, ahead, prev, prevAhead)
 }

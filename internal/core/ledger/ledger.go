@@ -66,6 +66,7 @@ type Ledger struct {
 	acts      actCache
 	spending  branchSpending
 	searches  searches
+	namings   namings
 	cachedOps map[Pos]authority.Op
 
 	keyChains keyChains
@@ -496,7 +497,7 @@ func (l *Ledger) Abort() {
 	l.keyChains.rollback(l.log)
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
-	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
+	l.acts, l.spending, l.searches, l.namings = actCache{}, nil, searches{}, namings{l: l}
 	l.cachedOps, l.lastLocalAct, l.lastLocalOp = nil, 0, 0
 }
 

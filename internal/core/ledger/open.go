@@ -22,7 +22,7 @@ func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 		return nil, fmt.Errorf("this folder holds database %s, not %s; use another folder", log.DB(), db)
 	}
 	l := &Ledger{log: log, wanted: db, carried: map[oplog.Author]int{}, replayHeads: map[Pos]struct{}{}}
-	l.own.l = l
+	l.own.l, l.namings.l = l, l
 	l.source = source{log: &log.Reader, chains: log, schemas: schemas{cache: new(catalogs)}, damage: new(atomic.Pointer[error])}
 	l.authority = authority.New(&l.source)
 	l.now.source = l.source

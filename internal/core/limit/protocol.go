@@ -20,6 +20,8 @@ const (
 
 	KeyBranches  = 4               // of one key in one partition: one more suspends it, and a cut keeps no more
 	ProofHeaders = 2 * KeyBranches // signed headers in a proof
+
+	NamedBranches = 4 * KeyBranches // of one key, that the revocations and withdrawals on a branch with an allowance may name
 )
 
 // Bodies.

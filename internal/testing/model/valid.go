@@ -52,6 +52,9 @@ func (h *History) validate(n *node) error {
 	if err := h.validSpending(n); err != nil {
 		return err
 	}
+	if err := h.validNaming(n); err != nil {
+		return err
+	}
 	return h.validParents(n)
 }
 
@@ -444,9 +447,40 @@ func (h *History) isCleared(n, s *node) bool {
 	return false
 }
 
-func (h *History) isExempt(n, parent *node) bool {
+// validNaming is the bound on the branches that an author with an allowance may name.
+func (h *History) validNaming(n *node) error {
+	isLimited := func(g schema.Held) bool { return n.catalog.HasAllowance(g.Role) }
+	if n.catalog.Rules() < 2 || !slices.ContainsFunc(h.held(n), isLimited) {
+		return nil
+	}
+	own := h.namedSuspects(n)
+	reached := map[op.ID]bool{}
+	for namer := n; namer != nil && len(own) > 0; namer = h.byID[namer.Prev] {
+		for _, suspect := range h.namedSuspects(namer) {
+			for at := suspect; at != nil; at = h.byID[at.Prev] {
+				reached[at.ID] = true
+			}
+		}
+	}
+	if slices.ContainsFunc(own, func(s *node) bool { return branches(h.chains[chainOf(s)], reached) > 16 }) {
+		return errors.New("its author has named more than sixteen branches of one key")
+	}
+	return nil
+}
+
+// namedSuspects is the parents that n's body names, and their lineages, but for the founders' operations.
+func (h *History) namedSuspects(n *node) (suspects []*node) {
+	for _, id := range namedBy(n) {
+		if p := h.byID[id]; p != h.nodes[0] && !slices.Contains(p.Uses, h.foundersGrant()) {
+			suspects = append(append(suspects, p), h.lineage(p)...)
+		}
+	}
+	return suspects
+}
+
+// namedBy is the parents that n's body names.
+func namedBy(n *node) (named []op.ID) {
 	var grants []op.GrantRef
-	named := []op.ID{h.nodes[0].ID}
 	switch body := n.Body.(type) {
 	case op.Revocation:
 		grants, named = append(grants, body.Grants...), append(named, body.Cut...)
@@ -458,6 +492,11 @@ func (h *History) isExempt(n, parent *node) bool {
 	for _, g := range grants {
 		named = append(named, g.Op)
 	}
+	return named
+}
+
+func (h *History) isExempt(n, parent *node) bool {
+	named := append(namedBy(n), h.nodes[0].ID)
 	bearers := slices.DeleteFunc(slices.Clone(n.parents), func(p *node) bool { return p.ID != n.Prev && p.Partition != schema.Root })
 	past := closure(bearers)
 	marks := func(b *node) bool { return past[b.ID] && slices.Contains(op.MarksOf(b.Body), parent.Mark()) }
