@@ -398,11 +398,11 @@ func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.R
 		if doubt != "" && !force {
 			return replica.Result{}, fmt.Errorf("%w: nothing was submitted, since %s, or force it", schema.ErrConstraint, doubt)
 		}
-		return n.saveAct(ctx, func(time.Time) (replica.Result, error) {
+		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) {
 			if err := n.history.StageBefore(v.Op()); err != nil {
 				return replica.Result{}, err
 			}
-			result, err := n.replica.StageProposal(v, force)
+			result, err := n.replica.StageProposal(now, v, force)
 			result.Warning = joinWarnings(result.Warning, doubt)
 			return result, err
 		})

@@ -1,6 +1,6 @@
 # founders-drop-rejoins-old-life: a constraint that several founders drop brings an old row's counts back into a new one
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** Reading, while lives were built.
 
@@ -13,7 +13,7 @@ A sole founder writes over each such life before the drop. Where several must si
 The constraint need not be the row's own. With towns, shelters and stock, dropping the shelters' foreign key brought a closed shelter back, and with it the 400 of a stock row that had been entered again elsewhere.
 In that trial, deleting the stock row and entering it once more before the drop kept it at 5, since a delete ends every life of its key.
 
-**What was tried.** Nothing was built. These options were weighed.
+**What was tried.** These options were weighed.
 
 | option | what happens |
 | --- | --- |
@@ -23,7 +23,16 @@ In that trial, deleting the stock row and entering it once more before the drop 
 | That device writes over only the lives that would rejoin a row which shows | Changes nothing that shows, and needs only the right to update those rows. The purge cannot find them as it is: it looks only at the tables that lose a constraint, and counts on having deleted the hidden parents |
 | Refuse to propose or submit while such a life exists | Needs the same search. The way out is to delete each row and enter it again, which loses its children |
 
-**Recommended.** The fourth, with a refusal that names the rows if the submitter may not write them. Find the lives by applying the change to a copy of the tables, and comparing which lives of each shown key are members
-before and after. That covers returning parents at any depth with no second copy of the rules of hiding. Like a sole founder's purge, it misses what an offline device has entered again, and that stays listed as `entered_again`.
+**Fix.** The fourth. The submitter applies the change to a copy of the tables (`tables.Rejoining`), and compares the lives that each key's row consists of, before and after. That covers returning parents at any depth
+and a dropped `UNIQUE`, with no second copy of the rules of hiding. What it finds goes to the sole founder's purge, which writes over each such life and removes its children.
+A submitter that may not write those rows refuses and names them, and so does one that lacks a group. Either can be forced.
 
-**Test.** `TestBugAConstraintThatSeveralFoundersDropBringsAnOldCountBack` in bug_founders_drop_rejoins_test.go, which is expected to fail.
+The rehearsal showed two more ways to the same count. A sole founder who loosened a `CHECK` brought a filtered life back into a reused key, and that is now rehearsed too.
+And a key whose old and new rows had both been removed returned as their sum. Such a key is deleted, since a write to a hidden row would claim its `UNIQUE` values and name its parents anew.
+
+The rehearsal could not replace the sole founder's search for what a dropped constraint hides. It does not see a row that a thief's cascade hides as well, and revoking the thief would bring that row back.
+
+**Cost.** The search reads every row's merge state once, and applies the change to the copy only if some key has had several lives. The proposal does not descend from the submitter's writes, so a replica that gets it first shows the sum until they come.
+Like a sole founder's purge, it misses what an offline device has entered again, and that stays listed as `entered_again`. So does a life that only a later revocation lets return.
+
+**Test.** rejoin_test.go in internal/testing/acceptance/rows, with a search in which no row that shows may change by the drop.

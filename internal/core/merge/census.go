@@ -25,6 +25,7 @@ type Census struct {
 	lives   map[op.Life]*Life // all that a live insert begins or keeps
 	inserts []*Insert         // in order
 	deletes []Stamp           // in order
+	lastEra int
 	keepers map[changeAt]bool // the REPLACEs that name their lives
 
 	// These apply only to the old life.
@@ -43,6 +44,9 @@ func (s Stamp) at() changeAt { return changeAt{s.Pos, s.Place} }
 // A Life is one of the rows that a key has had.
 type Life struct {
 	Name op.Life
+	// Era counts the inserts of a used key up to the life's last insert. Lives of one era were entered as the
+	// same row, and a life of a later era as another row that reuses the key.
+	Era int
 
 	census  *Census
 	inserts []*Insert // in order
@@ -138,6 +142,9 @@ func (c *Census) gatherLives() {
 		if insert.Keeps {
 			c.keepers[insert.at()] = true
 		}
+		if insert.Entry == op.Again {
+			c.lastEra++
+		}
 		isPresent := len(c.deletes) == 0 || insert.After(c.deletes[len(c.deletes)-1], c.log)
 		for name := range insert.Lives.All() {
 			life := c.lives[name]
@@ -145,7 +152,7 @@ func (c *Census) gatherLives() {
 				life = &Life{Name: name, census: c, reused: len(c.deletes) > 0}
 				c.lives[name] = life
 			}
-			life.inserts = append(life.inserts, insert)
+			life.inserts, life.Era = append(life.inserts, insert), c.lastEra
 			life.isBegun = life.isBegun || !insert.Keeps
 			life.reused = life.reused || insert.Entry == op.Again
 			if isPresent && len(life.present) == 0 {
@@ -162,13 +169,7 @@ func (c *Census) gatherLives() {
 // Latest has the present lives that were the key's last row, as far as their writers knew: those with an insert
 // that no insert of a used key follows.
 func (c *Census) Latest() []*Life {
-	var reentered Stamp
-	for _, insert := range c.inserts {
-		if insert.Entry == op.Again {
-			reentered = insert.Stamp
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(c.Present), func(life *Life) bool { return reentered.After(life.LastInsert(), c.log) })
+	return slices.DeleteFunc(slices.Clone(c.Present), func(life *Life) bool { return life.Era < c.lastEra })
 }
 
 // birthOf is the last of a life's inserts at which its counters start from 0, or zero if there is none. See counter.go.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A Proposal is an operation that is gathering the founders' signatures.
@@ -145,8 +147,8 @@ func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
 }
 
 // StageProposal stages a proposal that enough founders have signed. Unless force is set, it
-// refuses one whose parents or marks would have it do here what its words do not say.
-func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
+// refuses one whose parents or marks would have it do here what its words do not say. The tables must show the saved log.
+func (r *Replica) StageProposal(now time.Time, v op.Verified, force bool) (Result, error) {
 	founders := r.Ledger.FoundersFor(v.Op())
 	v, err := v.WithCosigners(founders.Keys) // Anyone can add a signature, and this copy would be invalid with it.
 	if err != nil {
@@ -161,11 +163,36 @@ func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
 	if err := r.postponePolicy(v); err != nil {
 		return Result{}, err
 	}
+	var unpurged string
+	before := r.Log.Len()
+	if next := r.proposedCatalog(v.Op()); next != nil {
+		if unpurged, err = r.stageProposedPurge(now, next, force); err != nil {
+			return Result{}, err
+		}
+	}
+	hasPurged := r.Log.Len() > before
 	p, warning, err := r.Ledger.Reviewer().SubmitProposal(v, force)
+	if hasPurged && errors.Is(err, schema.ErrConstraint) {
+		err = fmt.Errorf("%w. This device must first write the rows whose keys were reused; if the new policies forbid that, propose them separately", err)
+	}
 	if err != nil {
 		return Result{}, err
 	}
-	return r.answer("", p, 0, nil, warning), nil
+	return r.answer("", p, 0, nil, strings.Trim(warning+"; "+unpurged, "; ")), nil
+}
+
+// proposedCatalog is the schema that a proposal would make of the present one. It is nil if the proposal is of another
+// kind, has been submitted already, or does not fit. The ledger refuses the last of those unless it is forced.
+func (r *Replica) proposedCatalog(o *op.Op) *schema.Catalog {
+	change, changesSchema := o.Body.(op.Schema)
+	if !changesSchema || o.DB != r.Ledger.DB() || r.Log.Find(o.ID) != 0 {
+		return nil
+	}
+	next, err := sandbox.Extend(r.Ledger.Catalog(), change.Text)
+	if err != nil {
+		return nil
+	}
+	return next
 }
 
 // StageMerge stages an empty operation that descends from all the root's heads.

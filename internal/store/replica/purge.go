@@ -2,7 +2,10 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -19,30 +22,81 @@ const (
 	purgedRowBytes = 8 * limit.KeyBytes // is allowed for each, besides its values
 )
 
-// stagePurge prepares for a schema change that drops foreign keys or UNIQUE constraints.
-// It deletes the rows that those hide, and writes the NULLs that they show. Otherwise every
-// child that a cascade has ever removed would return. The tables must show the whole log.
+// stagePurge prepares for a schema change that this device makes as the sole founder.
 func (r *Replica) stagePurge(now time.Time, next *schema.Catalog) error {
-	p := purge{current: r.Ledger.Catalog(), next: next, rejoined: map[merge.RowKey]bool{}, edits: map[purged]merge.Edit{}}
-	for _, t := range p.current.Tables {
-		if len(t.DroppedConstraints(next)) > 0 {
-			p.due = append(p.due, t)
+	edits, err := r.planPurge(next, byThisDevice)
+	if err != nil {
+		return err
+	}
+	return r.stageEdits(now, edits)
+}
+
+// stageProposedPurge prepares for a schema change that the founders have signed. This device makes the edits with its
+// own grants. If it cannot make them all it refuses, or with force it makes what it can and returns a warning.
+func (r *Replica) stageProposedPurge(now time.Time, next *schema.Catalog, force bool) (warning string, err error) {
+	edits, err := r.planPurge(next, byFounders)
+	if errors.Is(err, sandbox.ErrUnseenRows) {
+		warning = "removed rows may come back into rows that reuse their keys, in groups that this device does not follow"
+	} else if err != nil {
+		return "", err
+	}
+	var permitted []merge.Edit
+	var forbidden []string
+	for _, edit := range edits {
+		if current := r.Ledger.Catalog(); r.Author.Permits(r.Signer.Key(), current, &edit.Change) {
+			permitted = append(permitted, edit)
+		} else {
+			forbidden = append(forbidden, fmt.Sprintf("%s %v", current.TableByNumber(edit.Table).Name, edit.Key))
+		}
+	}
+	if forbidden = slices.Compact(forbidden); len(forbidden) > 0 {
+		const mostNamed = 5
+		warning = fmt.Sprintf("removed rows come back into rows that reuse their keys, unless %d rows are written first which this device may not write, such as %s",
+			len(forbidden), strings.Join(forbidden[:min(len(forbidden), mostNamed)], ", "))
+	}
+	if warning != "" && !force {
+		return "", fmt.Errorf("%w: nothing was submitted, since %s; submit it on a device that follows every group and may write those rows, or force it", schema.ErrConstraint, warning)
+	}
+	r.tables.Forget()
+	return warning, r.stageEdits(now, permitted)
+}
+
+// planPurge lists the edits that must come before a schema change. The tables must show the whole log.
+// With sandbox.ErrUnseenRows, it also gives the edits for the groups that the device follows.
+func (r *Replica) planPurge(next *schema.Catalog, by actor) ([]merge.Edit, error) {
+	p := newPurge(r.Ledger.Catalog(), next, by)
+	if p.needsRehearsal() {
+		state, err := r.tables.Flush()
+		if err != nil {
+			return nil, err
+		}
+		defer state.Release()
+		if err := tables.Rejoining(context.Background(), state, r.Log.Snapshot(), next, p.keepOut); err != nil {
+			return nil, err
 		}
 	}
 	for len(p.due) > 0 {
 		t := p.due[0]
 		p.due = p.due[1:]
-		dropped := t.DroppedConstraints(next)
 		err := r.visitConflicts(t.ID, func(c merge.Conflict) bool {
-			p.visit(t, dropped, c)
+			p.visit(t, c)
 			return true
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for _, edits := range p.operations() {
-		if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: edits, Catalog: p.current}, op.Receipt{}); err != nil {
+	followsAll := !r.Ledger.View().Following.Limited && !r.box.lacksGroup.Load()
+	if !followsAll && p.reachesGroups() {
+		return p.inOrder(), fmt.Errorf("%w: %w; make it on a device that follows them all, and has caught up", schema.ErrForbidden, sandbox.ErrUnseenRows)
+	}
+	return p.inOrder(), nil
+}
+
+func (r *Replica) stageEdits(now time.Time, edits []merge.Edit) error {
+	current := r.Ledger.Catalog()
+	for _, part := range intoOperations(current, edits) {
+		if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: part, Catalog: current}, op.Receipt{}); err != nil {
 			r.Ledger.Abort()
 			return err
 		}

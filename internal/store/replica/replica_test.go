@@ -445,7 +445,7 @@ func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 		if err != nil || stays && p.Warning == "" {
 			t.Fatalf("warning %q, error %v", p.Warning, err)
 		}
-		must(a.StageProposal(must(OpenProposal(p.File)), false))
+		must(a.StageProposal(time.Now(), must(OpenProposal(p.File)), false))
 		must(0, a.commit())
 		if a.Ledger.Membership(clerk.Key()).Member != stays {
 			t.Fatalf("a member is %v, want %v", !stays, stays)

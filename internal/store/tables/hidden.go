@@ -1,13 +1,16 @@
 package tables
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -28,11 +31,7 @@ func Conflicts(ctx context.Context, s *State, log *oplog.Reader, id schema.Table
 func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(merge.Conflict) bool) error {
 	isDivided := func(_ *table, row *merge.Row) bool { return row.IsDivided() }
 	return visitRows(ctx, s, log, id, isDivided, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
-		var shown []op.Value
-		if row.Shown {
-			shown = t.values(nil, key, row)
-			t.null(shown, row)
-		}
+		shown := t.shownValues(key, row)
 		family := f.fetchedFamilyOf(t, key, row)
 		for _, life := range family.lives {
 			if row.Shown && row.IsMember(life.Name) {
@@ -46,6 +45,73 @@ func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.Tab
 		}
 		return true
 	})
+}
+
+// shownValues is what a row shows, by column, or nil if it is hidden.
+func (t *table) shownValues(key []op.Value, row *merge.Row) []op.Value {
+	if !row.Shown {
+		return nil
+	}
+	values := t.values(nil, key, row)
+	t.null(values, row)
+	return values
+}
+
+// Rejoining rehearses a schema change on a copy of the tables, to find where it would make one row of several.
+// It visits each hidden life that would join a row which shows, and each hidden row that would return with lives
+// of several eras. S must come from Flush. It is safe on any goroutine.
+func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Catalog, visit func(*schema.Table, merge.Conflict)) error {
+	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		var suspects []lsm.Entry
+		f.rows.eachShard(f.options.CacheBytes, func(rows []lsm.Entry) {
+			for _, row := range rows {
+				if f.numbered[tableNumber(row.Key)] != nil && !f.own.decode(row.Value).IsOneLife() {
+					suspects = append(suspects, lsm.Entry{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value)})
+				}
+			}
+		})
+		if len(suspects) == 0 {
+			return
+		}
+		slices.SortFunc(suspects, func(a, b lsm.Entry) int { return bytes.Compare(a.Key, b.Key) })
+		former := maps.Clone(f.numbered)
+		f.db.script(`BEGIN`)
+		f.adopt(next, forwards)
+		for _, suspect := range suspects {
+			t := former[tableNumber(suspect.Key)]
+			for _, c := range f.rejoined(t, suspect) {
+				visit(t.Table, c)
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("rehearse the schema change: %w", err)
+	}
+	return nil
+}
+
+// rejoined compares a row with the state that it had in a former table. See Rejoining.
+func (f *fold) rejoined(former *table, was lsm.Entry) (found []merge.Conflict) {
+	t, key := f.splitKey(string(was.Key))
+	row := f.own.decode(f.rows.peek(string(was.Key)))
+	var before merge.Row
+	if t == nil || !row.Shown || f.hides(t, key) || !f.db.ok(asDamage(before.Decode(was.Value))) {
+		return nil
+	}
+	shown, eras := former.shownValues(key, &before), map[int]bool{}
+	for _, life := range f.fetchedFamilyOf(t, key, row).lives {
+		if !row.IsMember(life.Name) {
+			continue
+		}
+		eras[life.Era] = true
+		if before.Shown && !before.IsMember(life.Name) {
+			found = append(found, merge.Conflict{Key: key, Life: op.MakeLives(life.Name), Shown: shown, Hidden: true})
+		}
+	}
+	if !before.Shown && len(eras) > 1 {
+		return []merge.Conflict{{Key: key, Hidden: true}}
+	}
+	return found
 }
 
 // visitRows visits the wanted ones among a table's rows that exist, in an order that is the same on every replica.

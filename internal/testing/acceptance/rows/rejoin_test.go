@@ -1,0 +1,181 @@
+package rows_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// These tests are of schema changes that let hidden rows return, while their keys are in use again.
+
+var dropHistories = flag.Int("drops", 12, "how many random histories end with a constraint that two founders drop")
+
+const (
+	inATown    = ` REFERENCES towns ON DELETE CASCADE`
+	atAShelter = ` REFERENCES shelters ON DELETE CASCADE`
+	onOneShelf = ` UNIQUE`
+	depots     = `CREATE ROLE coordinator GRANTED BY founder;
+		CREATE TABLE towns (id TEXT PRIMARY KEY);
+		CREATE TABLE shelters (id TEXT PRIMARY KEY, town TEXT` + inATown + `, guests COUNTER);
+		CREATE TABLE stock (id TEXT PRIMARY KEY, shelter TEXT` + atAShelter + `, shelf TEXT` + onOneShelf + `, quantity COUNTER);
+		CREATE TABLE orders (id TEXT PRIMARY KEY, stock TEXT REFERENCES stock ON DELETE CASCADE, quantity COUNTER);
+		CREATE POLICY manage ON towns USING (has_role('coordinator'));
+		CREATE POLICY manage ON shelters USING (has_role('coordinator'));
+		CREATE POLICY manage ON stock USING (has_role('coordinator'));
+		CREATE POLICY manage ON orders USING (has_role('coordinator'));`
+)
+
+// A board is two founders who must both sign. The first is also a coordinator.
+type board struct {
+	t      *testing.T
+	first  *tidewatch.DB
+	second string // the other founder's folder
+}
+
+func newBoard(t *testing.T) board {
+	dir, second := t.TempDir(), t.TempDir()
+	must(tidewatch.InitShared(dir, depots, []tidewatch.Key{must(tidewatch.DeviceKey(second))}, 2))
+	b := board{t, OpenOffline(t, dir), second}
+	must(b.first.Submit(t.Context(), b.sign(tidewatch.Action{Grants: []tidewatch.Grant{{Key: b.first.Key(), Role: "coordinator", Scope: "*"}}})))
+	return b
+}
+
+func (b board) sign(a tidewatch.Action) []byte {
+	return must(tidewatch.ForceCosign(b.second, must(b.first.Propose(b.t.Context(), a)).File)).File
+}
+
+func (b board) signDrop(constraint string) []byte {
+	return b.sign(tidewatch.Action{Schema: strings.Replace(depots, constraint, "", 1)})
+}
+
+const waterAtTheGym = `INSERT INTO towns VALUES ('east')
+	INSERT INTO shelters VALUES ('gym', 'east', 0), ('hall', NULL, 0)
+	INSERT INTO stock VALUES ('water', 'gym', 'top', 400), ('cots', 'gym', 'floor', 30)
+	INSERT INTO orders VALUES ('monday', 'water', 70), ('tuesday', 'water', 80)
+	`
+
+func TestAConstraintThatSeveralFoundersDropBringsNoOldRowIntoANewOne(t *testing.T) {
+	const enterAgain = "\nINSERT INTO stock VALUES ('water', 'hall', 'middle', 5)\nINSERT INTO orders VALUES ('monday', 'water', 1)"
+	const returned = `[["cots" 30] ["water" 5]]`
+	for name, c := range map[string]struct{ removal, dropped, stock, orders string }{
+		"its own foreign key":    {`DELETE FROM shelters WHERE id = 'gym'` + enterAgain, atAShelter, returned, `[["monday" 1]]`},
+		"its parent's":           {`DELETE FROM towns` + enterAgain, inATown, returned, `[["monday" 1]]`},
+		"both rows were removed": {`DELETE FROM towns` + enterAgain + "\nDELETE FROM shelters", atAShelter, `[["cots" 30]]`, `[]`},
+		"its grandparent's": {"DELETE FROM towns\nINSERT INTO orders VALUES ('monday', NULL, 1)", inATown,
+			`[["cots" 30] ["water" 400]]`, `[["monday" 1] ["tuesday" 80]]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBoard(t)
+			Play(t, b.first, waterAtTheGym+c.removal)
+			must(b.first.Submit(t.Context(), b.signDrop(c.dropped)))
+			other := OpenOffline(t, b.second)
+			Carry(t, b.first, other)
+			for _, db := range []*tidewatch.DB{b.first, other} {
+				Play(t, db, "SELECT id, quantity FROM stock ORDER BY id => "+c.stock+"\nSELECT id, quantity FROM orders ORDER BY id => "+c.orders)
+			}
+		})
+	}
+}
+
+// rival is a second coordinator, who has all that the first has.
+func (b board) rival() *tidewatch.DB {
+	rival := OpenOffline(b.t, b.t.TempDir())
+	must(b.first.Submit(b.t.Context(), b.sign(tidewatch.Action{Grants: []tidewatch.Grant{{Key: rival.Key(), Role: "coordinator", Scope: "*"}}})))
+	Carry(b.t, b.first, rival)
+	return rival
+}
+
+func TestAUniqueThatSeveralFoundersDropBringsNoOldRowIntoANewOne(t *testing.T) {
+	t.Parallel()
+	b := newBoard(t)
+	rival := b.rival()
+	Play(t, b.first, waterAtTheGym)
+	Play(t, rival, `INSERT INTO stock VALUES ('soap', NULL, NULL, 9)`)
+	for _, shelf := range []string{"left", "right", "back", "top"} { // The deepest claim wins.
+		Play(t, rival, `UPDATE stock SET shelf = '`+shelf+`'`)
+	}
+	Carry(t, rival, b.first)
+	Play(t, b.first, `INSERT INTO stock VALUES ('water', 'hall', 'middle', 5)`)
+	must(b.first.Submit(t.Context(), b.signDrop(onOneShelf)))
+	Play(t, b.first, `SELECT id, quantity FROM stock ORDER BY id => [["cots" 30] ["soap" 9] ["water" 5]]
+		SELECT count(*) FROM orders => [[0]]`)
+}
+
+func TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop(t *testing.T) {
+	t.Parallel()
+	b := newBoard(t)
+	Play(t, b.first, waterAtTheGym+"DELETE FROM towns\nINSERT INTO stock VALUES ('water', 'hall', 'middle', 5)")
+	proposal := b.signDrop(atAShelter)
+	other := OpenOffline(t, b.second)
+	Carry(t, b.first, other)
+	if _, err := other.Submit(t.Context(), proposal); err == nil || !strings.Contains(err.Error(), `stock ["water"]`) {
+		t.Fatalf("got %v, want a refusal that names the row", err)
+	}
+	Play(t, other, `SELECT id, quantity FROM stock => [["water" 5]]`)
+	if result := must(other.ForceSubmit(t.Context(), proposal)); !strings.Contains(result.Warning, `stock ["water"]`) {
+		t.Errorf("the warning %q does not name the row", result.Warning)
+	}
+}
+
+func TestALoosenedCheckBringsNoOldRowIntoANewOne(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, size INTEGER CHECK (size < 50), hours COUNTER);`, `INSERT INTO t VALUES ('mop', 1, 1)`)
+	p.write(p.member, `INSERT INTO t VALUES ('sweep', 40, 400)`)
+	p.write(p.founder, `ALTER TABLE t ALTER CHECK (size < 50) TO (size < 5)`)
+	p.want(`[["mop"]]`, `SELECT id FROM t`)
+	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 4, 5)`)
+	p.write(p.founder, `ALTER TABLE t DROP CHECK (size < 5)`)
+	p.want(`[[4 5]]`, `SELECT size, hours FROM t WHERE id = 'sweep'`)
+}
+
+func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*dropHistories) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			b := newBoard(t)
+			devices := []*tidewatch.DB{b.first, b.rival()}
+			for range 120 {
+				n := random.IntN(len(devices))
+				_, _ = devices[n].Write(t.Context(), TransactionOf(randomDepotWrite(random))) // Many break a constraint.
+				if random.IntN(8) == 0 {
+					Carry(t, devices[n], devices[1-n])
+				}
+			}
+			Carry(t, devices[1], b.first)
+			const everything = `SELECT 'shelter', id, town, NULL, guests FROM shelters UNION ALL SELECT 'stock', * FROM stock
+				UNION ALL SELECT 'order', id, stock, NULL, quantity FROM orders`
+			before := must(b.first.Query(t.Context(), everything)).Rows
+			must(b.first.Submit(t.Context(), b.signDrop([]string{inATown, atAShelter, onOneShelf}[seed%3])))
+			after := fmt.Sprint(must(b.first.Query(t.Context(), everything)).Rows)
+			for _, row := range before {
+				if !strings.Contains(after, fmt.Sprint(row)) {
+					t.Errorf("%v is not among %s", row, after)
+				}
+			}
+		})
+	}
+}
+
+func randomDepotWrite(random *rand.Rand) string {
+	key := func() int { return random.IntN(3) }
+	switch amount := 1 + random.IntN(1000); random.IntN(10) {
+	case 0:
+		return fmt.Sprintf(`DELETE FROM %s WHERE id = '%d'`, []string{"towns", "towns", "shelters"}[key()], key())
+	case 1, 2:
+		return fmt.Sprintf(`INSERT INTO towns VALUES ('%d')`, key())
+	case 3, 4:
+		return fmt.Sprintf(`INSERT INTO shelters VALUES ('%d', '%d', %d)`, key(), key(), amount)
+	case 5, 6, 7:
+		return fmt.Sprintf(`INSERT INTO stock VALUES ('%d', '%d', '%d', %d)`, key(), key(), key(), amount)
+	default:
+		return fmt.Sprintf(`INSERT INTO orders VALUES ('%d', '%d', %d)`, key(), key(), amount)
+	}
+}
