@@ -49,13 +49,31 @@ Fixtures that had been pinned to one rules number were switched to the other and
 
 The same 90 statements gave different rows under the released program and under this one, in 1 of 16 histories. The released program also differs from itself there: a `UNIQUE` tie goes by the operations' ids.
 
-## Three failures that did not come back
+## Two failures that did not come back
 
 None of the causes below is proved, and neither change has had an independent check.
 
 - `TestADeviceThatIsRestoredFromAnExportWaitsForAPeer` once waited without end for a hub that had resumed, and then passed 120 times. The acceptance tests are now six processes, whose ports could overlap, and a hub that loses its port resumes where nobody looks. Each process now claims a block of ports. If the wait comes back, suspect the product.
 - `TestConflictsAreSettled` once left its last conflict undismissed. It pressed the first button of that name while the page was being redrawn. It now presses that conflict's own button, as it does for the others. Its assertions are unchanged.
-- `TestKillUnderLoad` once had no write acknowledged for three minutes, under the race detector at a load average of 130. About 185 further runs passed, most of them on one core. Nothing was changed, and this may be a rare hang.
+
+## A test that outran its own deadline
+
+`TestKillUnderLoad` once said that no write was acknowledged, under the race detector at a load average of 130. We suspected a rare hang, and about 185 further runs passed, most of them on one core.
+Six copies at once on three cores, under the race detector, failed in three of the first five runs that ended. The test's three minutes cover all five rounds, and it timed nothing, so we timed each round of one such run:
+
+| round | writes so far | until the acknowledgement, s | checking two folders and restarting, s |
+| --- | --- | --- | --- |
+| 1 | 449 | 0.4 | 5 |
+| 2 | 1,562 | 0.7 | 16 |
+| 3 | 4,672 | 0.6 | 49 |
+| 4 | 16,415 | 1.1 | 109 |
+
+The fifth round began after the deadline, and never sent its write. The test opened each killed folder in its own process, which the race detector slows, while three processes without the detector went on writing.
+So each check left about three times as much for the next. No acknowledgement that we saw took more than 5.3 s. Reading the steps, the saves and the links for a lost wakeup found none.
+
+The test now copies each killed folder, restarts at once, and makes the same checks on the copies when the load has ended. Its limit, its load and its assertions are unchanged.
+A process is down for less time than before, but it now starts from the folder as the kill left it, where the check used to close the folder cleanly first.
+A failure prints each process's last refusal, its status and its goroutines.
 
 ## A slow query under the race detector
 

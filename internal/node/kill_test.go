@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +45,7 @@ type process struct {
 	api, token string
 	promised   []tidewatch.ID // it has answered a write with these, or acknowledged them
 	position   int64
+	refusal    string // why the latest call that failed did so
 }
 
 func (p *process) start(t *testing.T, binary string) {
@@ -70,22 +73,60 @@ func (p *process) kill() {
 // call retries until it succeeds or ctx ends.
 func (p *process) call(ctx context.Context, path, body string, into any) bool {
 	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-		method := http.MethodPost
-		if body == "" {
-			method = http.MethodGet
+		err := p.callOnce(ctx, path, body, into)
+		if err == nil {
+			return true
 		}
-		p.mu.Lock()
-		req := must(http.NewRequestWithContext(ctx, method, "http://"+p.api+path, strings.NewReader(body)))
-		req.Header.Set("Authorization", "Bearer "+p.token)
-		p.mu.Unlock()
-		if resp, err := http.DefaultClient.Do(req); err == nil {
-			ok := resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(into) == nil
-			if resp.Body.Close(); ok {
-				return true
-			}
+		if ctx.Err() == nil {
+			p.mu.Lock()
+			p.refusal = fmt.Sprintf("%s at %s: %v", path, time.Now().Format(time.TimeOnly), err)
+			p.mu.Unlock()
 		}
 	}
 	return false
+}
+
+func (p *process) callOnce(ctx context.Context, path, body string, into any) error {
+	method := http.MethodPost
+	if body == "" {
+		method = http.MethodGet
+	}
+	p.mu.Lock()
+	req := must(http.NewRequestWithContext(ctx, method, "http://"+p.api+path, strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+p.token)
+	p.mu.Unlock()
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(resp.Body)
+		return fmt.Errorf("%s: %s", resp.Status, text)
+	}
+	return json.NewDecoder(resp.Body).Decode(into)
+}
+
+// failStuck ends a test that has waited in vain. It logs each process's last refusal, its status and its goroutines.
+func failStuck(t *testing.T, network []*process, format string, args ...any) {
+	t.Helper()
+	t.Errorf(time.Now().Format(time.TimeOnly)+": "+format, args...)
+	for _, p := range network {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		var status json.RawMessage
+		err := p.callOnce(ctx, "/v1/status", "", &status)
+		cancel()
+		p.mu.Lock()
+		t.Logf("%s last refused %s\nstatus: %s (%v)", p.key.Short(), p.refusal, status, err)
+		p.mu.Unlock()
+	}
+	for _, p := range network {
+		t.Logf("the goroutines of %s:", p.key.Short())
+		if p.cmd.Process.Signal(syscall.SIGQUIT) == nil {
+			p.cmd.Wait()
+		}
+	}
+	t.FailNow()
 }
 
 func (p *process) promise(id tidewatch.ID) {
@@ -105,19 +146,35 @@ func (p *process) add(ctx context.Context, request int64) (id tidewatch.ID, ok b
 	return *result.Op, true
 }
 
-// checkFolder reads a killed process's folder with no peer to help.
-func (p *process) checkFolder(t *testing.T) {
-	db := must(tidewatch.Open(p.dir, tidewatch.Options{Offline: true}))
-	defer db.Close()
+// A remnant is a copy of a folder as a kill has left it, and what its process had promised by then.
+type remnant struct {
+	dir      string
+	key      tidewatch.Key
+	promised []tidewatch.ID
+	position int64
+}
+
+// remnant copies a killed process's folder.
+func (p *process) remnant(t *testing.T) remnant {
+	dir := t.TempDir()
+	must(0, os.CopyFS(dir, os.DirFS(p.dir)))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, id := range p.promised {
+	return remnant{dir, p.key, slices.Clone(p.promised), p.position}
+}
+
+// check reads the folder with no peer to help. Under the race detector that is slower than the processes write.
+// So the check waits until the load has ended, or each would leave more writes for the next to read.
+func (r remnant) check(t *testing.T) {
+	db := must(tidewatch.Open(r.dir, tidewatch.Options{Offline: true, TrustOldDisk: true}))
+	defer db.Close()
+	for _, id := range r.promised {
 		if o, err := db.Op(t.Context(), id); err != nil || o.Status != tidewatch.Live {
-			t.Errorf("%s lost %s: %v", p.key.Short(), id.Short(), err)
+			t.Errorf("%s lost %s: %v", r.key.Short(), id.Short(), err)
 		}
 	}
-	if now := must(db.Status()).Position; now < p.position {
-		t.Errorf("%s went back from %d to %d", p.key.Short(), p.position, now)
+	if now := must(db.Status()).Position; now < r.position {
+		t.Errorf("%s went back from %d to %d", r.key.Short(), r.position, now)
 	}
 }
 
@@ -165,6 +222,7 @@ func TestKillUnderLoad(t *testing.T) {
 		clients  sync.WaitGroup
 		requests atomic.Int64
 		enough   atomic.Bool
+		remnants []remnant
 	)
 	defer clients.Wait()
 	defer cancel()
@@ -176,6 +234,7 @@ func TestKillUnderLoad(t *testing.T) {
 		})
 	}
 	for _, origin := range network {
+		began := time.Now()
 		id, ok := origin.add(ctx, requests.Add(1))
 		var o tidewatch.Op
 		for ok && len(o.AckedBy) == 0 {
@@ -183,18 +242,18 @@ func TestKillUnderLoad(t *testing.T) {
 		}
 		var status tidewatch.Status
 		if !ok || !origin.call(ctx, "/v1/status", "", &status) {
-			t.Fatal("no write was acknowledged")
+			failStuck(t, network, "no write of %s was acknowledged; the last is %s", origin.key.Short(), id.Short())
 		}
 		peer := network[slices.IndexFunc(network, func(p *process) bool { return p.key == o.AckedBy[0] })]
 		peer.kill()
 		origin.kill()
+		killed := time.Now()
 		peer.promise(id)
 		origin.position = status.Position
-		for _, p := range []*process{origin, peer} {
-			p.checkFolder(t)
-		}
+		remnants = append(remnants, origin.remnant(t), peer.remnant(t))
 		origin.start(t, binary)
 		peer.start(t, binary)
+		t.Logf("after %d writes: %v to be acknowledged, and %v to restart", requests.Load(), killed.Sub(began), time.Since(killed))
 	}
 	enough.Store(true)
 	clients.Wait()
@@ -208,7 +267,7 @@ func TestKillUnderLoad(t *testing.T) {
 		var rows tidewatch.Rows
 		var status tidewatch.Status
 		if !p.call(ctx, "/v1/query", fmt.Sprintf(`{"sql": "SELECT n FROM tally", "after": %s}`, must(json.Marshal(all))), &rows) || !p.call(ctx, "/v1/status", "", &status) {
-			t.Fatalf("%s never shows every write", p.key.Short())
+			failStuck(t, network, "%s never shows every write", p.key.Short())
 		}
 		if n := rows.Rows[0][0].Int(); n != requests.Load() || len(status.Forked) > 0 {
 			t.Errorf("%s counts %d of %d requests; forked: %v", p.key.Short(), n, requests.Load(), status.Forked)
@@ -219,4 +278,7 @@ func TestKillUnderLoad(t *testing.T) {
 		t.Errorf("%d state hashes", len(hashes))
 	}
 	t.Logf("%d writes", requests.Load())
+	for _, r := range remnants {
+		r.check(t)
+	}
 }
