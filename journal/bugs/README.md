@@ -11,19 +11,15 @@ The list of [known issues](../../docs/known-issues.md) says what each means for 
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
-- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
-- [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads the root by its old grant, from a follower that has only the root's half of that
-- [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md): under rules 1, a follower that lacks a grant and its revocation serves the root to the revoked key
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
-- [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole
 
 ## Stated limits
 
@@ -37,6 +33,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
+- [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole
 
 ## Fixed: saved writes, repair and backups
 
@@ -782,6 +779,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
+- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one †
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [holdings-files-leave-empty-group-unmet](holdings-files-leave-empty-group-unmet.md): files that are made for a device's holdings never tell it that a new group is empty
 - [lost-group-passes-for-empty](lost-group-passes-for-empty.md): a new member takes a group that its hub has lost whole for an empty one
@@ -792,7 +790,9 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md): a revoked device that was restored from its key forks it when it is reinstated
+- [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads the root by its old grant, from a follower that has only the root's half of that †
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
+- [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation †
 - [rowid-join-refused](rowid-join-refused.md): a write that only joins or picks rows by a full-text index's rowid can be refused
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
