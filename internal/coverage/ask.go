@@ -84,18 +84,22 @@ func (f *Floor) ToOpening(excused ...Cause) (first Obstacle) {
 			consider(f.obstacleIn(partition, ofKind(told), Old))
 		}
 	}
-	// A grant that was made in a group comes after the group's history. So a group that is half fetched may yet prove to be followed.
-	if !f.following.isNarrowed() && !f.following.IsHub && !f.isAllOpen {
-		for _, group := range slices.Sorted(maps.Keys(f.rows)) {
-			if !f.following.Has(group) && f.log.Holds(group) {
-				consider(f.obstacleIn(group, func(o origin) bool { return o.kind == named && f.isFirm(o, group) }, Old))
-			}
+	for _, group := range slices.Sorted(maps.Keys(f.rows)) {
+		if f.mayProveFollowed(group) {
+			consider(f.obstacleIn(group, func(o origin) bool { return o.kind == named && f.isFirm(o, group) }, Old))
 		}
 	}
 	if !f.following.IsGranted && f.rowOf(Root).fill != filled {
 		consider(Obstacle{Cause: Partial})
 	}
 	return first
+}
+
+// mayProveFollowed reports whether a group that is half fetched may yet prove to be one of the device's first.
+// A grant that was made in a group comes after the group's history.
+func (f *Floor) mayProveFollowed(group string) bool {
+	mayFollowMore := !f.following.AreGrantsInRoot && !f.following.isNarrowed() && !f.following.IsHub
+	return mayFollowMore && !f.isAllOpen && !f.following.Has(group) && f.log.Holds(group)
 }
 
 // MayOpen reports whether nothing keeps the followed partitions from being opened.

@@ -29,6 +29,8 @@ type Following struct {
 	IsHub     bool     // The device follows every group, and Groups has those that it knows of.
 	Narrowing []string // If not empty, the owner has left out all groups but these.
 	IsGranted bool     // The log has a live grant to the device.
+	// AreGrantsInRoot is set if the database has never had rules under which a grant is made in a group.
+	AreGrantsInRoot bool
 }
 
 // Has reports whether a partition is followed.
@@ -64,6 +66,8 @@ type Floor struct {
 
 	// cancelled has the entries that were fetched and found cancelled, since the verdicts last changed.
 	cancelled map[op.ID]bool
+	// givenUp has the entries that the owner has given up. The peers may have heard of those from this very replica.
+	givenUp map[op.ID]bool
 	// isAccepted is set once the owner has accepted an old disk in this run.
 	isAccepted bool
 	revision   uint64
@@ -71,7 +75,7 @@ type Floor struct {
 
 // New returns the floor of an empty folder whose key has never been used.
 func New(log Log) *Floor {
-	return &Floor{log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, cancelled: map[op.ID]bool{}}
+	return &Floor{log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, cancelled: map[op.ID]bool{}, givenUp: map[op.ID]bool{}}
 }
 
 // Revision grows whenever the encoding or a statement may have changed.
@@ -252,6 +256,9 @@ func (f *Floor) GiveUp() {
 	for _, partition := range f.following.Partitions() {
 		if f.rowOf(partition).misses(anyKind) {
 			r := f.editRow(partition)
+			for _, id := range f.missing(r, anyKind) {
+				f.givenUp[id] = true
+			}
 			r.fill, r.claims = filled, nil
 			f.revision++
 		}

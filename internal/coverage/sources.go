@@ -30,10 +30,15 @@ func (f *Floor) listensToFiles(partition string) bool {
 
 // Hear takes in what a source has stated on a link. The floor must be saved before any operation that followed the statement.
 //
-// The source may have lost what it named on an earlier link, so those entries become hearsay.
+// The source may have lost what it named on an earlier link, so those entries become hearsay. So do those that a
+// superior's file has left in a group which the superior now leaves out, since the device then has no grant there.
 func (f *Floor) Hear(source op.Key, parts []Part) {
+	stated := map[string]bool{}
 	for _, p := range parts {
-		if r := f.rows[p.Partition]; r != nil {
+		stated[p.Partition] = true
+	}
+	for partition, r := range f.rows {
+		if stated[partition] || stated[Root] && f.mayProveFollowed(partition) && f.log.IsSuperior(source, partition) {
 			for _, c := range r.take(func(o origin) bool { return o.source == source && o.kind&(named|proved) != 0 }) {
 				r.add(origin{kind: hearsay}, f.absent(c.ids)...)
 				f.revision++
@@ -51,7 +56,7 @@ func (f *Floor) note(source op.Key, parts []Part, listens func(partition string)
 			continue
 		}
 		heads := f.absent(p.Heads)
-		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] })
+		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] || f.givenUp[id] })
 		if len(heads)+len(lacks) == 0 {
 			continue
 		}

@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -198,6 +199,7 @@ func (k *floorKeeper) refresh() {
 	l, f := n.replica.Ledger, n.following.Load()
 	if l.Generation() != k.generation || !k.following.IsGranted {
 		k.generation, k.following.IsGranted = l.Generation(), n.history.Logged() > 0 && l.Membership(n.key).Member
+		k.following.AreGrantsInRoot = k.following.IsGranted && (k.following.AreGrantsInRoot || foundingRules(n.replica.Log) > 1)
 		k.NoteVerdictsChanged()
 	}
 	k.following.Groups, k.following.IsHub = f.groups, f.All
@@ -206,6 +208,15 @@ func (k *floorKeeper) refresh() {
 	if k.Refresh(k.following); k.Revision() != before {
 		k.noteLackedGroups()
 	}
+}
+
+// foundingRules is the rules number under which a log's database began, or zero if that cannot be read.
+func foundingRules(log *oplog.Log) uint32 {
+	first, err := log.Op(1)
+	if err != nil {
+		return 0
+	}
+	return first.Body.(op.Genesis).Rules
 }
 
 // noteLackedGroups tells the replica whether a change of rows may depend on a group that it lacks.
