@@ -17,14 +17,14 @@ import (
 
 // A catchUp joins the floor to the links and the clock. The step's lock guards it.
 //
-// The floor alone says what the replica lacks. The gate and the doubt only put off the two steps by which the floor
+// The floor alone says what the replica lacks. The roll call and the deliveries only put off the two steps by which the floor
 // gives way: to settle with a follower whose word excuses something, and to open.
 type catchUp struct {
-	node   *Node
-	floor  *floorKeeper
-	gate   *gate
-	doubt  doubt
-	seeker *seeker
+	node       *Node
+	floor      *floorKeeper
+	roll       *rollCall
+	deliveries deliveries
+	seeker     *seeker
 
 	// knowsPeers is set if the replica remembered a peer, or was given one, at its start.
 	knowsPeers bool
@@ -74,16 +74,15 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 		k.excused = append(k.excused, coverage.Cut)
 	}
 	isServed := k.IsOpen() || k.ToOpening(k.excused...).Cause == coverage.None
-	if c.isAlone = !knowsPeers && (isServed || k.wasEmpty && config.Offline && !k.IsOld()); !c.isAlone {
-		c.doubt = doubt{level: wire.MaxDoubt, remembered: last.Keepers}
-	}
+	c.isAlone = !knowsPeers && (isServed || k.wasEmpty && config.Offline && !k.IsOld())
 	patience := limit.StartPatience
 	if config.Offline {
 		patience = 0
 	}
-	c.gate = newGate(now, patience, last.Keys)
+	c.roll = newRollCall(now.Add(patience), last.Keys, last.Keepers)
+	c.roll.isAlone = c.isAlone
 	if config.AcceptOldDisk && !k.wasEmpty {
-		c.gate.beginOvertime(now)
+		c.deliveries.beginOvertime(now)
 	}
 	c.tellPeers(false)
 	if err := k.save(); err != nil {
@@ -116,7 +115,7 @@ func (c *catchUp) canSave() bool {
 
 // hasGivenUp reports whether a replica whose floor had no objection has stopped waiting for its peers only because the time was up.
 func (c *catchUp) hasGivenUp() bool {
-	return c.gate.phase == givenUp && c.carriersBy.IsZero() && c.acceptance == notAccepted && c.floor.IsOpen()
+	return c.roll.phase == givenUp && c.carriersBy.IsZero() && c.acceptance == notAccepted && c.floor.IsOpen()
 }
 
 // beforeCommit makes durable what the peers have stated ahead of the operations that are staged. It lets go of the step's lock meanwhile.
@@ -155,12 +154,7 @@ func (c *catchUp) noteOwnWrite(partition string) {
 }
 
 // noteRestored takes in that an empty folder, if it is old, is being restored, and is not merely new.
-func (c *catchUp) noteRestored() {
-	if !c.isRestored && c.floor.IsOld() {
-		c.doubt.level = wire.MaxDoubt // It may have become sure by the rules for an ordinary replica.
-	}
-	c.isRestored = true
-}
+func (c *catchUp) noteRestored() { c.isRestored = true }
 
 // waitsAsCopy reports whether absent peers may have what the replica once had, and it does not answer until it is sure of that.
 func (c *catchUp) waitsAsCopy() bool {
@@ -172,21 +166,16 @@ func (c *catchUp) waitsAsCopy() bool {
 
 // review lets the floor give way as far as the peers allow. It returns how ready the replica then is, and when to review again at the latest, or zero.
 func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyState) (next readyState, again time.Time) {
-	n, k, g := c.node, c.floor, c.gate
+	n, k, roll := c.node, c.floor, c.roll
 	c.hear(peers)
 	unreached := 0
-	if !g.isOver() || c.doubt.level > 0 {
-		unreached = n.unreached()
+	if roll.setOld(c.waitsAsCopy()); !roll.isOver() {
+		unreached, roll.keepers = n.unreached(), slices.DeleteFunc(roll.keepers, n.isRevoked)
 	}
-	g.review(now, peers, unreached, k.following.Groups)
-	c.doubt.isCopy = c.waitsAsCopy()
-	if c.doubt.level > 0 {
-		c.doubt.remembered = slices.DeleteFunc(c.doubt.remembered, n.isRevoked)
-		c.doubt.review(now, peers, unreached, k.following.Groups)
-	}
-	deliveringUntil := g.deliveringUntil(now)
-	isQuiet := g.isOver() && deliveringUntil.IsZero()
-	isSure := !c.doubt.isCopy || c.doubt.level == 0
+	due := roll.review(now, peers, unreached, k.following.Groups)
+	c.deliveries.review(now, peers, k.following.Groups)
+	deliveringUntil := c.deliveries.until(now)
+	isQuiet, isSure := !roll.isStarting() && deliveringUntil.IsZero(), !roll.holdsBack()
 	c.seeker.review(peers, isQuiet, isSure)
 	mayGiveWay := isQuiet && isSure && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
 
@@ -203,18 +192,15 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 		// What others have written in the root is no sign that the replica has its own groups.
 		following := n.following.Load()
 		isCurrent := !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
-		deliveringUntil = earlier(deliveringUntil, n.saves.lag.until(now, peers, g.deliverers(now), isCurrent))
+		deliveringUntil = earlier(deliveringUntil, n.saves.lag.until(now, peers, c.deliveries.count(now), isCurrent))
 	}
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
 	if c.tellPeers(isLagging) || isPending {
 		again = now
 	}
-	if !g.isOver() {
-		again = earlier(again, g.deadline)
-	}
 	c.revision, c.couldSave = k.Revision(), c.canSave()
-	return next, earlier(earlier(again, deliveringUntil), c.doubt.due)
+	return next, earlier(earlier(again, deliveringUntil), due)
 }
 
 // settle takes each member at its word of the partitions in which the log has saved all that it had. A word that would excuse
@@ -222,7 +208,7 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending bool) {
 	n, k := c.node, c.floor
 	for _, p := range peers {
-		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) || p.Rounds > 0 {
+		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) || p.IsBusy {
 			continue
 		}
 		if p.StatedUpTo > n.history.Saved() {
@@ -259,7 +245,7 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 	// An empty replica learns its groups from the root, so the search for their members may begin only now.
 	if c.carriersBy.IsZero() {
 		c.carriersBy = now.Add(limit.CatchUpPatience)
-		c.gate.beginOvertime(now)
+		c.deliveries.beginOvertime(now)
 	}
 	if n.mesh != nil && !c.isAlone && now.Before(c.carriersBy) && n.following.Load().lacksCarrier(peers) {
 		return c.carriersBy
@@ -270,11 +256,11 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 	return time.Time{}
 }
 
-// answers reports whether the floor, the gate and a repair all let the replica answer.
+// answers reports whether the floor, the start and a repair all let the replica answer.
 func (c *catchUp) answers(peers []engine.PeerStatus) bool {
 	n, k := c.node, c.floor
 	switch {
-	case n.history.Logged() == 0 || !c.gate.isOver() && !c.isToldRevoked(peers):
+	case n.history.Logged() == 0 || c.roll.isStarting() && !c.isToldRevoked(peers):
 		return false
 	case !c.seeker.hasTriedSalvage() && !c.seeker.awaitsRoom() || c.acceptance == toBeAccepted:
 		return false
@@ -313,7 +299,7 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	case !k.IsOpen() && k.IsOld() && c.isRestored && !slices.Contains(k.excused, coverage.Old):
 		s.refusal = errCopied
 	}
-	s.ownChain = n.history.Logged() > 0 && s.refusal == errBehind && c.gate.knowsOwnChain(peers, unreached)
+	s.ownChain = n.history.Logged() > 0 && s.refusal == errBehind && c.roll.knowsOwnChain(peers, unreached)
 	return s
 }
 
@@ -333,12 +319,9 @@ func (c *catchUp) waits() bool {
 // tellPeers gives the engine what the replica says of itself, and reports whether any of that has changed.
 func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 	e, k := c.node.engine, c.floor
-	rounds, doubt := c.gate.rounds, c.doubt.level
-	if c.gate.isOver() && isLagging {
-		rounds = wire.MaxRounds
-	}
-	if !c.canSave() {
-		rounds, doubt = wire.MaxRounds, wire.MaxDoubt
+	isBusy, absence := c.roll.isStarting(), c.roll.absence
+	if !isBusy && isLagging || !c.canSave() {
+		isBusy, absence = true, wire.MaxAbsence
 	}
 	waitsIn := slices.DeleteFunc(slices.Clone(k.following.Groups), func(group string) bool { return k.ToSyncing(group).Cause == coverage.None })
 	listen := wire.Listen{IsOn: true, Scope: wire.Everything}
@@ -349,7 +332,7 @@ func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 		listen.IsOn = k.IsListening(schema.Root) || !listen.Scope.IsRoot()
 	}
 	changes := []bool{
-		e.SetRounds(rounds), e.SetDoubt(doubt), e.SetWaiting(c.waits(), waitsIn), e.SetListening(listen),
+		e.SetRollCall(isBusy, absence), e.SetWaiting(c.waits(), waitsIn), e.SetListening(listen),
 		e.Restate(2*k.Revision() + uint64(oneIf(c.canSave()))),
 	}
 	return slices.Contains(changes, true)
@@ -376,20 +359,20 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus, unreached int) string {
 	if c.floor.IsOpen() {
 		return ""
 	}
-	o, isInDoubt := c.floor.ToOpening(c.floor.excused...), c.doubt.isCopy && c.doubt.level > 0
-	switch missing := c.doubt.missing(peers); {
+	o, awaitsPeers := c.floor.ToOpening(c.floor.excused...), c.roll.isOld && c.roll.absence > 0
+	switch missing := c.roll.absent(peers); {
 	case o.Cause == coverage.Proved:
 		return describe(o) + "; to go on without it, and so fork the key, start with --accept-old-disk"
-	case isInDoubt && len(missing) > 0:
+	case awaitsPeers && len(missing) > 0:
 		return "it has yet to catch up with " + someOf(missing)
-	case isInDoubt && unreached > 0:
+	case awaitsPeers && unreached > 0:
 		return "it has yet to reach an address that it was given"
-	case isInDoubt && len(peers) > 0:
+	case awaitsPeers && len(peers) > 0:
 		return fmt.Sprintf("its peers (%s) have yet to catch up with peers of their own, which may have its later writes; "+
-			"a peer that is no copy gives up on those after %s", someOf(inDoubt(peers)), limit.PeerMemory)
+			"a peer that is no copy gives up on those after %s", someOf(unheard(peers)), limit.PeerMemory)
 	case o.Cause == coverage.Partial:
 		return describe(o) + "; to go on with that, start with --accept-old-disk"
-	case isInDoubt:
+	case awaitsPeers:
 		return "it knows of no peer; name one with --peer"
 	case o.Cause != coverage.None:
 		return describe(o)
@@ -408,10 +391,10 @@ func someOf(keys []op.Key) string {
 	return strings.Join(names, ", ")
 }
 
-// inDoubt lists the peers that are not sure.
-func inDoubt(peers []engine.PeerStatus) (keys []op.Key) {
+// unheard lists the peers whose roll call is not known to be over.
+func unheard(peers []engine.PeerStatus) (keys []op.Key) {
 	for _, p := range peers {
-		if p.Doubt > 0 || !isLevel(p) {
+		if p.Absence > 0 || !isLevel(p) {
 			keys = append(keys, p.Key)
 		}
 	}

@@ -40,7 +40,7 @@ func playStart(h *host, remembered ...op.Key) *playedStart {
 	h.floor.excused, h.saves.heard = nil, time.Time{}
 	h.catchUp = &catchUp{
 		node: h.Node, floor: h.floor, seeker: h.catchUp.seeker, knowsPeers: true, isRestored: true,
-		gate: newGate(gateStart, limit.StartPatience, remembered), doubt: doubt{level: wire.MaxDoubt, remembered: remembered},
+		roll: newRollCall(gateStart.Add(limit.StartPatience), remembered, remembered),
 	}
 	return &playedStart{host: h}
 }
@@ -61,7 +61,9 @@ func (s *playedStart) answersDuring(from, to int, peers ...engine.PeerStatus) (a
 }
 
 // vouches reports whether the replica has told its peers that it has caught up. The next review undoes what the question changes.
-func (s *playedStart) vouches() bool { return !s.engine.SetRounds(0) && !s.catchUp.waits() }
+func (s *playedStart) vouches() bool {
+	return !s.engine.SetRollCall(false, s.catchUp.roll.absence) && !s.catchUp.waits()
+}
 
 // whole is a member that lacks nothing of the root and some groups, and with which the replica is level.
 func (s *playedStart) whole(name byte, groups ...string) engine.PeerStatus {
@@ -87,7 +89,7 @@ func TestACopyVouchesForNothingWhileOneOfItsGroupsIsInDoubt(t *testing.T) {
 	s := playStart(phone, op.Key{3})
 	s.floor.MarkCopied()
 	otherCopy := s.whole(2, "north")
-	otherCopy.Doubt, otherCopy.Waits, otherCopy.WaitsIn, otherCopy.Statement.Parts[1].IsWhole = wire.MaxDoubt, true, north, false
+	otherCopy.Absence, otherCopy.Waits, otherCopy.WaitsIn, otherCopy.Statement.Parts[1].IsWhole = wire.MaxAbsence, true, north, false
 	for second := range 100 {
 		if s.review(second, s.whole(1), otherCopy).waited || s.vouches() {
 			t.Fatalf("after %d s it answers, or says that it has caught up", second)
@@ -261,7 +263,7 @@ func TestAnOwnerWhoAcceptsAnOldDiskEndsTheWaitForTheOnlySource(t *testing.T) {
 	s, second := playStart(phone), 0
 	s.floor.MarkCopied()
 	s.catchUp.acceptance = toBeAccepted
-	s.catchUp.gate.beginOvertime(gateStart)
+	s.catchUp.deliveries.beginOvertime(gateStart)
 	for ; second < 1000; second++ {
 		for range 25 {
 			s.saves.lag.noteBacklog(after(second), 100)

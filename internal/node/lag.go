@@ -7,7 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-// A lag keeps a replica from saying that it is synced while a backlog that has outlasted the gate's overtime is still arriving.
+// A lag keeps a replica from saying that it is synced while a backlog that has outlasted the deliveries' overtime is still arriving.
 // The member with which the replica is level may be as far behind. A lag reads no clock, and never holds up an answer.
 //
 // A liar can sign back-dated operations, at the cost of its allowance. So the lag ends limit.CatchUpOvertime after

@@ -74,7 +74,7 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 		hasAnswered := n.peers.probeBase+p.Probed >= since && p.Refusal == ""
 		isSource := p.Member && p.Refusal == ""
 		isNamed := slices.Contains(namedKeys, p.Key)
-		if isNamed && !(hasAnswered && p.Rounds == 0) || isSource && !hasAnswered {
+		if isNamed && !(hasAnswered && !p.IsBusy) || isSource && !hasAnswered {
 			state.Awaited = append(state.Awaited, p.Key)
 		}
 		// A member that has linked since may leave again, unless it has said that it has more.

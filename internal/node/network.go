@@ -157,7 +157,7 @@ func (n *Node) DropPeer(k op.Key) error {
 		_, known := n.peers.seen[k]
 		delete(n.peers.seen, k)
 		known = n.forgetAddresses(k) || known
-		delete(n.catchUp.gate.expected, k)
+		n.catchUp.roll.excuse(k)
 		n.peers.changed = true
 		for id, link := range n.links {
 			if link.Peer() == k {

@@ -218,7 +218,7 @@ func (n *Node) unreached() int {
 
 // isCaughtUp reports whether the replica has had all that a member had, who had itself caught up.
 func isCaughtUp(p engine.PeerStatus) bool {
-	return p.Member && p.CaughtUp && p.Rounds == 0 && !p.Waits && p.Refusal == ""
+	return p.Member && p.CaughtUp && !p.IsBusy && !p.Waits && p.Refusal == ""
 }
 
 // changeReadiness reports false if part of the change must wait. The replica may say that
@@ -299,7 +299,8 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	}
 	// A replica that is cut off forgets nobody.
 	for k, last := range w.seen {
-		if linked && now.Sub(last) > limit.PeerMemory && !n.catchUp.doubt.awaits(k) {
+		if linked && now.Sub(last) > limit.PeerMemory && !n.catchUp.roll.awaits(k) {
+			n.catchUp.roll.excuse(k)
 			delete(w.seen, k)
 			delete(w.keepers, k)
 			w.unsaid = true

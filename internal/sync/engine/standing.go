@@ -49,19 +49,11 @@ type believing struct {
 	maySign bool
 }
 
-// SetRounds says how far this replica is from having caught up, from wire.MaxRounds down to zero,
-// which is how an Engine starts. It reports whether that is a change, which the next Flush sends.
-func (e *Engine) SetRounds(rounds int) (changed bool) {
-	changed = e.rounds != uint64(rounds)
-	e.rounds = uint64(rounds)
-	return changed
-}
-
-// SetDoubt says whether this replica may lack what an absent peer has, from wire.MaxDoubt down
-// to zero, which is how an Engine starts. It reports whether that is a change, which the next Flush sends.
-func (e *Engine) SetDoubt(doubt int) (changed bool) {
-	changed = e.doubt != uint64(doubt)
-	e.doubt = uint64(doubt)
+// SetRollCall says whether this replica is too busy to vouch, and how near a peer is that someone misses, from wire.MaxAbsence
+// down to zero. An Engine starts with neither. It reports whether that is a change, which the next Flush sends.
+func (e *Engine) SetRollCall(isBusy bool, absence int) (changed bool) {
+	changed = e.isBusy != isBusy || e.absence != uint64(absence)
+	e.isBusy, e.absence = isBusy, uint64(absence)
 	return changed
 }
 
@@ -90,7 +82,7 @@ func (l *link) warn() {
 
 // worseOf is a standing, with whatever a later one says against its sender.
 func worseOf(s, later wire.Standing) wire.Standing {
-	s.Rounds, s.Doubt = max(s.Rounds, later.Rounds), max(s.Doubt, later.Doubt)
+	s.IsBusy, s.Absence = s.IsBusy || later.IsBusy, max(s.Absence, later.Absence)
 	s.Waits, s.WaitsIn = s.Waits || later.Waits, bounded(s.WaitsIn.Union(later.WaitsIn))
 	return s
 }
@@ -98,7 +90,7 @@ func worseOf(s, later wire.Standing) wire.Standing {
 // standing is this replica's at present. It names no group that the reader may not read.
 func (l *link) standing() wire.Standing {
 	e := l.engine
-	s := wire.Standing{Probe: l.probe, Statements: l.statementsSent, Rounds: e.rounds, Doubt: e.doubt, Waits: e.waits, Handed: l.handed}
+	s := wire.Standing{Probe: l.probe, Statements: l.statementsSent, IsBusy: e.isBusy, Absence: e.absence, Waits: e.waits, Handed: l.handed}
 	if l.permit.until == 0 {
 		s.WaitsIn = bounded(l.permit.scope.Intersect(e.waitsIn))
 	}

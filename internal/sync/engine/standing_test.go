@@ -16,23 +16,23 @@ import (
 func TestAStandingIsBelievedOnlyWithAllThatCameBeforeIt(t *testing.T) {
 	net := syncnet.New(t, syncnet.Lossless)
 	sender, reader := net.Add(), net.Add()
-	sender.Engine.SetRounds(wire.MaxRounds)
+	sender.Engine.SetRollCall(true, wire.MaxAbsence)
 	line(net, sender, reader)
-	if p := reader.Peer(sender); !p.CaughtUp || p.Rounds != wire.MaxRounds {
+	if p := reader.Peer(sender); !p.CaughtUp || !p.IsBusy || p.Absence != wire.MaxAbsence {
 		t.Fatalf("the sender is catching up, and the reader has %+v", p)
 	}
 
 	fetched := weave("member", 3, 10_000)
 	sender.Import(fetched...)
-	sender.Engine.SetRounds(0)
+	sender.Engine.SetRollCall(false, 0)
 	probe := reader.Engine.Probe()
 	reader.Wake()
 	net.Until(time.Minute, "the sender has vouched, and has answered the probe", func() bool {
 		p := reader.Peer(sender)
-		if (p.Rounds == 0 || p.Probed == probe) && !reader.Has(last(fetched)) {
+		if (!p.IsBusy || p.Probed == probe) && !reader.Has(last(fetched)) {
 			t.Fatalf("the reader lacks some of the backlog, and has %+v", p)
 		}
-		return p.Rounds == 0 && p.Probed == probe
+		return !p.IsBusy && p.Probed == probe
 	})
 }
 

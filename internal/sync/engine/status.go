@@ -30,10 +30,10 @@ type PeerStatus struct {
 	// ProvedOwn is set if it has shown this device's signature of an operation that we still lack. Proof is its header.
 	ProvedOwn bool
 	Proof     op.SignedHeader
-	// Rounds is zero if it had itself caught up by the time that CaughtUp speaks of. See SetRounds.
-	Rounds int
-	// Doubt is zero if by then it missed no peer that may have had more. See SetDoubt.
-	Doubt int
+	// IsBusy is set if it was itself starting, fetching a backlog or unable to save, by the time that CaughtUp speaks of.
+	IsBusy bool
+	// Absence is zero if by then it knew of no absent peer that may have had more. See SetRollCall.
+	Absence int
 	// Probed is the latest Probe for which we hold all that it had then.
 	Probed uint64
 
@@ -83,7 +83,7 @@ func (l *link) status() PeerStatus {
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
-		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Doubt: int(l.believed.Doubt), Probed: l.believed.Probe,
+		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
 		Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
 		Statement: l.statement, StatedUpTo: l.statedUpTo,
 	}

@@ -10,8 +10,8 @@ import (
 type Standing struct {
 	Probe      uint64 // they have all that the sender had when the Probe with this number came
 	Statements uint64 // and all that it had when it had sent so many Statements
-	Rounds     uint64 // zero if its start is over and it can vouch, and otherwise how far it is from that
-	Doubt      uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
+	IsBusy     bool   // it is starting, is being brought a backlog, or cannot save
+	Absence    uint64 // zero unless it may lack what an absent peer has, and otherwise the greater the nearer that peer was
 
 	Waits   bool  // its floor keeps it from answering, or from being synced in the root
 	WaitsIn Scope // the groups in which its floor keeps it from being synced
@@ -20,21 +20,21 @@ type Standing struct {
 
 // Equal reports whether the two say the same.
 func (m Standing) Equal(other Standing) bool {
-	return m.Probe == other.Probe && m.Statements == other.Statements && m.Rounds == other.Rounds && m.Doubt == other.Doubt &&
+	return m.Probe == other.Probe && m.Statements == other.Statements && m.IsBusy == other.IsBusy && m.Absence == other.Absence &&
 		m.Waits == other.Waits && m.WaitsIn.Equal(other.WaitsIn) && m.Handed.Equal(other.Handed)
 }
 
 func (m *Standing) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(append(b, tagStanding), m.Probe), m.Statements)
-	b = codec.AppendInt(codec.AppendInt(b, m.Rounds), m.Doubt)
+	b = codec.AppendInt(appendFlag(b, m.IsBusy), m.Absence)
 	return m.Handed.append(m.WaitsIn.append(appendFlag(b, m.Waits)))
 }
 
 func (m *Standing) read(r *codec.Reader) {
 	m.Probe = readNumber(r)
 	m.Statements = readNumber(r)
-	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
-	m.Doubt = r.AtMost(MaxDoubt, "a doubt")
+	m.IsBusy = r.AtMost(1, "the mark of a sender that is busy") == 1
+	m.Absence = r.AtMost(MaxAbsence, "an absence")
 	m.Waits = r.AtMost(1, "the mark of a sender that waits") == 1
 	m.WaitsIn = readScope(r)
 	m.Handed = readScope(r)

@@ -20,6 +20,10 @@ var (
 
 func after(seconds int) time.Time { return gateStart.Add(time.Duration(seconds) * time.Second) }
 
+func startRollCall(expected []op.Key) *rollCall {
+	return newRollCall(gateStart.Add(limit.StartPatience), expected, nil)
+}
+
 // delivering is a member that has total operations, and has brought rate a second for some seconds.
 func delivering(seconds, rate, total int) engine.PeerStatus {
 	got := min(seconds*rate, total)
@@ -33,7 +37,7 @@ func TestAStartEndsOnceEveryPeerHasAnsweredAndWithinFiveSeconds(t *testing.T) {
 		return func(s int) peers { return states[min(s, len(states)-1)] }
 	}
 	silent, starting, carrier := engine.PeerStatus{Key: levelMember.Key, Member: true}, levelMember, levelMember
-	starting.Rounds, carrier.Lists = wire.MaxRounds, north
+	starting.IsBusy, starting.Absence, carrier.Lists = true, wire.MaxAbsence, north
 	levelCarrier := carrier
 	levelCarrier.CaughtUpIn = north
 	for name, test := range map[string]struct {
@@ -59,9 +63,9 @@ func TestAStartEndsOnceEveryPeerHasAnsweredAndWithinFiveSeconds(t *testing.T) {
 			return peers{levelMember, liar}
 		}},
 	} {
-		g, second := newGate(gateStart, limit.StartPatience, test.expected), 0
+		g, second := startRollCall(test.expected), 0
 		for ; second < 100; second++ {
-			if g.review(after(second), test.at(second), test.unreached, north.Groups); g.isOver() {
+			if g.review(after(second), test.at(second), test.unreached, north.Groups); !g.isStarting() {
 				break
 			}
 		}
@@ -89,9 +93,9 @@ func TestAPeerThatDeliversIsGivenAMinuteOnceThereIsAnotherToGoBy(t *testing.T) {
 			return peers{levelMember, {Link: engine.LinkID(2 + s), Key: op.Key{2}, Member: true}}
 		}, 60},
 	} {
-		g, second := newGate(gateStart, limit.StartPatience, nil), 0
+		g, second := deliveries{}, 0
 		for ; second < never; second++ {
-			if g.review(after(second), test.at(second), 0, nil); g.deliveringUntil(after(second)).IsZero() {
+			if g.review(after(second), test.at(second), nil); g.until(after(second)).IsZero() {
 				break
 			}
 		}
@@ -101,28 +105,29 @@ func TestAPeerThatDeliversIsGivenAMinuteOnceThereIsAnotherToGoBy(t *testing.T) {
 	}
 }
 
-// Replicas in a line all start at once, and hear of each other's rounds a step later. The one at the far end
+// Replicas in a line all start at once, and hear of each other a step later. The one at the far end
 // may be fetching from a peer of its own. None may finish before that has, and none may wait for longer.
 func TestReplicasThatStartTogetherFinishTogether(t *testing.T) {
-	const step = 50 * time.Millisecond
+	const step, length = 50 * time.Millisecond, 8
 	for _, fetching := range []time.Duration{0, 3 * time.Second} {
-		gates, rounds := make([]*gate, wire.MaxRounds), make([]int, wire.MaxRounds)
-		for i := range gates {
-			gates[i], rounds[i] = newGate(gateStart, limit.StartPatience, nil), wire.MaxRounds
+		line, stated := make([]*rollCall, length), make([]rollCall, length)
+		for i := range line {
+			line[i] = startRollCall(nil)
+			stated[i] = *line[i]
 		}
-		isStarting := func(g *gate) bool { return !g.isOver() }
-		for elapsed := time.Duration(0); slices.ContainsFunc(gates, isStarting); elapsed += step {
-			heard := slices.Clone(rounds)
-			for i, g := range gates {
+		isStarting := func(g *rollCall) bool { return g.isStarting() }
+		for elapsed := time.Duration(0); slices.ContainsFunc(line, isStarting); elapsed += step {
+			heard := slices.Clone(stated)
+			for i, g := range line {
 				var peers []engine.PeerStatus
 				for _, j := range []int{i - 1, i + 1} {
-					if j >= 0 && j < len(gates) {
-						peers = append(peers, engine.PeerStatus{Key: op.Key{byte(j)}, Member: true, CaughtUp: true, Rounds: heard[j]})
+					if j >= 0 && j < len(line) {
+						peers = append(peers, engine.PeerStatus{Key: op.Key{byte(j)}, Member: true, CaughtUp: true, IsBusy: heard[j].isStarting(), Absence: heard[j].absence})
 					}
 				}
 				g.review(gateStart.Add(elapsed), peers, oneIf(i == 0 && elapsed < fetching), nil)
-				rounds[i] = g.rounds
-				if g.phase == givenUp || g.isOver() && elapsed < fetching {
+				stated[i] = *g
+				if g.phase == givenUp || !g.isStarting() && elapsed < fetching {
 					t.Fatalf("with %v of fetching, replica %d finishes after %v", fetching, i, elapsed)
 				}
 			}
@@ -134,7 +139,7 @@ func TestTheOwnChainIsKnownOnceEveryAwaitedPeerHasSpoken(t *testing.T) {
 	type peers = []engine.PeerStatus
 	spoken := delivering(1, 1, 1000)
 	hasOwn, starting := spoken, spoken
-	hasOwn.HasOwn, starting.Rounds = true, wire.MaxRounds
+	hasOwn.HasOwn, starting.IsBusy, starting.Absence = true, true, wire.MaxAbsence
 	for name, test := range map[string]struct {
 		peers     peers
 		unreached int
@@ -148,7 +153,7 @@ func TestTheOwnChainIsKnownOnceEveryAwaitedPeerHasSpoken(t *testing.T) {
 		"it is itself starting":              {peers: peers{starting}},
 		"another member is not":              {peers: peers{levelMember, starting}, isKnown: true},
 	} {
-		g := newGate(gateStart, limit.StartPatience, []op.Key{spoken.Key})
+		g := startRollCall([]op.Key{spoken.Key})
 		if g.review(gateStart, test.peers, test.unreached, nil); g.knowsOwnChain(test.peers, test.unreached) != test.isKnown {
 			t.Errorf("%s: the own chain is known: %t", name, !test.isKnown)
 		}
