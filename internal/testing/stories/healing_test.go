@@ -1,0 +1,161 @@
+package stories
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// convergence is the time in which linked replicas are promised to agree.
+const convergence = 30 * time.Second
+
+// heal links all honest devices, and judges whether they recover. The liar leaves for good.
+func (w *world) heal() {
+	w.narrate("== the faults are over")
+	honest := slices.DeleteFunc(slices.Clone(w.cast), func(d *device) bool { return d.id == liar })
+	w.stop(&w.devices[liar])
+	w.cast = honest
+	for _, d := range honest {
+		if d.setRoom(roomForAll); d.run != nil {
+			d.fuse.Store(0)
+		}
+		w.narrow(d, everything)
+	}
+	w.reviveCrashed()
+	for i, d := range honest {
+		for _, other := range honest[:i] {
+			w.link(d, other, 0)
+			d.given |= 1 << other.id
+		}
+	}
+	if !w.awaitRecovery(convergence) {
+		w.checkWaits()
+		w.giveUpWhereStuck()
+	}
+	w.checkConvergence()
+}
+
+func (w *world) heldByAll() (held set) {
+	for _, d := range w.cast {
+		if d.isUp() {
+			held |= d.view.held
+		}
+	}
+	return held
+}
+
+func (w *world) members() []*device {
+	return slices.DeleteFunc(slices.Clone(w.cast), func(d *device) bool {
+		return !d.isUp() || !w.heldByAll().has(grantOf[d.id]) || w.isRevoked(w.heldByAll(), d.id)
+	})
+}
+
+// shared is the partitions that a device follows, and that some other member does too.
+func (w *world) shared(d *device) (some set) {
+	for _, other := range w.members() {
+		if other != d {
+			some |= other.view.followed & d.view.followed
+		}
+	}
+	return some
+}
+
+func (w *world) isStuck(d *device) bool { return !d.view.answers || w.shared(d)&^d.view.synced != 0 }
+
+// await lets time pass until a condition holds, and reports whether that was within some time.
+func (w *world) await(patience time.Duration, holds func() bool) bool {
+	deadline := time.Now().Add(patience)
+	for gap := 100 * time.Millisecond; !holds() && time.Now().Before(deadline); gap += gap / 2 {
+		time.Sleep(min(gap, time.Until(deadline)))
+		w.observe()
+	}
+	return holds()
+}
+
+func (w *world) awaitRecovery(patience time.Duration) bool {
+	return w.await(patience, func() bool { return !slices.ContainsFunc(w.members(), w.isStuck) })
+}
+
+// checkWaits judges the members that have not recovered in time. Only an owner can end a wait for what is lost, and an
+// old folder that misses a peer takes no single member's word.
+func (w *world) checkWaits() {
+	members := w.members()
+	var held, whole set
+	working := 0
+	for _, d := range members {
+		held, whole = held|d.view.held, whole|w.inspect(d).whole
+		if d.view.synced.has(root) {
+			working++
+		}
+	}
+	isAnythingLost := held.count() < len(w.ids)
+	isAnyoneAway := w.devices[liar].id == liar || len(members) < len(w.cast)
+	// Only a whole follower can outweigh a lie, or a loss that has no name. None can outweigh ben's lying superior.
+	isUnserved := func(d *device) bool { return d.view.followed&^whole != 0 }
+	isMisled := (w.hasLied || w.hasLostName) && slices.ContainsFunc(members, isUnserved) || w.hasLied && slices.Contains(members, &w.devices[ben])
+	mustRecover := func(d *device) bool {
+		return w.isStuck(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
+	}
+	late := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !mustRecover(d) })
+	if len(late) > 0 {
+		w.tally("waits for an absent peer to be forgotten", true)
+		w.await(3*limit.PeerMemory, func() bool { return !slices.ContainsFunc(late, w.isStuck) })
+	}
+	for _, d := range late {
+		if w.isStuck(d) {
+			w.find(neverRecovers, d, root)
+		} else if working > 1 {
+			w.find(waitsLong, d, root)
+		}
+	}
+}
+
+func (w *world) giveUpWhereStuck() {
+	for _, d := range w.members() {
+		if w.tally("needs its owner", w.isStuck(d)) {
+			w.narrate("== %s gives up", deviceNames[d.id])
+			w.accept(d, true)
+			w.awaitRecovery(convergence)
+			w.restart(d) // The way out must outlast the run that was accepted.
+			w.awaitRecovery(convergence)
+		}
+	}
+	for _, d := range w.members() {
+		if w.isStuck(d) {
+			w.find(noWayOut, d, root)
+		}
+	}
+}
+
+// checkConvergence holds that the members come to have the same hashes, and show every saved write that one of them still has.
+func (w *world) checkConvergence() {
+	members := slices.DeleteFunc(w.members(), w.isStuck)
+	differs := func(d *device) bool {
+		return slices.ContainsFunc(members, func(other *device) bool {
+			isApart := func(p int) bool {
+				return d.view.hashes[p] != other.view.hashes[p] || w.lacks(d, p, other.view.held) != 0
+			}
+			return slices.ContainsFunc(slices.Collect((d.view.followed & other.view.followed).all()), isApart)
+		})
+	}
+	w.await(convergence, func() bool { return !slices.ContainsFunc(members, differs) })
+	for i, d := range members {
+		if differs(d) || i == len(members)-1 && !w.showsItsRows(d) {
+			w.find(diverges, d, root)
+		}
+	}
+}
+
+func (w *world) showsItsRows(d *device) bool {
+	shown, err := d.node.Query(context.Background(), node.Query{Statement: sandbox.Statement{SQL: `SELECT id FROM notes UNION ALL SELECT id FROM tasks`}})
+	return err == nil && !slices.ContainsFunc(w.rows, func(r row) bool {
+		isShown := slices.ContainsFunc(shown.Rows, func(values []op.Value) bool { return values[0].Int() == int64(r.id) })
+		written := w.setOf(r.op)
+		return written&w.doubtful == 0 && isShown != (written&d.view.held != 0)
+	})
+}

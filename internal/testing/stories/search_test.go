@@ -1,0 +1,60 @@
+package stories
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+)
+
+var (
+	firstStory = flag.Uint64("first-story", 0, "the first seed of TestRandomStories")
+	stories    = flag.Uint64("stories", 100, "how many seeds TestRandomStories plays")
+	narrates   = flag.Bool("narrate", false, "shrink each story that fails, and print all that happens in it")
+)
+
+// playIn plays a story on a clock of its own.
+func playIn(t *testing.T, b *beginning, s story, isNarrated bool) (w *world) {
+	synctest.Test(t, func(*testing.T) {
+		defer func() {
+			if w == nil {
+				fmt.Println("in the story with", s)
+			}
+		}()
+		w = play(b, s, isNarrated)
+	})
+	return w
+}
+
+func TestRandomStories(t *testing.T) {
+	b, tallies := newBeginning(t), map[string]int{}
+	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+		w := playIn(t, b, draw(seed), false)
+		for what, count := range w.tallies {
+			tallies[what] += count
+		}
+		if len(w.findings) == 0 {
+			continue
+		}
+		if t.Errorf("story %d: %v", seed, w.findings[0]); *narrates {
+			narrateShortest(t, b, draw(seed), w.findings[0].promise)
+		}
+	}
+	t.Logf("%d stories were played", *stories)
+	for _, what := range slices.Sorted(maps.Keys(tallies)) {
+		t.Logf("%9d times a device %s", tallies[what], what)
+	}
+}
+
+// narrateShortest tells what is left of a story that breaks a promise, once every needless event is taken out.
+func narrateShortest(t *testing.T, b *beginning, s story, promise string) {
+	fails := func(s story) bool {
+		findings := playIn(t, b, s, false).findings
+		return len(findings) > 0 && findings[0].promise == promise
+	}
+	s = shrink(s, func(s story) bool { return !slices.Contains([]bool{fails(s), fails(s)}, false) })
+	fmt.Println(s)
+	playIn(t, b, s, true)
+}
