@@ -13,11 +13,12 @@ import (
 // A rollCall finds out whether the replica has heard from all who may know that it lacks something. It reads no
 // clock, and knows nothing of what is lacking: the floor does.
 //
-// A replica that misses one of its peers states an absence of wire.MaxAbsence. Any other states one less than the greatest of
-// the peers whose word it needs, which is all of them unless a working member vouches. So replicas that start together count
-// down to zero, and none does while another within so many links misses a peer. A start waits for that, for limit.StartPatience
-// at most. An old folder waits however long it takes. Peers do leave for good, so working members take the place of those who
-// are absent: one does for an ordinary replica, and two for an old folder, which must not go by a single liar.
+// A replica that misses one of its peers states an absence of wire.MaxAbsence. Any other states one less than the greatest
+// that its members do. So replicas that start together count down to zero, and none does while another within so many links
+// misses a peer. A start waits for that among the busy members, for limit.StartPatience at most. An old folder waits however long it takes.
+//
+// Peers do leave for good, so others can take their place. For an ordinary replica, those are working members who state zero
+// and cover its groups, or any two working members. An old folder must not go by a single liar, so it needs two, for oldPatience.
 type rollCall struct {
 	phase    startPhase
 	deadline time.Time // when the start ends at the latest
@@ -80,14 +81,16 @@ func (r *rollCall) review(now time.Time, peers []engine.PeerStatus, unreached in
 	if r.isOver() {
 		return time.Time{}
 	}
-	vouchers := slices.DeleteFunc(slices.Clone(peers), func(p engine.PeerStatus) bool { return !isCaughtUp(p) || r.isOld && p.Absence > 0 })
-	greatest, greatestBusy := absencesAmong(peers, vouchers, groups)
+	working := slices.DeleteFunc(slices.Clone(peers), func(p engine.PeerStatus) bool { return !isCaughtUp(p) })
+	sure := slices.DeleteFunc(slices.Clone(working), func(p engine.PeerStatus) bool { return p.Absence > 0 })
+	greatest, _, isCovered := absencesAmong(peers, sure, groups)
 	hasMember := slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Member })
 	missesPeer := unreached > 0 || len(r.absent(peers)) > 0 || !hasMember && !r.isAlone
-	if r.absence = max(greatest-1, 0); missesPeer && (r.isOld || len(vouchers) == 0) {
+	if r.absence = max(greatest-1, 0); missesPeer && (r.isOld || !isCovered) {
 		r.absence = wire.MaxAbsence
 	}
 	if r.isStarting() {
+		_, greatestBusy, _ := absencesAmong(peers, working, groups)
 		isFetching := !r.noteAnswers(peers, groups) || unreached > 0
 		switch {
 		case !isFetching && greatestBusy == 0:
@@ -108,7 +111,8 @@ func (r *rollCall) review(now time.Time, peers []engine.PeerStatus, unreached in
 }
 
 // absencesAmong is the greatest absence of the members whose word is needed beside that of some vouchers, and the greatest of those who are busy.
-func absencesAmong(peers, vouchers []engine.PeerStatus, groups []string) (greatest, greatestBusy int) {
+// It also reports whether the vouchers cover the root and all the groups.
+func absencesAmong(peers, vouchers []engine.PeerStatus, groups []string) (greatest, greatestBusy int, isCovered bool) {
 	unvouched := slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return isVouchedIn(group, vouchers) })
 	for _, p := range peers {
 		mayCarryUnvouched := slices.ContainsFunc(unvouched, func(group string) bool { return p.Lists.Has(group) || !isLevel(p) })
@@ -122,7 +126,7 @@ func absencesAmong(peers, vouchers []engine.PeerStatus, groups []string) (greate
 			greatestBusy = max(greatestBusy, p.Absence)
 		}
 	}
-	return greatest, greatestBusy
+	return greatest, greatestBusy, len(vouchers) > 0 && len(unvouched) == 0
 }
 
 // noteAnswers reports whether every peer for which the start waits has brought all that it has.
@@ -151,10 +155,13 @@ func (r *rollCall) givesUpAt(now time.Time, peers []engine.PeerStatus) time.Time
 		r.secondedSince = time.Time{}
 		return time.Time{}
 	}
-	if r.secondedSince = earlier(r.secondedSince, now); working > 1 {
+	switch r.secondedSince = earlier(r.secondedSince, now); {
+	case working < 2:
+		return r.secondedSince.Add(limit.PeerMemory)
+	case r.isOld:
 		return r.secondedSince.Add(oldPatience)
 	}
-	return r.secondedSince.Add(limit.PeerMemory)
+	return now
 }
 
 // absent is the keepers with which the replica is not level.

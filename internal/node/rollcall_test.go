@@ -33,8 +33,8 @@ func TestWhoTakesThePlaceOfAnAbsentPeer(t *testing.T) {
 		"nobody":                                 {sure: never},
 		"a stranger":                             {peers: peers{{Key: op.Key{3}, CaughtUp: true, CaughtUpIn: north}}, sure: never},
 		"a member who is sure":                   {peers: peers{member(3, 0, 0)}},
-		"one of another group":                   {peers: peers{outsider}},
-		"one who has given up":                   {peers: peers{member(1, wire.MaxAbsence, 0)}},
+		"one of another group":                   {peers: peers{outsider}, sure: forgotten},
+		"one who has given up":                   {peers: peers{member(1, wire.MaxAbsence, 0)}, sure: forgotten},
 		"two who have given up":                  {peers: peers{member(1, wire.MaxAbsence, 0), member(3, wire.MaxAbsence, 0)}},
 		"a copy that is waiting":                 {peers: peers{waitingCopy}, sure: never},
 		"a copy has both its peers":              {isCopy: true, peers: peers{member(1, 0, 0), member(2, wire.MaxAbsence, 0)}},
@@ -65,7 +65,7 @@ func TestNoReplicaInALineIsSureWhileOneMissesAPeer(t *testing.T) {
 	const reachedAt = 100
 	line := make([]rollCall, wire.MaxAbsence)
 	for i := range line {
-		line[i] = started(true)
+		line[i] = started(false)
 	}
 	for step := range reachedAt + 2*wire.MaxAbsence {
 		heard := slices.Clone(line)

@@ -8,7 +8,7 @@
 
 **Fix.** A member that lists a group with no voucher, or has proved that it holds an operation of this device, counts after its link has gone too. If it links again, what it said stands until it has spoken on the new link. The gate does not remember this across a restart.
 
-**Test.** `TestACopyThatFollowsEveryGroupWaitsForANewPeerWhoseLinkBreaks` in internal/node/gate_test.go, whose first case is the first reproduction. It fails without the fix with "the copy waits: false". It tests the gate, and not whole replicas.
+**Test.** `TestACopyThatFollowsEveryGroupWaitsForANewPeerWhoseLinkBreaks` in internal/node/waits_test.go, whose first case is the first reproduction. It fails without the fix with "the copy waits: false". It tests the gate, and not whole replicas.
 
 **Cost.** Availability: while a group has no voucher, a copy waits for such a member to come back, as it does for a peer of an earlier run. `--accept-old-disk` ends that.
 

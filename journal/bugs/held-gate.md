@@ -10,7 +10,7 @@
 long as it would have waited before, so a liar cannot use this to have it claim too much. It waits on only for a peer that proves, with the device's own signature, that a
 write would fork its key, or that brings a group which nobody else has.
 
-**Test.** `TestOneMemberCannotKeepAStartingReplicaFromAnswering`, which is the first reproduction, and `TestEndlessBacklog` in internal/node/gate_test.go. The first fails
+**Test.** `TestOneMemberCannotKeepAStartingReplicaFromAnswering`, which is the first reproduction, and `TestEndlessBacklog` in internal/node/waits_test.go. The first fails
 without the fix with "it is still catching up after 3600 s".
 
 **Cost.** A new message, `Signed`. Beside a member that has caught up and lacks much, a replica answers after a minute from part of the data, as not synced. A member that

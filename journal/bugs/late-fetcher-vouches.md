@@ -10,7 +10,7 @@ had caught up, though it was not synced itself.
 **Fix.** Until it is first synced, it states that it is catching up whenever a member is delivering. It goes on answering. What remains is
 [given-up-peer-vouches](given-up-peer-vouches.md).
 
-**Test.** `TestAReplicaThatGaveUpVouchesForNothingWhileItFetchesABacklog` in internal/node/gate_test.go. It fails without the fix with "with 1000 of 30000 operations it states
+**Test.** `TestAReplicaThatGaveUpVouchesForNothingWhileItFetchesABacklog` in internal/node/waits_test.go. It fails without the fix with "with 1000 of 30000 operations it states
 0 rounds".
 
 **Cost.** A device that starts beside such a replica waits for it, as for any that is catching up.

@@ -12,7 +12,7 @@ depended on the root alone.
 that it knows of. A member who comes late to a copy is given time to deliver, and the last minute begins only when the copy has been vouched for.
 
 **Test.** `TestACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne` in catchup_test.go, and `TestACopyVouchesForNothingWhileOneOfItsGroupsIsInDoubt` in
-internal/node/gate_test.go. They fail without the fix with "the copy answers, though nobody has vouched for the north" and "after 15 s it answers, or says that it has caught up".
+internal/node/waits_test.go. They fail without the fix with "the copy answers, though nobody has vouched for the north" and "after 15 s it answers, or says that it has caught up".
 
 **Cost.** Availability: a sole hub that is a copy or has had its log cut, and misses both a group's members and a peer that it remembers, needs `--accept-old-disk`.
 

@@ -9,7 +9,7 @@ The copy still answered after 5 s if another member had vouched for every group,
 
 **Fix.** The proof is kept as a fact about this device, in `peers.json` too, and keeps the gate shut whether or not anything else says that the disk is old. `Signed` now has the operation's whole header, so that a liar cannot hold a replica with a signature from another database, from a group that it does not follow, or from a branch that its chain has passed. A stranger's proof does not count. A member's lapses when that member is revoked, or has been caught up with, since the write may have been cancelled. The refusal names the member.
 
-**Test.** `TestACopyWaitsForAWriteThatAMemberHasProved` in internal/node/gate_test.go is the first reproduction, and fails without the fix with "the copy answers after 5 s". `TestAProofKeepsAnyWaryReplicaWaitingUntilItsMemberIsCaughtUpWith` is beside it. `TestAProvedWriteIsAwaitedAfterARestart` in internal/node/start_test.go has whole replicas.
+**Test.** `TestACopyWaitsForAWriteThatAMemberHasProved` in internal/node/waits_test.go is the first reproduction, and fails without the fix with "the copy answers after 5 s". `TestAProofKeepsAnyWaryReplicaWaitingUntilItsMemberIsCaughtUpWith` is beside it. `TestAProvedWriteIsAwaitedAfterARestart` in internal/node/start_test.go has whole replicas.
 
 **Cost.** Protocol: the layout of `Signed`. Availability: if the only holder of such a write stays away, or holds it back, the replica waits until its owner gives `--accept-old-disk`. A proof that comes after the replica has begun to answer does not stop it.
 

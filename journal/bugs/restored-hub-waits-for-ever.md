@@ -8,7 +8,7 @@
 
 **Fix.** Two members who miss no peer of their own also take the place of an absent one, after ten minutes. A copy with only one other member still waits until its owner gives `--accept-old-disk`, since no single member may end that wait. So does one whose members have all just started, and each miss a peer too.
 
-**Test.** The case "a copy has two who wait only for it" of `TestDoubt` in internal/node/doubt_test.go. It fails without the fix with "it is sure after 1h0m0s", which there stands for never.
+**Test.** The case "a copy has two who wait only for it" of `TestWhoTakesThePlaceOfAnAbsentPeer` in internal/node/rollcall_test.go. It fails without the fix with "it is sure after 1h0m0s", which there stands for never.
 
 **Cost.** After those ten minutes the copy may lack what only the absent peer has: see [absent-peer-outweighed](absent-peer-outweighed.md).
 

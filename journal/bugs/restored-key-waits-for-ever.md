@@ -12,7 +12,7 @@
 
 The ten minutes cannot be had for less without a wrong answer. Take a second run in which the device's last write reached only the phone that is switched off. The device and the hub hold and see the same in both runs, and in the second an answer lacks that write. See [absent-peer-outweighed](absent-peer-outweighed.md).
 
-**Test.** `TestARestoredDeviceAndItsOnlyPeerDoNotWaitForEachOtherForEver` in internal/node fails without the fix with "the phone waits for 1h0m0s". `TestAnIdleReplicaReviewsItsDoubtWhenThatIsDue` holds the timer, whose absence only the tester's script showed. The race in `join` has no test of its own.
+**Test.** `TestARestoredDeviceAndItsOnlyPeerDoNotWaitForEachOtherForEver` in internal/node fails without the fix with "the phone waits for 1h0m0s". `TestAnIdleReplicaReviewsItsRollCallWhenThatIsDue` holds the timer, whose absence only the tester's script showed. The race in `join` has no test of its own.
 
 **Cost.** The device still waits for ten minutes, unless the absent phone or another member comes, or its owner gives `--accept-old-disk`. After that it answers even in the second run, as it already did if the hub had any other member for company.
 

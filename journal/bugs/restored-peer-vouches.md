@@ -12,7 +12,7 @@ repair, or confirms its own chain. A starting replica waits for the others to fi
 Shy and Prywes's detection of termination, so they neither wait for ever nor finish while one of them is fetching.
 
 **Test.** `TestAPeerThatIsCatchingUpVouchesForNothing` and `TestATicketWorksOnceThoughTheInvitersPeerIsRestoredToo` in catchup_test.go. They fail without the fix with one
-task too few, and with "a second device: <nil>". `TestReplicasThatStartTogetherFinishTogether` and `TestAPeerThatNeverFinishesIsGivenUpOn` in internal/node/gate_test.go
+task too few, and with "a second device: <nil>". `TestReplicasThatStartTogetherFinishTogether` and `TestAPeerThatNeverFinishesIsGivenUpOn` in internal/node/waits_test.go
 hold the bounds. Both first reproductions now pass.
 
 **Cost.** A new message. Replicas that all start at once take eight more exchanges to answer. One whose only peers are catching up waits up to 15 s in place of 5. The

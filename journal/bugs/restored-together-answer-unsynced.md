@@ -13,7 +13,7 @@ In between, what has come is a part, so the group is not synced. The gate took n
 **Fix.** The gate also waits for a member that has vouched, and has begun a group of which the replica holds a part. It waits no longer than for any peer that does not deliver.
 The same moment can come after the gate has opened, which is open as [first-write-unsyncs-group](first-write-unsyncs-group.md).
 
-**Test.** `TestAMemberThatHasBegunAGroupIsAwaitedUntilItHasCompletedIt` in internal/node/gate_test.go fails without the fix with "opens after 0 s, want 2".
+**Test.** `TestAMemberThatHasBegunAGroupIsAwaitedUntilItHasCompletedIt` in internal/node/waits_test.go fails without the fix with "opens after 0 s, want 2".
 The race did not show in 65 short runs of the check, so the cause is inferred from the records. With a build that believed the second word 150 ms late, and held some replicas back for 60 ms,
 34 of 88 starts logged `synced=false` without the fix, and none of 84 with it.
 

@@ -15,7 +15,7 @@ another member vouches for that part. `stale` reads are answered throughout.
 **Fix.** The two replicas do not get the same bytes any more. The snapshot's original left [signed notes of its progress](../the-floor.md#notes-of-progress) with that member, who hands the latest back, and no liar can make one for the replica that was only switched off. So an ordinary start ends within five seconds, whatever peers deliver or claim.
 One of the three cases is no ordinary start, and still waits: a member shows the device's own signature on a write that the folder lacks, and holds the write back. That proves the disk old, and a write would fork the key. The refusal names the member, and the wait ends when that member is revoked or the owner gives `--accept-old-disk`.
 
-**Test.** `TestAStartEndsOnceEveryPeerHasAnsweredAndWithinFiveSeconds` in internal/node/gate_test.go has the first two cases. `TestAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering` and `TestADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince` in internal/testing/acceptance/catchup/rollback_test.go have the two replicas.
+**Test.** `TestAStartEndsOnceEveryPeerHasAnsweredAndWithinFiveSeconds` in internal/node/waits_test.go has the first two cases. `TestAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering` and `TestADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince` in internal/testing/acceptance/catchup/rollback_test.go have the two replicas.
 
 **Cost.** A disk that was rolled back unnoticed answers after five seconds if no holder of a later note has linked by then.
 

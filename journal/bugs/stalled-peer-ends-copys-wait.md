@@ -8,7 +8,7 @@
 
 **Fix.** A linked member that has not been caught up with is missed too, if it was a peer in an earlier run, has said nothing yet, or lists a group for which nobody has vouched. One that has delivered all that it has, and is still catching up itself, is waited for only as long as any such peer is.
 
-**Test.** `TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls` in internal/node/gate_test.go. It fails without the fix with "the copy waits: false".
+**Test.** `TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls` in internal/node/waits_test.go. It fails without the fix with "the copy waits: false".
 
 **Cost.** Availability: such a member can keep a copy waiting while a group has no voucher, as it could already by staying away. `--accept-old-disk` ends that.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A member, a remembered peer or one that has delivered takes the place of the idlest stranger.
 
-**Test.** `TestStrangersCannotEndTheWaitForAPeerThatDelivers` in internal/node/gate_test.go, which is the first reproduction. It fails without the fix with "the replica
+**Test.** `TestStrangersCannotEndTheWaitForAPeerThatDelivers` in internal/node/waits_test.go, which is the first reproduction. It fails without the fix with "the replica
 takes writes, while its peer is delivering".
 
 **Cost.** None known.
