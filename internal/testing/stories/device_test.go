@@ -94,6 +94,7 @@ func (w *world) start(d *device, c node.Config) {
 		return
 	}
 	d.run = r
+	w.noteLeft(d)
 	w.observe()
 	w.network.setPort(d.id, port)
 }

@@ -3,6 +3,7 @@ package stories
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -157,6 +159,7 @@ func newBeginning(t *testing.T) *beginning {
 		for i := range devices {
 			b.unused[i] = disktest.New()
 			must(0, disk.WriteFile(b.unused[i], "new-key", []byte(signers[i].Key().String())))
+			shortenLaps(b.unused[i])
 			b.joined[i] = b.unused[i].Kill()
 		}
 		genesis := op.Genesis{Founders: []op.Key{signers[founder].Key()}, Threshold: 1, Schema: schemaWith(heavy)}
@@ -183,6 +186,13 @@ func newBeginning(t *testing.T) *beginning {
 		}
 	})
 	return &b
+}
+
+// shortenLaps gives a folder a journal so small that stories have checkpoints, and that copies of the disk are cheap.
+// A wiped disk gets the ordinary journal.
+func shortenLaps(folder *disktest.FS) {
+	journal := must(local.Open(folder, local.Options{LapBytes: 16 << 10}))
+	must(0, errors.Join(journal.Put("story", []byte{1}), journal.Close()))
 }
 
 func grantsTo(holders []int) (grants []replica.Grant) {

@@ -453,6 +453,7 @@ func (w *world) notePutBack(d *device, isNoticed bool) (holders set) {
 }
 
 func (w *world) noteCleanStop(d *device) {
+	w.noteLeft(d)
 	d.truth.knowsPeers = d.truth.knowsPeers || d.facts.hasBeenSynced && d.hasRoom()
 }
 
@@ -466,9 +467,12 @@ func (w *world) noteLostJournal(d *device) {
 	t.epoch = w.epochs[d.id]
 }
 
-func (w *world) noteLeft(d *device, left set) {
-	d.truth.unrooted |= left
-	d.truth.unfetched |= left
+// noteLeft takes in the groups that a run leaves out. A run on a full disk may leave the folder as if it had been off.
+func (w *world) noteLeft(d *device) {
+	if left := everything &^ d.narrowing; d.hasRoom() {
+		d.truth.unrooted |= left
+		d.truth.unfetched |= left
+	}
 }
 
 func (w *world) noteOpened(d *device) {

@@ -44,13 +44,14 @@ func (f *forger) overhear(from int, m wire.Message) {
 
 func (f *forger) forge(to int, m wire.Message) {
 	coin := func() bool { return f.dice.IntN(2) == 0 }
+	seldom := func() bool { return f.dice.IntN(4) == 0 }
 	switch m := m.(type) {
 	case *wire.Progress:
 		if m.IsYours && len(f.notes[to]) > 0 {
 			m.Note = pick(f.dice, f.notes[to]...)
 		}
 	case *wire.Standing:
-		m.IsBusy, m.Absence, m.Waits = coin() && coin(), pick(f.dice, 0, m.Absence, wire.MaxAbsence), coin() && coin()
+		m.IsBusy, m.Absence, m.Waits = seldom(), pick(f.dice, 0, m.Absence, wire.MaxAbsence), seldom()
 	case *wire.Statement:
 		for i := range m.Parts {
 			p := &m.Parts[i]

@@ -313,7 +313,6 @@ func (w *world) damage(d *device, verb string) {
 func (w *world) narrow(d *device, to set) {
 	if d.narrowing != to {
 		w.stop(d)
-		w.noteLeft(d, d.narrowing&^to)
 		d.narrowing = to
 		w.start(d, node.Config{})
 	}
