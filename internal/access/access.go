@@ -2,7 +2,7 @@
 // docs/protocol.md specifies that under "Who may read".
 //
 // A member reads what its live grants cover. A grant counts only if this replica would hear of its revocation: it
-// was made in the root, or in a group that the replica syncs. A revocation in the root may overrule a grant
+// was made in the root, or in a group that the replica syncs and has arrived (unheld.go). A revocation in the root may overrule a grant
 // that was made in a group (overruled.go). A former member reads up to the position since
 // which it has been out without a break (ended.go), which is how it learns of that. A key that has been
 // reinstated can show what lifted its revocation (lifted.go).
@@ -43,9 +43,15 @@ type Access struct {
 	Reason string // why the key is no member
 	// Lost has each group in which a grant of the key's was ended, and the last position that it may read there.
 	Lost map[string]Pos
+
+	// Unheld has each further group in which the key has shown a grant that was made there, and is not in the log.
+	// The key may read the group up to the position given, which is that of this device's own grant, or zero.
+	Unheld map[string]Pos
+	// Introduction is where a list ends that covers those groups too, and is zero if the key may read none of them.
+	Introduction Pos
 }
 
-// IsStranger reports whether the key may read nothing.
+// IsStranger reports whether the key is neither a member nor a former one.
 func (a Access) IsStranger() bool { return !a.Member && a.Until == 0 }
 
 func (a *Access) noteLost(group string, until Pos) {
@@ -72,6 +78,7 @@ func (j *Judge) Access(k op.Key, credentials []op.Verified) Access {
 		h = j.hear(k, credentials, h.lifters)
 	}
 	h.noteLostGroups()
+	h.introduce()
 	if j.roster.Err() != nil {
 		return Access{Reason: "this replica cannot read its log"}
 	}
@@ -164,7 +171,7 @@ func (h *hearing) weigh(o *op.Op) {
 			h.access.Reason = fmt.Sprintf("credential %s: %v", o.ID.Short(), err)
 		}
 	case act.Kind == op.KindGrants:
-		h.weighShown(o.ID, shownGrants{act.Makes, ended})
+		h.weighShown(o, shownGrants{act.Makes, ended})
 	case ended.since == 0:
 		// A revocation's cut must be held, as checkShown has found, since nothing else shows what it keeps.
 		h.lifters = append(h.lifters, barrier{withdraws: act.Withdraws, revokes: act.Revokes, marks: act.Marks})
@@ -184,18 +191,21 @@ func (h *hearing) weighHeld(id authority.GrantID) {
 	}
 }
 
-func (h *hearing) weighShown(id op.ID, grants shownGrants) {
+func (h *hearing) weighShown(o *op.Op, grants shownGrants) {
 	if h.shown == nil {
 		h.shown = map[op.ID]shownGrants{}
 	}
-	h.shown[id] = grants
+	h.shown[o.ID] = grants
 	for _, g := range grants.made {
 		if g.Key != h.key {
 			continue
 		}
-		if e := grants.ended.sooner(h.overruling(g)); e.since != 0 {
+		switch e := grants.ended.sooner(h.overruling(g)); {
+		case e.since != 0:
 			h.noteEnded(e)
-		} else {
+		case g.Partition != schema.Root && !h.roster.IsOwn(h.key):
+			h.noteUnheld(g, o.Time)
+		default:
 			h.admit(g.Scope)
 		}
 	}

@@ -107,9 +107,11 @@ func TestARevokedKeyStaysOutWhenWhoeverBroughtTheNewsIsRetired(t *testing.T) {
 // The outsider would never hear of a revocation in the north, so it takes no grant from there.
 func TestAGrantThatWasMadeInAGroupCountsOnlyWithItsFollowers(t *testing.T) {
 	c := newCounty(t, 1)
-	if a := c.fellow.Access(c.volunteer, c.grant); !a.Member {
+	if a := c.fellow.Access(c.volunteer, c.grant); !a.IsStranger() || a.Introduction != 0 || len(a.Unheld) != 1 {
 		t.Errorf("at a fellow who lacks the grant, the volunteer's access is %+v", a)
 	}
+	c.fellow.Add(c.grant)
+	c.wantReads(c.fellow, true)
 	if a := c.outsider.Access(c.volunteer, c.grant); !a.IsStranger() || !strings.Contains(a.Reason, "renewed") {
 		t.Errorf("at the outsider, the volunteer's access is %+v", a)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -90,6 +91,8 @@ func (h *History) Live(i Index) bool {
 // Access is what a peer may read.
 type Access struct {
 	Member bool
+	// IsAwaited says that the key has shown a grant which will count once it has arrived.
+	IsAwaited bool
 	// It may read the root, and these groups or else all of them.
 	Groups []string
 	All    bool
@@ -110,6 +113,23 @@ func (a *Access) noteLost(group string, at Index) {
 	}
 	a.Lost[group] = max(a.Lost[group], at)
 }
+
+// introduce adds the groups that the key may read up to this device's own grants, and ends its list there.
+func (a *Access) introduce(unheld map[string]Pos, until Index) {
+	a.Until, a.Reason = until, ReasonUnheld
+	if !a.Member {
+		a.Groups = nil // It may read those only up to its revocation.
+	}
+	for group, own := range unheld {
+		if own != 0 {
+			a.Groups = append(a.Groups, group)
+		}
+	}
+	slices.Sort(a.Groups)
+}
+
+// ReasonUnheld is why a list ends at the sender's own grant.
+const ReasonUnheld = access.ReasonUnheld
 
 // ReasonEmpty is why a replica that is still fetching the database lets nobody read.
 const ReasonEmpty = "it does not hold the database yet"
@@ -133,8 +153,12 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	for group, cause := range a.Lost {
 		access.noteLost(group, h.IndexOf(cause))
 	}
+	access.IsAwaited = len(a.Unheld) > 0
+	if a.Introduction != 0 {
+		access.introduce(a.Unheld, h.IndexOf(a.Introduction))
+	}
 	raise := h.IndexOf(h.ledger.FirstRaiseAbove(uint32(min(rules, math.MaxUint32))))
-	if raise != 0 && (a.Member || raise < access.Until) {
+	if raise != 0 && (a.Member && access.Until == 0 || raise < access.Until) {
 		access.Until, access.Reason = raise, ledger.ErrUpgradeNeeded.Error()
 	}
 	return access

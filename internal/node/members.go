@@ -23,7 +23,7 @@ type members struct {
 	byKey  flat.Map[op.Key, uint32] // the place in scopes of each one's scope, which is "" for a former member
 	scopes []string
 	places map[string]uint32 // the inverse of scopes
-	// outsiders are linked peers who have shown a grant that was made in a group which is not held here.
+	// outsiders are linked peers who have shown a grant that is not held here.
 	outsiders map[op.Key]bool
 	nonce     []byte // the genesis's, or nil until that is held
 }
@@ -159,7 +159,8 @@ func (m *members) secret() []byte {
 	return m.nonce
 }
 
-// noteOutsiders takes in whom the sync engine has let read on the strength of their credentials.
+// noteOutsiders takes in whom the sync engine has believed on the strength of their credentials.
+// One whose grant is awaited has to send it, and so must not be rationed as a stranger is.
 func (m *members) noteOutsiders(peers []engine.PeerStatus) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -168,7 +169,7 @@ func (m *members) noteOutsiders(peers []engine.PeerStatus) {
 	}
 	clear(m.outsiders)
 	for _, p := range peers {
-		if _, known := m.byKey.Get(p.Key); p.Member && !known {
+		if _, known := m.byKey.Get(p.Key); (p.Member || p.IsAwaited) && !known {
 			m.outsiders[p.Key] = true
 		}
 	}

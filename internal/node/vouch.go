@@ -41,5 +41,9 @@ func (v *voucher) vouch(peer op.Key, encoded []byte) bool {
 	defer v.turn.Unlock()
 	v.stepLock.Lock()
 	defer v.stepLock.Unlock()
-	return v.life.Err() == nil && v.history.Access(peer, limit.Rules, credentials).Member
+	if v.life.Err() != nil {
+		return false
+	}
+	access := v.history.Access(peer, limit.Rules, credentials)
+	return access.Member || access.IsAwaited
 }

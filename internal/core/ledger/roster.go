@@ -73,6 +73,17 @@ func (r Roster) RetiredAt(k op.Key) Pos { return r.l.source.schemas.retirementOf
 // IsOwn reports whether a key is that of the device whose ledger this is.
 func (r Roster) IsOwn(k op.Key) bool { return r.l.follower != nil && r.l.follower.key == k }
 
+// OwnGrantMadeIn is the position of this device's earliest live grant for a group, if that grant was made in the group, or else zero.
+func (r Roster) OwnGrantMadeIn(group string) Pos {
+	if r.l.follower == nil {
+		return 0
+	}
+	if g, _ := r.l.authority.Grant(r.l.authority.LiveGrantIn(r.l.follower.key, group)); g.Partition == group {
+		return g.ID.Pos()
+	}
+	return 0
+}
+
 // KeepsUpWith reports whether the device syncs a partition, and so hears of the revocations there.
 func (r Roster) KeepsUpWith(partition string) bool {
 	l := r.l

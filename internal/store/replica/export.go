@@ -161,6 +161,8 @@ type Export struct {
 	lost map[string]Pos
 	// last is the last position that it may have. For a former member that is its revocation.
 	last Pos
+	// introduced is this device's own grants that the file has besides, with their ancestors, so that its reader will serve this device.
+	introduced []Pos
 }
 
 // PlanExport begins an export of all the saved operations that a replica with
@@ -195,7 +197,7 @@ func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
 		return err
 	}
 	may := access.New(l.Roster()).Access(*except.Key, credentials)
-	if l.Partitioned() && may.IsStranger() {
+	if l.Partitioned() && may.IsStranger() && may.Introduction == 0 {
 		return fmt.Errorf("%w: %s, so the device may read nothing; grant it a role, or import a file that has its grant",
 			schema.ErrForbidden, may.Reason)
 	}
@@ -206,6 +208,10 @@ func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
 		e.last = min(e.last, may.Until)
 		e.lost[e.log.PartitionOf(e.log.Entry(may.Until).Author)] = may.Until
 	}
+	if l.Partitioned() && may.IsStranger() {
+		e.last = 0
+	}
+	e.introduced = slices.Collect(maps.Values(may.Unheld))
 	return nil
 }
 
@@ -223,9 +229,10 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	introduction := e.withAncestors(ctx, e.introduced, upto)
 	out := opfile.NewStatedWriter(w, e.log.DB(), e.signer, e.Statement)
 	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
-		if held.has(p) || !e.mayHave(p, e.log.PartitionOf(record.Author)) {
+		if held.has(p) || !introduction.has(p) && !e.mayHave(p, e.log.PartitionOf(record.Author)) {
 			continue
 		}
 		o, err := e.log.Assemble(p, record)
@@ -236,10 +243,28 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 			return err
 		}
 	}
-	if err := e.log.Err(); err != nil {
+	if err := cmp.Or(e.log.Err(), ctx.Err()); err != nil {
 		return err
 	}
 	return out.Close()
+}
+
+// withAncestors is some operations, and those of their ancestors that come after a position.
+func (e *Export) withAncestors(ctx context.Context, positions []Pos, after Pos) denseSet {
+	past, last := make(denseSet, e.log.Len()/8+1), Pos(0)
+	for _, p := range positions {
+		past.add(p)
+		last = max(last, p)
+	}
+	for p := last; p > after && ctx.Err() == nil; p-- {
+		if past.has(p) {
+			record, _ := e.log.Read(p) // a failure stays in Err
+			for _, parent := range record.Parents {
+				past.add(parent)
+			}
+		}
+	}
+	return past
 }
 
 // held finds the shared operations and their ancestors, which the other replica

@@ -27,6 +27,8 @@ type permit struct {
 	reason string     // why it may not read, or not all
 	// isEmpty is set while this replica lacks the genesis. Its refusals then have no proof, so they must be made again.
 	isEmpty bool
+	// isAwaited says that the peer has shown a grant which will count once it has arrived.
+	isAwaited bool
 }
 
 func (p permit) allowed() bool { return p.member || p.until != 0 }
@@ -80,7 +82,7 @@ func (e *Engine) reviewAccess() {
 
 func (e *Engine) permitFor(access history.Access) permit {
 	scope := scopeOf(access.Groups, access.All).Intersect(e.follows)
-	return permit{access.Member, scope, access.Until, access.Reason, e.history.Len() == 0}
+	return permit{access.Member, scope, access.Until, access.Reason, e.history.Len() == 0, access.IsAwaited}
 }
 
 // judge decides what the peer may read, and how far its link is trusted.
@@ -100,7 +102,7 @@ func (l *link) judge() {
 	before := l.permit
 	l.permit = e.permitFor(access)
 	l.partial = access.Member && !covers(l.permit.scope, e.own.scope)
-	l.source.Trusted = access.Member && !l.account.Lied
+	l.source.Trusted = (access.Member || access.IsAwaited) && !l.account.Lied
 	if !l.permit.sameAs(before) {
 		l.sendAgain()
 		l.updateShared()
@@ -149,8 +151,8 @@ func (l *link) weighCredentials(now time.Time, verified []op.Verified) {
 		return
 	}
 	access := e.history.Access(l.peer.Key, l.hello.Rules, all)
-	showsGrant := access.Member || access.Until != 0
-	opensGroup := access.Member && slices.ContainsFunc(claimed, e.permitFor(access).scope.Has)
+	showsGrant := access.Member || access.IsAwaited || access.Until != 0
+	opensGroup := (access.Member || access.IsAwaited) && slices.ContainsFunc(claimed, e.permitFor(access).scope.Has)
 	if fits && showsGrant || opensGroup {
 		l.credentials = all
 		l.judge()

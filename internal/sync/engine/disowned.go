@@ -5,6 +5,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
 )
 
 // A former member may read only to where it last ceased to be a member. If it has got the lifting of that revocation
@@ -40,8 +41,8 @@ func (l *link) reviewDisowning() {
 		}
 		return
 	}
-	// A list also ends early at a raise, and at the loss of a group that the device knows it has lost.
-	isExplained := l.refusal == ledger.ErrUpgradeNeeded.Error() || !covers(e.own.scope, view.Scope())
+	// A list also ends early at a raise, at the sender's own grant if it lacks ours, and at the loss of a group that the device knows it has lost.
+	isExplained := l.refusal == ledger.ErrUpgradeNeeded.Error() || l.refusal == history.ReasonUnheld || !covers(e.own.scope, view.Scope())
 	hasJudgedAll := e.history.Saved() == e.history.Len() && e.history.Generation() == e.generation
 	if !isExplained && hasJudgedAll {
 		e.disowned.Store(&Disowning{l.peer.Key, l.refusal})

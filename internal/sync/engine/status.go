@@ -18,6 +18,8 @@ type PeerStatus struct {
 	Key    op.Key
 	Rules  uint64 // the highest rules number that it has, or zero if it has not said yet
 	Member bool   // it may read here
+	// IsAwaited says that it has shown a grant which will count once it has arrived.
+	IsAwaited bool
 
 	Started  bool   // it has opened a list for us
 	Refusal  string // why it will not let us read, or only so far
@@ -79,7 +81,7 @@ func (e *Engine) TakeNews() bool {
 func (l *link) status() PeerStatus {
 	followed := l.permit.scope.Intersect(l.kept)
 	status := PeerStatus{
-		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member,
+		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member, IsAwaited: l.permit.isAwaited,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),

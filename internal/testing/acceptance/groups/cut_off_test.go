@@ -88,7 +88,9 @@ func TestACoordinatorWhoMeetsOnlyOutsidersKeepsARevokedPhoneOut(t *testing.T) {
 // So a rule that withholds the root from that phone withholds it from this one, with each task that builds on it.
 func TestUnderRules1AVolunteerSyncsWithACoordinatorWhoMeetsOnlyOutsiders(t *testing.T) {
 	n := cutOffBeforeEnrolment(NewOldCounty(t))
-	if !n.exportServes(n.relayNewShelter()) {
+	relayed := n.relayNewShelter()
+	carryForHoldings(t, n.phone, n.coordinator)
+	if !n.exportServes(relayed) {
 		t.Error("the export for the phone lacks the new shelter")
 	}
 	shelter := must(n.coordinator.Exec(t.Context(), `UPDATE shelters SET state = 'full' WHERE id = 'hall'`))
@@ -96,4 +98,77 @@ func TestUnderRules1AVolunteerSyncsWithACoordinatorWhoMeetsOnlyOutsiders(t *test
 	Link(n.phone, n.coordinator)
 	Spread(n.County, shelter, n.phone)
 	Spread(n.County, task, n.phone)
+}
+
+func TestUnderRules1ALinkServesAVolunteerWhoseGrantItBrings(t *testing.T) {
+	n := cutOffBeforeEnrolment(NewOldCounty(t))
+	shelter := n.relayNewShelter()
+	Link(n.phone, n.coordinator)
+	Spread(n.County, shelter, n.phone)
+}
+
+func TestUnderRules1AnExportIsRefusedToAKeyWhoseGrantIsOnlyShown(t *testing.T) {
+	n := cutOffBeforeEnrolment(NewOldCounty(t))
+	n.revokePhone()
+	if n.exportServes(n.relayNewShelter()) {
+		t.Error("an export has given the phone a row that was written after its revocation")
+	}
+}
+
+func TestUnderRules1TwoVolunteersWhoLackEachOthersGrantsSyncByFiles(t *testing.T) {
+	c := NewOldCounty(t)
+	coordinator, _ := c.Enrol("coordinator", "north")
+	must(0, coordinator.Pause())
+	older, _ := c.Enrol("volunteer", "north")
+	atOlder := must(AddTask(t, c.Hub, "north", "older"))
+	Spread(c, atOlder, older)
+	must(0, older.Pause())
+	must(0, c.Hub.Close())
+	must(0, coordinator.Resume())
+	c.Hub = coordinator
+	newer, _ := c.Enrol("volunteer", "north")
+	atNewer := must(AddTask(t, coordinator, "north", "newer"))
+	Spread(c, atNewer, newer)
+	must(0, newer.Pause())
+
+	WantCode(t, tidewatch.ErrForbidden, newer.Export(t.Context(), new(bytes.Buffer), must(older.Holdings())))
+	carryForHoldings(t, older, newer)
+	WantCode(t, tidewatch.ErrNotFound, second(newer.Op(t.Context(), *atOlder.Op)))
+	carryForHoldings(t, newer, older)
+	carryForHoldings(t, older, newer)
+	must(newer.Op(t.Context(), *atOlder.Op))
+	must(older.Op(t.Context(), *atNewer.Op))
+}
+
+// carryForHoldings is Carry with a file that has only what its reader may read.
+func carryForHoldings(t *testing.T, from, to *tidewatch.DB) {
+	var file bytes.Buffer
+	must(0, from.Export(t.Context(), &file, must(to.Holdings())))
+	must(to.Import(t.Context(), &file, 0, nil))
+}
+
+// The fellow's grant is older than the phone's, and yet comes after the new shelter in the fellow's log.
+func TestUnderRules1AFileThatIntroducesItsWriterHasOnlyThePastOfItsGrant(t *testing.T) {
+	c := NewOldCounty(t)
+	fellow, _ := c.Enrol("volunteer", "south")
+	n := cutOffNorth{County: c}
+	granter, _ := c.Enrol("coordinator", "north")
+	must(0, granter.Pause())
+	grant := must(granter.Grant(t.Context(), tidewatch.Grant{Key: fellow.Key(), Role: "volunteer", Scope: "north"}))
+	n.phone, _ = c.Enrol("volunteer", "north")
+	must(0, n.phone.Pause())
+	n.revokePhone()
+	shelter := must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'hall', 'Hall', 50, 1, 100, 'open')`))
+	Spread(c, shelter, fellow)
+	must(0, c.Hub.Close())
+	must(0, fellow.Pause())
+	Carry(t, granter, fellow)
+
+	n.coordinator = fellow
+	if n.exportServes(shelter) {
+		t.Error("an export has given the phone a row that was written after its revocation")
+	}
+	if !n.phoneHas(grant) {
+		t.Error("the export lacks its writer's grant")
+	}
 }
