@@ -200,7 +200,7 @@ func (a *Agent) Start(ctx context.Context) error {
 		a.filling.Store(true)
 	}
 	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
-	a.Record.Add(record.Event{Kind: record.Start, Epoch: a.epoch})
+	a.Record.Add(record.Event{Kind: record.Start, Epoch: a.epoch, Count: len(a.Peers)})
 	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Wrapper: wrapper, Log: a.log})
 	if err != nil {
 		if ctx.Err() == nil {

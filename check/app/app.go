@@ -24,6 +24,11 @@ const partitionMark = " /* by group */"
 // TraineeAllowance is that role's, in bytes.
 const TraineeAllowance = 20_000
 
+// HasAllowance reports whether the schema gives a role one.
+func HasAllowance(role string) bool {
+	return role == "mentor" || role == "trainee" || role == "warden" || role == "helper"
+}
+
 // The two schema changes that are made, any number of times and concurrently.
 const (
 	// Widening adds a column that nobody gives a value, and an index.

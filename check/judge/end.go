@@ -145,7 +145,8 @@ type chain struct {
 	partition string
 }
 
-// judgeSuspensions demands that every proof is sound, and that no live work is left of a chain with five branches in the history.
+// judgeSuspensions demands that every proof is sound, that no revoker names too many branches,
+// and that no live work is left of a chain with five branches in the history.
 func (j *judge) judgeSuspensions(m *model.Model) {
 	continued, proven := map[wire.ID]bool{}, map[chain]bool{}
 	var history []*model.Op
@@ -156,6 +157,8 @@ func (j *judge) judgeSuspensions(m *model.Model) {
 			continued[op.Prev] = true
 		}
 		switch op.Kind {
+		case wire.Revocation, wire.Withdrawal:
+			j.hold(record.Suspension, !m.NamesTooManyBranches(op.ID), 0, 0, "the operation %s names too many branches of a key", id)
 		case wire.Schema:
 			j.count("schema changes", 1)
 		case wire.Proof:

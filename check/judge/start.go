@@ -63,6 +63,38 @@ func (e *epoch) judgeEarlyRead(start, read *record.Event) {
 	known, _ := e.knownToPeers(start, read)
 	lacks := e.lackedHistory(known, read.Position)
 	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered unsynced %d ms after its start, without %d operations that all its peers had", (read.End-start.End)/1000, len(lacks))
+	e.hold(record.CatchesUp, e.j.mayHaveHeardPeers(e.replica, start, read.End), read, "it answered unsynced %d ms after its start, before its peers can have answered", (read.End-start.End)/1000)
+}
+
+// mayHaveHeardPeers reports whether a replica's peers can all have answered it between its start and a later moment.
+// One that was down all along cannot. If the replica was given only some of the addresses, any one peer will do.
+func (j *judge) mayHaveHeardPeers(replica int, start *record.Event, by int64) bool {
+	knowsAll, isAnyUp := start.Count >= len(j.records)-1, false
+	for peer, events := range j.records {
+		inOtherGroup := j.world.Partitioned && app.Org(peer) != app.Org(replica)
+		switch {
+		case peer == replica:
+		case !wasDown(events, start.End, by):
+			isAnyUp = true
+		case knowsAll && !inOtherGroup:
+			return false
+		}
+	}
+	return isAnyUp
+}
+
+// wasDown reports whether a replica was not running at any time between two moments.
+func wasDown(events []record.Event, from, to int64) bool {
+	var started, stopped int64
+	for _, ev := range events {
+		switch {
+		case ev.Kind == record.Start && ev.End < to:
+			started = max(started, ev.End)
+		case ev.Kind == record.Stop && ev.End < from:
+			stopped = max(stopped, ev.End)
+		}
+	}
+	return stopped >= started
 }
 
 // beganWithARestore reports whether the epoch began with an old or an empty disk.

@@ -59,7 +59,49 @@ var suspensions = concerning(record.Suspension, []Attack{
 		s.condemn(revocation)
 		s.sendAmongValid(append(s.declare(branches...), revocation)...)
 	}},
+	{"a revoker with an allowance names sixteen branches, and then one more", (*attempt).nameBranches},
 })
+
+// nameBranches has a revoked warden enrol a helper on each of many branches, and another warden revoke those helpers.
+// The last branch is one too many under rules 2, and is valid under rules 1.
+func (s *attempt) nameBranches() {
+	if s.by == Ancestors {
+		s.by = Named // No merge can have them all as its parents.
+	}
+	s.forked = true
+	forker, revoker := s.warden(), s.warden()
+	s.admin("POST /v1/revocations", map[string]any{"key": forker.id.String(), "keep_none": true}, nil, nil)
+	if s.err != nil {
+		return
+	}
+	name := func(branches int) (ops []*wire.Op) {
+		revocation := s.draft(revoker, wire.Revocation)
+		for i := range branches {
+			forker.last = nil
+			ops = append(ops, s.grant(forker, s.newKey().ID(), "helper", s.org))
+			revocation.Revokes = append(revocation.Revokes, wire.Ref{Op: ops[i].ID()})
+		}
+		slices.SortFunc(revocation.Revokes, func(a, b wire.Ref) int { return wire.Compare(a.Op, b.Op) })
+		return append(ops, s.sign(revoker, revocation))
+	}
+	s.sendValid(name(wire.NamedBranches)...)
+	last := name(1)
+	if s.rulesOf(revoker) < 2 {
+		s.sendValid(last...)
+		return
+	}
+	s.condemn(pack(last[1]))
+	s.sendAmongValid(append(s.declare(last[0]), pack(last[1]))...)
+}
+
+// warden has the replica grant that role to a new key.
+func (s *attempt) warden() *member {
+	key := s.newKey()
+	grants := []map[string]string{{"key": key.ID().String(), "role": "warden", "scope": s.org}}
+	op := s.admin("POST /v1/grants", map[string]any{"grants": grants}, nil, nil)
+	s.fetch(op)
+	return s.inGroup(&member{key: key, id: key.ID(), grant: wire.Ref{Op: op}})
+}
 
 // concerning makes a failure of some attacks count against one promise.
 func concerning(p record.Promise, attacks []Attack) []Attack {

@@ -22,7 +22,7 @@ type Kind string
 
 const (
 	Boot      Kind = "boot"      // the recorder began, after Count earlier runs: Seed, Rules, Replicas, Index
-	Start     Kind = "start"     // the replica was started
+	Start     Kind = "start"     // the replica was started, with the addresses of Count peers
 	Stop      Kind = "stop"      // the replica is about to be killed, or asked to stop
 	Epoch     Kind = "epoch"     // the log may no longer be what it was: Suspect
 	Fault     Kind = "fault"     // Name was in force from Begin to End

@@ -56,6 +56,9 @@ const HasReceipt = 32
 // KeyBranches is how many branches a key may have. One more suspends it.
 const KeyBranches = 4
 
+// NamedBranches is how many branches of one key a revoker with an allowance may name under rules 2.
+const NamedBranches = 4 * KeyBranches
+
 // Version is the first byte of every operation.
 const Version = 4
 

@@ -52,7 +52,10 @@ func TestConflictsAreSettled(t *testing.T) {
 	press("apply", "cots")
 	page.SeeNo("cots")
 	page.See("soap")
-	press("dismiss", "soap")
+	page.Until("has only the soap left to dismiss", func() bool {
+		return page.Eval(`document.querySelectorAll('[data-key^="dismiss "]').length`) == "1"
+	})
+	page.Press("Dismiss")
 	page.See("There are no conflicts.")
 
 	const want = `[["cots" 40] ["rice" 1] ["soap" 14] ["tins" 1] ["water" 105]]`

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
 const killSchema = `
@@ -154,10 +155,10 @@ type remnant struct {
 	position int64
 }
 
-// remnant copies a killed process's folder.
+// remnant copies a killed process's folder. The copy must answer by itself, so it bears no sign of being one.
 func (p *process) remnant(t *testing.T) remnant {
 	dir := t.TempDir()
-	must(0, os.CopyFS(dir, os.DirFS(p.dir)))
+	must(0, acceptance.CopyUnnoticed(dir, p.dir))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return remnant{dir, p.key, slices.Clone(p.promised), p.position}
@@ -166,7 +167,7 @@ func (p *process) remnant(t *testing.T) remnant {
 // check reads the folder with no peer to help. Under the race detector that is slower than the processes write.
 // So the check waits until the load has ended, or each would leave more writes for the next to read.
 func (r remnant) check(t *testing.T) {
-	db := must(tidewatch.Open(r.dir, tidewatch.Options{Offline: true, TrustOldDisk: true}))
+	db := must(tidewatch.Open(r.dir, tidewatch.Options{Offline: true}))
 	defer db.Close()
 	for _, id := range r.promised {
 		if o, err := db.Op(t.Context(), id); err != nil || o.Status != tidewatch.Live {
