@@ -58,7 +58,7 @@ func (db *DB) Session() *Session { return &Session{db: db} }
 // ForbidWrites makes the session refuse, from its next transaction on, whatever would change the database.
 //
 // A client that is trusted only to read can then be given the session. It is off because most sessions write. Call
-// it for such a client. The gain was not measured. No journal entry covers it.
+// it for such a client. The gain was not measured. See journal/small-switches.md.
 func (s *Session) ForbidWrites() { s.readOnly = true }
 
 // InTransaction reports whether a transaction is open. One that has been aborted, or

@@ -94,12 +94,12 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-full-disk.md](a-full-disk.md): what a replica says while it cannot save, and addresses across a long cut
 - [author-and-enrol.md](author-and-enrol.md): authoring leaves the ledger, and tickets leave the node
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them
-- [replaced-tests.md](replaced-tests.md): an independent check of the tests that rules 2 and the floor replaced
 - [the-floor.md](the-floor.md): the floor: a replica records what it lacks
 
 **What people use**
 
 - [command-line.md](command-line.md): one path, with or without `serve`
+- [small-switches.md](small-switches.md): why a few switches of the commands and the tests are off
 - [invites.md](invites.md): a ticket that works once
 - [console.md](console.md): staying live, and letting a browser in
 - [go-libraries.md](go-libraries.md): the `database/sql` driver and the phone bindings

@@ -51,7 +51,7 @@ The same 90 statements gave different rows under the released program and under 
 
 ## Two failures that did not come back
 
-None of the causes below is proved, and neither change has had an independent check.
+None of the causes below is proved.
 
 - `TestADeviceThatIsRestoredFromAnExportWaitsForAPeer` once waited without end for a hub that had resumed, and then passed 120 times. The acceptance tests are now six processes, whose ports could overlap, and a hub that loses its port resumes where nobody looks. Each process now claims a block of ports. If the wait comes back, suspect the product.
 - `TestConflictsAreSettled` once left its last conflict undismissed. It pressed the first button of that name while the page was being redrawn. It now presses that conflict's own button, as it does for the others. Its assertions are unchanged.
@@ -78,4 +78,43 @@ A failure prints each process's last refusal, its status and its goroutines.
 ## A slow query under the race detector
 
 Under the race detector, the query of `TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting` took most of the product's ten seconds, at 4376b9f1 too, and was interrupted three times on a busy machine.
-It now counts 100,000 rows there, which still takes longer than the 500,000 of an ordinary build. This has had no independent check.
+It now counts 100,000 rows there, which still takes longer than the 500,000 of an ordinary build.
+
+## A second independent check
+
+It covers the changes of the last three sections, and those to `check/` from 4376b9f1 to 01bbb39a. Three tests had become weaker. Each was tightened, and the product passed.
+
+| change | what was lost | now |
+| --- | --- | --- |
+| 01bbb39a, `TestKillUnderLoad` | It opened the copies with `TrustOldDisk`, which would excuse a folder that a kill had left old. That was found by reading | The copy bears no sign of being one, and is opened as the folder was |
+| 20da7490, the last conflict | A script's click needs no label, focus or keyboard, and nothing else pressed "Dismiss" | It waits until one such button is left, and presses it by name with the keyboard |
+| 19e2cbd3, `catches-up` | A replica could answer early though a peer had been down all along, if it lacked nothing. P33 still forbids that | The judge forbids it again, and has a test of that rule again |
+
+The rest of the change to `catches-up` follows P33, which changed on purpose. A start gives up after 4.5 s and not 5 s, and may be unsynced while a peer delivers.
+A planted patience of 0.5 s breaks the restored rule when one replica is restarted six seconds before the other, and the real build holds. The usual faults seldom keep a peer down so long, but the story "a start waits for a peer that is away" catches that fault too.
+Our first planted fault was caught by neither. It shortened the wait in `gate.review` and left the deadline, so probably nothing woke the gate in time.
+
+These are as strict as before:
+
+| change | how we know |
+| --- | --- |
+| 55f0d5f3, the slow query | The test takes 12 s under the race detector, and 2.4 s without. With the rerun taken out it fails 3 times of 3 under the detector |
+| 20da7490, the ports; 95a10b73, the race lanes | No assertion changed, and the same packages are raced. The acceptance packages are now listed by name, so a new one must be added to `.ci/run` |
+| 5dd19b9f, the ledger's search | The old equality now binds `Membership`, and `Access` must equal the model's new rule. A revocation that overrules nothing is caught. Locking out a recruit whom the cut keeps passes `TestRandomHistoriesOfMembership`, and is caught by `TestARenewedAndRevokedGranterDoesNotReadThroughAPuppet` |
+| 3b615303, `answer-before-log` | The fault and the promise that must break are the same, and the run tests the check, not the product. The margin is thin: our run broke `saved` twice in 1,636, where the author's had 16 |
+| `check/model` | Every read and hash must still equal the model's one answer. Its shortcuts for anchors skip only writes that cannot reach the other's time. `last-arrival-wins` is still caught. The fold of lives was read beside the old fold, and not against each line of the protocol |
+
+The floor's judge has three excuses. Two apply only to full disks, which it did not play before. The one for an accepted run is a looser rule, chosen on purpose, and docs/api.md had not stated it. It does now.
+Faults were planted at the edge of each excuse, and the usual 3,000 stories caught them all:
+
+| excuse | planted fault | stories |
+| --- | --- | --- |
+| An accepted run may cut in a partition that it has never filled | It cuts though something is missing | 37 |
+| | The acceptance outlasts its run | 5 |
+| | Any run may cut so | 3,000 |
+| A restart forgets what a full disk could not save | The floor is not saved though there is room for it | 9 |
+| A file does not count if either disk was full | No file counts | 58 |
+| | A replica that cannot save says that it follows | 15 |
+
+**The bound on named branches.** docs/protocol.md was enough to write the rule of 22848f0a into `check/model`. A liar now names 16 branches and then one more, in each way of delivery but through a merge.
+The product took the 16 and refused the next, with and without groups, and took all 17 under rules 1. With the bound taken out, the liar's record and the model each caught all six attempts. No attack reaches the bound through cuts, withdrawals or puppets.

@@ -38,6 +38,9 @@ type Config struct {
 	// Host, if set, is a network namespace for the replica, which then runs with discovery.
 	Host *Host
 	// NoFsync has RunMachine turn every fsync into nothing, once the replica has its key and its grant.
+	//
+	// This shows that a power cut can lose a write. It is off because the run must then fail. Set it as a control on
+	// new machines. See journal/checking-from-outside.md.
 	NoFsync bool
 	// KeepRows records the rows of each read, and not just their digest.
 	//

@@ -1,6 +1,6 @@
 // Package model works out what a replica must show, from the sections "Liveness",
 // "Admission" and "Tables and the state hash" of docs/protocol.md. It knows only
-// the app's schema and its changes, and takes every operation to be valid. It knows no
+// the app's schema and its changes, and folds every operation as if it were valid. It knows no
 // settlements, which only stories make.
 package model
 

@@ -32,7 +32,7 @@ var (
 func main() {
 	app := flag.String("app", "", "serve the app from this `folder`, as while changing it")
 	// This gives output that a program can parse. It is off because people read text more easily. Set it in scripts.
-	// The gain was not measured. No journal entry covers it.
+	// The gain was not measured. See journal/small-switches.md.
 	asJSON := flag.Bool("json", false, "print only the address, as JSON")
 	flag.Parse()
 	log.SetFlags(0)

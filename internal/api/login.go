@@ -63,7 +63,7 @@ type Login struct {
 
 type loginRequest struct {
 	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
-	// report. The gain was not measured. No journal entry covers it.
+	// report. The gain was not measured. See journal/small-switches.md.
 	ReadOnly bool `json:"read_only"`
 }
 

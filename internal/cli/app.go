@@ -46,7 +46,7 @@ That app must list the API's address in signIn({ apis }).`,
 	// browser. The gain was not measured. See journal/console.md.
 	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the link")
 	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
-	// report. The gain was not measured. No journal entry covers it.
+	// report. The gain was not measured. See journal/small-switches.md.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give the page a token that cannot write")
 	return cmd
 }
@@ -82,7 +82,7 @@ To end both, stop serve and delete the file api-token.`,
 		},
 	}
 	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
-	// report. The gain was not measured. No journal entry covers it.
+	// report. The gain was not measured. See journal/small-switches.md.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "a token that cannot write, as for a wall display")
 	return cmd
 }

@@ -202,7 +202,7 @@ func devicesCommand(g *globals) *cobra.Command {
 		}),
 	}
 	// This lists former members too. It is off because they would hide the present ones. Set it for an audit. There is
-	// no gain to measure, and no journal entry covers it.
+	// no gain to measure. See journal/small-switches.md.
 	cmd.Flags().BoolVar(&all, "all", false, "also those that were revoked or cancelled")
 	return cmd
 }

@@ -68,7 +68,7 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	// This leaves no orphan when a parent dies. It is off because a service has no standard input, and would stop at
-	// once. Set it when a program starts serve as its child. The gain was not measured. No journal entry covers it.
+	// once. Set it when a program starts serve as its child. The gain was not measured. See journal/small-switches.md.
 	flags.BoolVar(&f.attended, "until-stdin-closes", false, "stop when standard input ends, so as not to outlive a parent process")
 	choices(cmd, "congestion", "auto", "bbr", "cubic")
 	choices(cmd, "log-level", "debug", "info", "warn", "error")

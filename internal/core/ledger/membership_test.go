@@ -23,7 +23,7 @@ import (
 )
 
 // This saves editing the file by hand. It is off because the test would then accept any change. Set it after
-// adding a case, and read the diff. It has no gain to measure. No journal entry covers it.
+// adding a case, and read the diff. It has no gain to measure. See journal/small-switches.md.
 var updateVectors = flag.Bool("update", false, "rewrite docs/vectors-membership.json")
 
 const membershipSchema = `

@@ -17,7 +17,7 @@ import (
 )
 
 // This saves editing the file by hand. It is off because the test would then accept any change. Set it after a
-// deliberate change, and read the diff. It has no gain to measure. No journal entry covers it.
+// deliberate change, and read the diff. It has no gain to measure. See journal/small-switches.md.
 var update = flag.Bool("update", false, "rewrite the tables of limits in docs/protocol.md")
 
 const (

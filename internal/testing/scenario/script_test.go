@@ -47,7 +47,7 @@ import (
 // answer that speaks of all operations is also checked against the model.
 
 // This saves editing the answers by hand. It is off because the test would then accept any change. Set it after a
-// deliberate change, and read the diff. It has no gain to measure. No journal entry covers it.
+// deliberate change, and read the diff. It has no gain to measure. See journal/small-switches.md.
 var rewrite = flag.Bool("rewrite", false, "regenerate the answers in testdata/*.txt")
 
 func TestScripts(t *testing.T) {

@@ -113,7 +113,7 @@ func publishCommand() *cobra.Command {
 		Short: "Write the table and the charts of docs/benchmarks.md from the results in docs/results"}
 	docs := cmd.Flags().String("docs", "docs", "the folder of documents")
 	// This shows how to repeat each result. It is off because the command's usual work is then left undone. Set it to
-	// repeat a result by hand. It has no gain to measure. No journal entry covers it.
+	// repeat a result by hand. It has no gain to measure. See journal/small-switches.md.
 	list := cmd.Flags().Bool("list", false, "only print the command that makes each result on one machine")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		if !*list {

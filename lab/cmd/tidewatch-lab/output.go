@@ -28,7 +28,7 @@ type output struct {
 func (o *output) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	// This gives output that a program can parse. It is off because people read text more easily. Set it in scripts.
-	// The gain was not measured. No journal entry covers it.
+	// The gain was not measured. See journal/small-switches.md.
 	flags.BoolVar(&o.json, "json", false, "print one JSON object")
 	flags.StringVar(&o.save, "save", "", "file for the result (default: a new one under the cache folder)")
 	flags.StringVar(&o.commit, "commit", "", "the commit to note in the result (default: this checkout's)")

@@ -52,7 +52,7 @@ func newRunner(name, short string, history int, link string) *runner {
 	flags.StringVar(&r.Cache, "cache", defaultCache(), "folder for histories")
 	flags.StringVar(&r.data, "data", "", "folder for the replicas (default: the cache folder)")
 	// This leaves evidence to examine. It is off because the folders fill the disk. Set it to look into a failure. It
-	// has no gain to measure. No journal entry covers it.
+	// has no gain to measure. See journal/small-switches.md.
 	flags.BoolVar(&r.Keep, "keep", false, "leave the replicas' folders and logs behind")
 	flags.StringVar(&r.Profile, "profile", "", "folder for one replica's CPU and heap profiles")
 	flags.IntVar(&r.repeat, "repeat", 1, "runs, with successive seeds; prints the median and the worst")
