@@ -75,8 +75,8 @@ func (m *Record) readPrev(r *codec.Reader) {
 	}
 }
 
-// longestGap is the most bits that the code of one gap takes.
-const longestGap = 2*15 + 1
+// tooManyZeros begin only the code of a gap that is greater than MaxDistance.
+const tooManyZeros = 16
 
 // appendDistances writes the gaps between the distances in Elias's gamma code. At the peak rate
 // an operation names hundreds of the last two thousand entries, and each takes about half a byte.
@@ -112,32 +112,72 @@ func appendDistances(b []byte, distances []uint32) []byte {
 func readDistances(r *codec.Reader, spare []uint32, most int) []uint32 {
 	count := int(r.AtMost(uint64(most), "the number of near parents"))
 	code := r.Bytes(MaxRecordBytes, "the length of the distances")
-	distances := slices.Grow(spare[:0], count)[:count]
-
-	var word, distance uint64 // word has the next bits of the code, in its lowest `held`
-	var held int
-	for i := range distances {
-		if held < longestGap && len(code) >= 4 {
-			word |= uint64(littleEndian.Uint32(code)) << held
-			code = code[4:]
-			held += 32
-		}
-		for held < longestGap && len(code) > 0 {
-			word |= uint64(code[0]) << held
-			code = code[1:]
-			held += 8
-		}
-		zeros := bits.TrailingZeros64(word)
-		used := 2*zeros + 1
-		one := uint64(1) << (zeros & 63)
-		distance += one | word>>((zeros+1)&63)&(one-1)
-		if used > held || distance > MaxDistance {
-			r.Failf("a distance is cut short, or too great")
-			return spare[:0]
-		}
-		word >>= used & 63
-		held -= used
-		distances[i] = uint32(distance)
+	distances := slices.Grow(spare[:0], count+gapsAtOnce)[:count+gapsAtOnce]
+	// Zeros follow the code, so a whole word can be loaded from anywhere in it.
+	var padded paddedCode
+	copy(padded[:], code)
+	if used := padded.read(distances); used > 8*len(code) || count > 0 && distances[count-1] > MaxDistance {
+		r.Failf("a distance is cut short, or too great")
+		return spare[:0]
 	}
-	return distances
+	return distances[:count]
 }
+
+// A paddedCode has room for the most that read can look at, whatever the bits are.
+type paddedCode [limit.Parents*(2*tooManyZeros+1)/8 + 8]byte
+
+// read fills all but the last gapsAtOnce of distances, which it may overwrite. It returns the bits that it used.
+func (c *paddedCode) read(distances []uint32) (used int) {
+	var distance uint32
+	for i := 0; i < len(distances)-gapsAtOnce; {
+		word := littleEndian.Uint64(c[used>>3:used>>3+8]) >> (used & 7)
+		run := &gapRuns[word%uint64(len(gapRuns))]
+		if run.count == 0 || i > len(distances)-2*gapsAtOnce {
+			gap, length := firstGap(word)
+			distance += gap
+			distances[i] = distance
+			i, used = i+1, used+length
+			continue
+		}
+		next := distances[i : i+gapsAtOnce : i+gapsAtOnce]
+		next[0], next[1], next[2], next[3] = distance+uint32(run.sums[0]), distance+uint32(run.sums[1]), distance+uint32(run.sums[2]), distance+uint32(run.sums[3])
+		distance = next[3]
+		i, used = i+int(run.count), used+int(run.length)
+	}
+	return used
+}
+
+// firstGap decodes the gap in the lowest bits of a word, and gives the length of its code.
+func firstGap(word uint64) (gap uint32, length int) {
+	zeros := bits.TrailingZeros64(word | 1<<tooManyZeros)
+	top := uint32(1) << zeros
+	return top | uint32(word>>(zeros+1))&(top-1), 2*zeros + 1
+}
+
+const gapsAtOnce, runBits = 4, 10
+
+// A gapRun is the first few gaps that lie wholly within some runBits of code. It may have none.
+type gapRun struct {
+	sums   [gapsAtOnce]uint8 // of the first gap, the first two, and so on; the last is repeated
+	count  uint16
+	length uint16 // of their code, in bits
+}
+
+// gapRuns has the run that each value of runBits begins with. A gap cannot be found until the one
+// before it has been decoded, so decoding them singly takes half as long again.
+var gapRuns = func() (runs [1 << runBits]gapRun) {
+	for word := range runs {
+		run := &runs[word]
+		for ; run.count < gapsAtOnce; run.count++ {
+			gap, length := firstGap(uint64(word) >> run.length)
+			if int(run.length)+length > runBits {
+				break
+			}
+			run.length += uint16(length)
+			for i := run.count; i < gapsAtOnce; i++ {
+				run.sums[i] += uint8(gap)
+			}
+		}
+	}
+	return runs
+}()

@@ -168,13 +168,3 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
-
-func BenchmarkRecordOf400Parents(b *testing.B) {
-	record := Record{Near: randomDistances(rand.New(rand.NewPCG(1, 2)), 400, 1600)}
-	var encoded []byte
-	for b.Loop() {
-		encoded = record.Append(encoded[:0], 2)
-		record.Decode(encoded, 2)
-	}
-	b.ReportMetric(float64(len(encoded)), "bytes")
-}
