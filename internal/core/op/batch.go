@@ -3,6 +3,7 @@ package op
 import (
 	"crypto/rand"
 	"crypto/sha512"
+	mathrand "math/rand/v2"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -25,8 +26,9 @@ import (
 // time, or as tables of 1.5 KB each, which are too large for 40,000 authors.
 type batch struct {
 	terms      []term
-	baseWeight scalar.Scalar // Σ z·S
-	keyTerms   map[Key]int   // in terms; the signatures of one key share its term
+	baseWeight scalar.Scalar    // Σ z·S
+	keyTerms   map[Key]int      // in terms; the signatures of one key share its term
+	random     mathrand.ChaCha8 // seeded afresh by the system for each batch
 
 	// These slices are the terms as the library wants them. They are kept only
 	// for their memory.
@@ -43,6 +45,9 @@ type term struct {
 func (b *batch) verify(ops []*Op, keys *keyCache) bool {
 	b.terms = b.terms[:0]
 	b.baseWeight.Zero()
+	var seed [32]byte
+	rand.Read(seed[:])
+	b.random.Seed(seed)
 	if b.keyTerms == nil {
 		b.keyTerms = map[Key]int{}
 	}
@@ -67,7 +72,7 @@ func (b *batch) verify(ops []*Op, keys *keyCache) bool {
 
 // The library sums by Straus's method below pippengerTerms, and by Pippenger's from there on. With
 // AVX2 the second is already faster from leastPadded terms, and makes a seventh of the garbage.
-const leastPadded, pippengerTerms = 80, 190
+const leastPadded, pippengerTerms = 120, 190
 
 var noWeight = scalar.New()
 
@@ -102,9 +107,9 @@ func (b *batch) add(s Signing, keys *keyCache) bool {
 		return false
 	}
 
-	// Neither call on a scalar can fail, since the lengths are right.
+	// None of these calls can fail, since the lengths are right.
 	var z [scalar.ScalarSize]byte
-	rand.Read(z[:16])
+	_, _ = b.random.Read(z[:16])
 	_, _ = nonce.weight.SetBits(z[:])
 	hashed := make([]byte, 0, 128)
 	hashed = append(append(hashed, s.Sig[:32]...), s.Key[:]...)

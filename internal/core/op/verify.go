@@ -22,9 +22,9 @@ type Verified struct{ op *Op }
 // Op is the operation, or nil in the zero Verified.
 func (v Verified) Op() *Op { return v.op }
 
-// zip215 is the one rule set under which single and batch checks agree.
-// crypto/ed25519 answers differently on crafted signatures.
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+// zip215 is the one rule set under which single and batch checks agree, for keys
+// that are Usable. crypto/ed25519 answers differently on crafted signatures.
+var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 
 // Usable reports whether k may sign or be granted anything: it must be the
 // canonical encoding of a curve point, and not one of small order, for which
@@ -42,7 +42,7 @@ func (k Key) decompress(p *curve.EdwardsPoint) bool {
 
 // IsGood reports whether the signature verifies.
 func (s Signing) IsGood() bool {
-	return s.Key.Usable() && ed25519.VerifyWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215)
+	return ed25519.VerifyWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215)
 }
 
 // Verify checks one operation's signatures.
@@ -55,9 +55,9 @@ func Verify(o *Op) (Verified, error) {
 	return Verified{o}, nil
 }
 
-// batchSize is where the cost of a signature stops falling by much, while one
-// bad signature still spoils little.
-const batchSize = 256
+// batchSize is where the cost of a signature stops falling by much. Fewer than leastShare are
+// not worth a core of their own.
+const batchSize, leastShare = 1024, 256
 
 // A Verifier checks signatures in batches, with the same answers as Verify.
 // The zero Verifier is ready, and it is safe for concurrent use.
@@ -71,19 +71,21 @@ func (v *Verifier) Verify(ops []*Op) []Verified { return v.verify(ops, runtime.G
 
 func (v *Verifier) verify(ops []*Op, cores int) []Verified {
 	out := make([]Verified, len(ops))
+	cores = max(min(cores, len(ops)/leastShare), 1)
+	size := min((len(ops)+cores-1)/cores, batchSize)
 	var next atomic.Int64
 	work := func() {
 		for {
-			from := int(next.Add(batchSize)) - batchSize
+			from := int(next.Add(int64(size))) - size
 			if from >= len(ops) {
 				return
 			}
-			to := min(from+batchSize, len(ops))
+			to := min(from+size, len(ops))
 			v.verifyBatch(ops[from:to], out[from:to])
 		}
 	}
 	var wg sync.WaitGroup
-	for range min(cores, len(ops)/batchSize) - 1 {
+	for range cores - 1 {
 		wg.Go(work)
 	}
 	work()
@@ -101,17 +103,30 @@ func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
-// verifyBatch checks ops together, and one by one only if some of them is bad.
+// verifyBatch checks ops together. If any is bad it checks a large batch in parts, and a small batch
+// one by one. So only Verify ever refuses an operation, and a bad signature spoils little of a large batch.
 func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
+	const parts, mostSingly = 16, 64
+	if len(ops) == 1 {
+		out[0], _ = Verify(ops[0])
+		return
+	}
 	b := batches.Get().(*batch)
-	defer batches.Put(b)
 	allGood := b.verify(ops, &v.keys)
-	for i, o := range ops {
-		if allGood {
+	batches.Put(b)
+	if allGood {
+		for i, o := range ops {
 			out[i] = Verified{o}
-		} else {
-			out[i], _ = Verify(o)
 		}
+		return
+	}
+	size := 1
+	if len(ops) > mostSingly {
+		size = (len(ops) + parts - 1) / parts
+	}
+	for from := 0; from < len(ops); from += size {
+		to := min(from+size, len(ops))
+		v.verifyBatch(ops[from:to], out[from:to])
 	}
 }
 

@@ -155,10 +155,10 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	for _, o := range slices.Concat(good, bad) {
 		check([]*Op{o})
 		v = Verifier{} // The keys are not cached.
-		check(append(slices.Repeat(good[:1], batchSize-1), o))
+		check(append(slices.Repeat(good[:1], pippengerTerms), o))
 		check(slices.Insert(slices.Clone(good), rng.IntN(len(good)+1), o))
 	}
-	for _, size := range []int{leastPadded, batchSize - 1, batchSize, batchSize + 1, 4*batchSize + 3} {
+	for _, size := range []int{leastPadded, batchSize - 1, batchSize, batchSize + 1, 2*batchSize + 3} {
 		ops := make([]*Op, size)
 		for i := range ops {
 			ops[i] = good[rng.IntN(len(good))]
