@@ -40,7 +40,7 @@ func errOpSize(n int) error {
 
 // Assemble is Parse for an operation that arrives in pieces: see Op.Rest.
 // The parents must be sorted. It ignores the header's Prev, since rest says which
-// parent that is. It keeps parents and rest.
+// parent that is. It keeps parents and rest, which must not change afterwards.
 func Assemble(h Header, parents []ID, rest []byte) (*Op, error) {
 	return assemble(h, parents, rest, false)
 }
@@ -52,7 +52,7 @@ func assemble(h Header, parents []ID, rest []byte, skim bool) (*Op, error) {
 	if o.Size() > limit.OpBytes {
 		return nil, errOpSize(o.Size())
 	}
-	d := decoder{Reader: codec.NewReader(rest), parents: len(parents), ids: parents, skim: skim}
+	d := decoder{Reader: codec.NewReader(rest), parents: len(parents), ids: parents, skim: skim, isFixed: true}
 	var sum, last uint64
 	for i := range parents {
 		word := parents[i].Word()
@@ -128,6 +128,8 @@ type decoder struct {
 	parents int
 	ids     []ID // nil in ReadBody
 	skim    bool
+	// isFixed says that the bytes are an Op's own, which never change, so values can share them.
+	isFixed bool
 
 	// These have the operations that causes have spelt so far.
 	inCauses  []ID
@@ -248,7 +250,7 @@ func (d *decoder) rows(time int64) Rows {
 		c := raw.withoutValues()
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {
-			c.Key[k] = ReadValue(&d.Reader)
+			c.Key[k] = readValue(&d.Reader, d.isFixed)
 		}
 		c.Sets = d.sets(spare)
 		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
@@ -271,7 +273,7 @@ func (d *decoder) sets(spare []Set) []Set {
 	}
 	sets := spare[:count]
 	for i := range sets {
-		sets[i] = readSet(&d.Reader)
+		sets[i] = readSet(&d.Reader, d.isFixed)
 		if i > 0 && sets[i-1].Column >= sets[i].Column {
 			d.Failf("columns out of order")
 		}
@@ -279,9 +281,9 @@ func (d *decoder) sets(spare []Set) []Set {
 	return sets
 }
 
-func readSet(r *codec.Reader) Set {
+func readSet(r *codec.Reader, isFixed bool) Set {
 	head := r.AtMost(limit.Columns<<1-1, "a column's header")
-	return Set{Column: int(head >> 1), Add: head&1 != 0, Value: ReadValue(r)}
+	return Set{Column: int(head >> 1), Add: head&1 != 0, Value: readValue(r, isFixed)}
 }
 
 func (d *decoder) grants() Grants {

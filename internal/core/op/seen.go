@@ -111,7 +111,7 @@ func (s Seen) Reach() uint32 {
 func (s Seen) appendTo(b []byte) []byte { return append(codec.AppendInt(b, s.Len()), s...) }
 
 func (d *decoder) seen(most int) Seen {
-	s := Seen(d.Take(dotBytes * d.Count(most, dotBytes, "the number of dots")))
+	s := Seen(stringOf(d.Take(dotBytes*d.Count(most, dotBytes, "the number of dots")), d.isFixed))
 	for at := dotBytes; at < len(s); at += dotBytes {
 		if s[at-dotBytes:at] >= s[at:at+dotBytes] {
 			d.Failf("dots out of order")

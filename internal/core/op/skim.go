@@ -38,7 +38,7 @@ func (o *Op) Skimmed() bool { return o.changes > 0 && len(RowsOf(o.Body)) == 0 }
 // Whole returns v with all of its Body.
 func (v Verified) Whole() Verified {
 	if o := v.op; o.Skimmed() {
-		d := decoder{Reader: codec.NewReader(o.rest), parents: o.parents, ids: o.Parents}
+		d := decoder{Reader: codec.NewReader(o.rest), parents: o.parents, ids: o.Parents, isFixed: true}
 		draft := Draft{Seq: o.Seq}
 		d.tail(&draft)
 		if d.Err() == nil {

@@ -2,6 +2,7 @@ package op
 
 import (
 	"iter"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -43,13 +44,19 @@ type RawSets []byte
 
 // SplitRows is ReadRows, but decodes no value. The changes alias rest.
 func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err error) {
+	return AppendSplit(nil, seq, rest)
+}
+
+// AppendSplit is SplitRows, but appends the changes to dst. After an error it returns dst as it was.
+func AppendSplit(dst []RawChange, seq uint32, rest []byte) (time int64, changes []RawChange, err error) {
 	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
 	time, kind, _ := d.opening(seq)
 	if hasRows := kind == KindRows || kind == KindSchema && d.takesRowsFollow(); !hasRows {
-		return time, nil, d.Err()
+		return time, dst, d.Err()
 	}
-	changes = make([]RawChange, d.some(limit.Changes, 5, "the number of changes"))
-	for i := range changes {
+	count := d.some(limit.Changes, 5, "the number of changes")
+	changes = slices.Grow(dst, count)
+	for i := range count {
 		c := d.changeOpening(time, i)
 		keys, from := d.some(limit.KeyColumns, 1, "the number of key columns"), len(rest)-d.Len()
 		for range keys {
@@ -61,10 +68,10 @@ func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err er
 			skipValue(&d.Reader)
 		}
 		if d.Err() != nil {
-			return 0, nil, d.Err()
+			return 0, dst, d.Err()
 		}
 		c.Key, c.Sets = rest[from:between], rest[between:len(rest)-d.Len()]
-		changes[i] = c
+		changes = append(changes, c)
 	}
 	return time, changes, d.Err()
 }
@@ -88,7 +95,7 @@ func (s RawSets) All() iter.Seq[Set] {
 	return func(yield func(Set) bool) {
 		r := codec.NewReader(s)
 		for range r.Count(limit.Columns, 2, "the number of columns") {
-			if !yield(readSet(&r)) {
+			if !yield(readSet(&r, false)) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -139,12 +140,23 @@ func AppendValue(b []byte, v Value) []byte {
 }
 
 // ReadValue is the inverse of AppendValue, for storable values.
-func ReadValue(r *codec.Reader) Value {
+func ReadValue(r *codec.Reader) Value { return readValue(r, false) }
+
+// stringOf is b as a string. If isFixed, b never changes, so the string can share its memory.
+func stringOf(b []byte, isFixed bool) string {
+	if isFixed && len(b) > 0 {
+		return unsafe.String(&b[0], len(b))
+	}
+	return string(b)
+}
+
+// readValue is ReadValue. If isFixed, the bytes that r reads never change.
+func readValue(r *codec.Reader, isFixed bool) Value {
 	head := r.AtMost(limit.ValueBytes<<tagBits|(1<<tagBits-1), "a value's header")
 	var v Value
 	switch tag := Type(head & (1<<tagBits - 1)); {
 	case tag == TypeText || tag == TypeBlob:
-		v = Value{typ: tag, str: string(r.Take(int(head >> tagBits)))}
+		v = Value{typ: tag, str: stringOf(r.Take(int(head>>tagBits)), isFixed)}
 		if tag == TypeText && isHexKey(v.str) {
 			r.Failf("64 hex digits must be packed")
 		}
