@@ -68,23 +68,24 @@ func (s *State) putGrant(g Grant, maker op.ID, made bool) {
 	s.touchAt(g.ID, g.Rank)
 	if made {
 		s.grants.set(g.ID, storedGrant{g.Key, s.terms.number(g.Terms)})
-	} else {
-		s.grants.set(g.ID, storedGrant{})
 	}
 	if g.Partition == schema.Root {
 		s.groups.set(g.Scope, s.groups.get(g.Scope)+sign(made))
 	}
 	if s.endings.get(g.ID) != nil {
-		s.ended.put(g.Key, g.ID, made)
+		s.putEnded(g, made)
 	} else {
 		s.putLive(g, maker, made)
+	}
+	if !made {
+		s.grants.set(g.ID, storedGrant{}) // The lists have needed it until now.
 	}
 	s.reviseProofs(g.ID)
 }
 
 // putLive counts a grant among the live ones, or stops doing so.
 func (s *State) putLive(g Grant, maker op.ID, live bool) {
-	s.current.put(g, live)
+	s.putHolding(g, live)
 	if !s.sums.paused {
 		s.sums.put(g.Partition, op.GrantRef{Op: maker, Index: uint32(g.ID.Index())}.ID(), live)
 	}
@@ -165,7 +166,7 @@ func (s *State) putRevoked(id GrantID, revoked bool) {
 	s.toggled[id/wordBits] = true
 	if g, made := s.Grant(id); made {
 		s.putLive(g, s.log.ID(id.Pos()), !revoked)
-		s.ended.put(g.Key, id, revoked)
+		s.putEnded(g, revoked)
 	}
 	s.reviseProofs(id)
 }

@@ -19,12 +19,11 @@ type State struct {
 	log Log
 
 	// These are the grants that are made, revoked or not, apart from the founders'.
-	grants  table[GrantID, storedGrant]
-	makers  table[op.ID, Pos]  // the operations that made them
-	current holdings           // those that no revocation ends
-	ended   grantLists[op.Key] // the others, by key
-	groups  table[string, int] // how many that were made in the root have each scope
-	terms   termsTable
+	grants   table[GrantID, storedGrant]
+	makers   table[op.ID, Pos]  // the operations that made them
+	holdings holdings           // the same grants, by key
+	groups   table[string, int] // how many that were made in the root have each scope
+	terms    termsTable
 
 	revocations table[Pos, revocationState]
 	endings     table[GrantID, *trie[*ending]] // the standing revocations of each grant, by position
@@ -95,10 +94,12 @@ type arrival struct {
 // New returns the state of an empty log.
 func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
 
-func (s *State) journals() []journal {
-	return []journal{
-		&s.grants, &s.makers, &s.ended.ends, &s.ended.links, &s.groups,
-		&s.current.byScope.ends, &s.current.byScope.links, &s.current.firsts.ends, &s.current.firsts.links,
+// journals is an array so that it needs no allocation: a start commits after each act.
+func (s *State) journals() [17]journal {
+	h := &s.holdings
+	return [...]journal{
+		&s.grants, &s.makers, &s.groups,
+		&h.live.first, &h.live.links, &h.firsts.first, &h.firsts.links, &h.ended.first, &h.ended.links,
 		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs, &s.reaches,
 		&s.accounts.byChain, &s.accounts.latest,
 	}
@@ -278,20 +279,6 @@ func (s *State) Holders() iter.Seq[op.Key] {
 		}
 	}
 }
-
-// LiveGrants yields a key's grants that are neither revoked nor cancelled, in no particular order.
-func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] { return s.current.all(k) }
-
-// LiveGrantIn is the grant of a key's with just that scope that has been live the longest, or zero.
-func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
-	return s.current.byScope.first(holdingOf(k, scope))
-}
-
-// LiveScopes yields the LiveGrantIn of each scope in which a key has one, in no particular order.
-func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] { return s.current.firsts.all(k) }
-
-// RevokedGrants yields a key's revoked grants, the last to be revoked first.
-func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.backward(k) }
 
 // MadeGrants lists a key's live and revoked grants, in order of arrival.
 func (s *State) MadeGrants(k op.Key) (grants []Grant) {

@@ -1,0 +1,170 @@
+package authority
+
+import (
+	"hash/maphash"
+	"iter"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// This file finds a key's grants. Every phone has the grants of every group, so each key is stored
+// once, in State.grants. The lists here go by short hashes. Keys whose hashes are equal share a
+// list, and its readers pass over the grants of the others.
+
+// holdings lists the grants that are made, by their keys. The live ones are listed by scope, so
+// what a key may read is found in full, however many grants a thief has given it in one scope.
+type holdings struct {
+	live   grantLists // those that no revocation ends, by key and scope
+	firsts grantLists // the first of those for each scope, by key
+	ended  grantLists // the others, by key
+}
+
+// A listName is the hash of a key and a scope. The scope is empty for a list that has all of them.
+type listName uint64
+
+// listSeed is secret, so that a peer cannot choose keys that share a list. No result depends on it.
+var listSeed = maphash.MakeSeed()
+
+// listMask has the bits that a listName keeps. Only a test clears any.
+var listMask = ^listName(0)
+
+func listOf(k op.Key, scope string) listName {
+	type holding struct {
+		key   op.Key
+		scope string
+	}
+	return listName(maphash.Comparable(listSeed, holding{k, scope})) & listMask
+}
+
+// putHolding adds a grant to the live ones, or removes it. It must be in State.grants.
+func (s *State) putHolding(g Grant, live bool) {
+	before := s.LiveGrantIn(g.Key, g.Scope)
+	s.holdings.live.put(listOf(g.Key, g.Scope), g.ID, live)
+	if before != 0 && before != g.ID {
+		return
+	}
+	s.holdings.firsts.put(listOf(g.Key, ""), g.ID, live)
+	if live {
+		return
+	}
+	if next := s.LiveGrantIn(g.Key, g.Scope); next != 0 {
+		s.holdings.firsts.put(listOf(g.Key, ""), next, true)
+	}
+}
+
+// putEnded adds a grant to the revoked ones, or removes it.
+func (s *State) putEnded(g Grant, ended bool) { s.holdings.ended.put(listOf(g.Key, ""), g.ID, ended) }
+
+// LiveGrants yields a key's grants that are neither revoked nor cancelled, in no particular order.
+func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		for first := range s.LiveScopes(k) {
+			g, _ := s.Grant(first)
+			for id := range s.holdings.live.all(listOf(k, g.Scope)) {
+				if s.isFor(id, k, g.Scope) && !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// LiveGrantIn is the grant of a key's with just that scope that has been live the longest, or zero.
+func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
+	for id := range s.holdings.live.all(listOf(k, scope)) {
+		if s.isFor(id, k, scope) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (s *State) isFor(id GrantID, k op.Key, scope string) bool {
+	g, _ := s.Grant(id)
+	return g.Key == k && g.Scope == scope
+}
+
+// LiveScopes yields the LiveGrantIn of each scope in which a key has one, in no particular order.
+func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		for id := range s.holdings.firsts.all(listOf(k, "")) {
+			if s.grants.get(id).key == k && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// RevokedGrants yields a key's revoked grants, the last to be revoked first.
+func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		for id := range s.holdings.ended.backward(listOf(k, "")) {
+			if s.grants.get(id).key == k && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// A grantLists keeps lists of grants, in the order in which they were added.
+// Each is a doubly linked ring, so that a key with a million grants loses one in constant time.
+type grantLists struct {
+	first table[listName, GrantID]
+	links table[GrantID, neighbours] // A grant that is alone in its list has no entry.
+}
+
+type neighbours struct{ before, after GrantID }
+
+func (l *grantLists) around(g GrantID) neighbours {
+	if n := l.links.get(g); n.before != 0 {
+		return n
+	}
+	return neighbours{g, g}
+}
+
+func (l *grantLists) link(g GrantID, n neighbours) { l.links.set(g, when(n != neighbours{g, g}, n)) }
+
+// join makes two grants neighbours.
+func (l *grantLists) join(before, after GrantID) {
+	l.link(before, neighbours{l.around(before).before, after})
+	l.link(after, neighbours{before, l.around(after).after})
+}
+
+// put adds a grant that is not in a list, or removes one that is.
+func (l *grantLists) put(name listName, g GrantID, present bool) {
+	switch first, n := l.first.get(name), l.around(g); {
+	case first == 0 || first == g && n.after == g:
+		l.first.set(name, when(present, g))
+	case present:
+		l.join(l.around(first).before, g)
+		l.join(g, first)
+	default:
+		l.join(n.before, n.after)
+		l.link(g, neighbours{g, g})
+		if first == g {
+			l.first.set(name, n.after)
+		}
+	}
+}
+
+func (l *grantLists) all(name listName) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		first := l.first.get(name)
+		for g := first; g != 0 && yield(g); {
+			if g = l.around(g).after; g == first {
+				return
+			}
+		}
+	}
+}
+
+func (l *grantLists) backward(name listName) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		first := l.first.get(name)
+		for g := first; g != 0; {
+			if g = l.around(g).before; !yield(g) || g == first {
+				return
+			}
+		}
+	}
+}
