@@ -25,7 +25,12 @@ func (n *Node) FindOp(prefix string) (op.ID, error) {
 // FindKey is FindOp for the keys of members, former members and peers.
 func (n *Node) FindKey(prefix string) (op.Key, error) {
 	return find(n, "key", prefix, func(prefix string) []op.Key {
-		keys := append(n.members.keys(), n.key)
+		l := n.replica.Ledger
+		founders, _ := l.Founders()
+		keys := slices.AppendSeq(append([]op.Key{n.key}, founders...), l.Roster().Authority().Holders())
+		if catalog := l.Catalog(); catalog != nil {
+			keys = append(keys, catalog.Founders().Retired...)
+		}
 		for _, link := range n.links {
 			keys = append(keys, link.Peer())
 		}

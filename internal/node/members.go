@@ -1,6 +1,7 @@
 package node
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -20,13 +21,20 @@ type members struct {
 	view ledger.View // as of the last update; guarded by the step's lock
 
 	mu     sync.RWMutex
-	byKey  flat.Map[op.Key, uint32] // the place in scopes of each one's scope, which is "" for a former member
+	byKey  flat.Map[keyHash, uint32] // the place in scopes of each one's scope, which is "" for a former member
 	scopes []string
 	places map[string]uint32 // the inverse of scopes
 	// outsiders are linked peers who have shown a grant that is not held here.
 	outsiders map[op.Key]bool
 	nonce     []byte // the genesis's, or nil until that is held
 }
+
+// A keyHash stands for a key in a quarter of the room. Its seed is secret, so nobody can choose a key that passes for another.
+type keyHash uint64
+
+var keySeed = maphash.MakeSeed()
+
+func hashOfKey(k op.Key) keyHash { return keyHash(maphash.Comparable(keySeed, k)) }
 
 // updateMembers follows a save. It leaves a change of very many grants to another goroutine, which takes
 // the step's lock for a part at a time. The caller holds that lock.
@@ -99,10 +107,10 @@ func (m *members) update(l *ledger.Ledger) (done bool) {
 func (m *members) refill(l *ledger.Ledger) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.byKey, m.scopes, m.places = flat.Map[op.Key, uint32]{}, nil, map[string]uint32{}
+	m.byKey, m.scopes, m.places = flat.Map[keyHash, uint32]{}, nil, map[string]uint32{}
 	roster := l.Roster()
 	for key := range roster.Authority().Holders() {
-		if _, isSet := m.byKey.Get(key); !isSet {
+		if _, isSet := m.byKey.Get(hashOfKey(key)); !isSet {
 			m.set(key, roster.Scope(key))
 		}
 	}
@@ -116,7 +124,7 @@ func (m *members) apply(l *ledger.Ledger, keys []op.Key, changed changedKeys) {
 		if scope := l.Roster().Scope(key); scope != "" || changed[key] {
 			m.set(key, scope)
 		} else {
-			m.byKey.Delete(key)
+			m.byKey.Delete(hashOfKey(key))
 		}
 	}
 	if len(founders) > 0 {
@@ -139,13 +147,13 @@ func (m *members) set(k op.Key, scope string) {
 		place = uint32(len(m.scopes))
 		m.scopes, m.places[scope] = append(m.scopes, scope), place
 	}
-	m.byKey.Set(k, place)
+	m.byKey.Set(hashOfKey(k), place)
 }
 
 func (m *members) group(k op.Key) (scope string, member bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	place, known := m.byKey.Get(k)
+	place, known := m.byKey.Get(hashOfKey(k))
 	if !known {
 		return "", m.outsiders[k]
 	}
@@ -169,14 +177,8 @@ func (m *members) noteOutsiders(peers []engine.PeerStatus) {
 	}
 	clear(m.outsiders)
 	for _, p := range peers {
-		if _, known := m.byKey.Get(p.Key); (p.Member || p.IsAwaited) && !known {
+		if _, known := m.byKey.Get(hashOfKey(p.Key)); (p.Member || p.IsAwaited) && !known {
 			m.outsiders[p.Key] = true
 		}
 	}
-}
-
-func (m *members) keys() []op.Key {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return slices.Collect(m.byKey.Keys())
 }
