@@ -165,7 +165,7 @@ type store struct {
 
 	mu         sync.Mutex
 	cacheLimit int
-	citable    atomic.Int64            // how many control operations there are
+	citable    atomic.Int64            // how many control operations there are, up to a few for each author
 	entries    flat.Array[cachedEntry] // by position, modulo the length
 	blocks     []cachedBlock           // likewise by number; these serve scans
 }
@@ -249,7 +249,7 @@ func (s *store) slot(p Pos) *cachedEntry { return s.entries.At(int(p) & (s.entri
 func (s *store) cached(p Pos, written int) (entry, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// The old entries that are read again and again are those of grants.
+	// The old entries that are read again and again are those of the authors' grants. A phone has many other grants.
 	if size := min(written, s.cacheLimit, max(leastCachedEntries, 4*int(s.citable.Load()))); s.entries.Len() < size {
 		s.entries = flat.Make[cachedEntry](1 << bits.Len(uint(size-1)))
 		s.blocks = make([]cachedBlock, cachedBlocks)

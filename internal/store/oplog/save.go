@@ -172,7 +172,7 @@ func (l *Log) commit(last frameID, end int64) {
 
 func (l *Log) publish() {
 	l.snapshot = new(l.Reader)
-	l.citable.Store(int64(len(l.controlOps)))
+	l.citable.Store(int64(min(len(l.controlOps), 4*l.Authors())))
 }
 
 // indexBatch is how many blocks are worth a write.
