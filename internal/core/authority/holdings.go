@@ -60,8 +60,8 @@ func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] {
 	return func(yield func(GrantID) bool) {
 		for first := range s.LiveScopes(k) {
 			g, _ := s.Grant(first)
-			for id := range s.holdings.live.all(listOf(k, g.Scope)) {
-				if s.isFor(id, k, g.Scope) && !yield(id) {
+			for id := first; id != 0; id = s.holdings.live.next(id, first) {
+				if (id == first || s.isFor(id, k, g.Scope)) && !yield(id) {
 					return
 				}
 			}
@@ -71,7 +71,8 @@ func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] {
 
 // LiveGrantIn is the grant of a key's with just that scope that has been live the longest, or zero.
 func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
-	for id := range s.holdings.live.all(listOf(k, scope)) {
+	first := s.holdings.live.first.get(listOf(k, scope))
+	for id := first; id != 0; id = s.holdings.live.next(id, first) {
 		if s.isFor(id, k, scope) {
 			return id
 		}
@@ -87,7 +88,8 @@ func (s *State) isFor(id GrantID, k op.Key, scope string) bool {
 // LiveScopes yields the LiveGrantIn of each scope in which a key has one, in no particular order.
 func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] {
 	return func(yield func(GrantID) bool) {
-		for id := range s.holdings.firsts.all(listOf(k, "")) {
+		first := s.holdings.firsts.first.get(listOf(k, ""))
+		for id := first; id != 0; id = s.holdings.firsts.next(id, first) {
 			if s.grants.get(id).key == k && !yield(id) {
 				return
 			}
@@ -98,8 +100,10 @@ func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] {
 // RevokedGrants yields a key's revoked grants, the last to be revoked first.
 func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] {
 	return func(yield func(GrantID) bool) {
-		for id := range s.holdings.ended.backward(listOf(k, "")) {
-			if s.grants.get(id).key == k && !yield(id) {
+		first := s.holdings.ended.first.get(listOf(k, ""))
+		for id := first; id != 0; {
+			id = s.holdings.ended.around(id).before
+			if s.grants.get(id).key == k && !yield(id) || id == first {
 				return
 			}
 		}
@@ -147,24 +151,8 @@ func (l *grantLists) put(name listName, g GrantID, present bool) {
 	}
 }
 
-func (l *grantLists) all(name listName) iter.Seq[GrantID] {
-	return func(yield func(GrantID) bool) {
-		first := l.first.get(name)
-		for g := first; g != 0 && yield(g); {
-			if g = l.around(g).after; g == first {
-				return
-			}
-		}
-	}
-}
-
-func (l *grantLists) backward(name listName) iter.Seq[GrantID] {
-	return func(yield func(GrantID) bool) {
-		first := l.first.get(name)
-		for g := first; g != 0; {
-			if g = l.around(g).before; !yield(g) || g == first {
-				return
-			}
-		}
-	}
+// next is the grant after g in a list that begins with first, or zero at its end.
+func (l *grantLists) next(g, first GrantID) GrantID {
+	after := l.links.get(g).after
+	return when(after != first, after)
 }
