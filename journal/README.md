@@ -23,6 +23,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
 - [choosing-a-cut.md](choosing-a-cut.md): a cut cancels only what the revoker chose
 - [membership-in-the-root.md](membership-in-the-root.md): membership in the root
+- [members-in-memory.md](members-in-memory.md): other groups' members in a phone's memory
 - [membership-checked.md](membership-checked.md): an independent check of membership, successions and accepted grants
 - [named-branches.md](named-branches.md): how many branches a revoker may name
 - [merging-schemas.md](merging-schemas.md): merging schemas under rules 2: check again, and mend nothing

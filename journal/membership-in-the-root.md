@@ -97,7 +97,7 @@ Opening first took 0.9 s. By a profile, 0.31 s of that was the tables' reading e
 The first now skips what it has seen, and the second copies from memory.
 
 So the members are off the heap, and not out of memory. Five flat tables have an entry for each, about 300 bytes in all. To get rid of those, a phone would have to look other groups' grants up on disk, on the path that judges
-each operation and each caller. That was not built.
+each operation and each caller. That was not built. [The tables have since been made smaller](members-in-memory.md).
 
 ## Grants in groups stay valid
 
