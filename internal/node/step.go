@@ -82,7 +82,11 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 		if now.After(until) {
 			return true
 		}
+		awaited := n.engine.Awaited()
 		n.aside(func() {
+			if awaited != nil {
+				awaited.Wait()
+			}
 			runtime.Gosched()
 			n.writers.giveWay(n.pacer.patience())
 		})

@@ -268,7 +268,7 @@ func (l *link) reviewRenewal(now time.Time) {
 }
 
 func (e *Engine) verifyCredentials(fullForms [][]byte) ([]op.Verified, error) {
-	return verifyCredentials(fullForms, func(ops []*op.Op) []op.Verified { return e.pool.Verify(ops)() })
+	return verifyCredentials(fullForms, func(ops []*op.Op) []op.Verified { return e.pool.Pipeline.Verify(ops) })
 }
 
 func verifyCredentials(fullForms [][]byte, verify func([]*op.Op) []op.Verified) ([]op.Verified, error) {

@@ -18,7 +18,7 @@ type Stage uint8
 const (
 	// Lacking is an operation of which no copy has been put together yet.
 	Lacking Stage = iota
-	// Assembled is one whose id has been worked out from a copy, which is being checked.
+	// Assembled is one of which a copy has been put together, and is being checked.
 	Assembled
 	// Aside is one that is well signed and unwanted. Its copy is kept for a descendant's sake.
 	Aside
@@ -46,15 +46,24 @@ type Op struct {
 
 	// Index is set from Held on.
 	Index dag.Index
-	// ID is set from Assembled on, and from the start if the operation was listed by its id.
+	// ID is set once a copy has been verified, and from the start if the operation was listed by its id.
 	ID op.ID
-	// Form is the operation itself, while it is Assembled or Aside.
-	Form *op.Op
+	// Copy is the one that was assembled, while the operation is Assembled or Aside.
+	Copy *Copy
 
 	Listed Links // have it on their lists
 	Owed   Links // have been asked for it, and have not answered
 	// parked is nil until a copy has had to wait. A liar can have thousands of Ops made by listing alone.
 	parked *Links
+}
+
+// A Copy is what the children of an Op need to know of one link's copy of it.
+type Copy struct {
+	Of        *Op
+	Author    op.Key
+	Partition string
+	// ID is set when the copy is built, which may be on another goroutine. It stays zero if the copy is malformed.
+	ID op.ID
 }
 
 // A key is a name without an id. A liar can have thousands of Ops made, so these are kept small.
@@ -148,7 +157,7 @@ func (t *Table) Unlist(o *Op, l Link) {
 
 // Withdraw moves an Op from Assembled back to Lacking, so that another copy can be tried.
 func (t *Table) Withdraw(o *Op) {
-	o.Stage, o.Form = Lacking, nil
+	o.Stage, o.Copy = Lacking, nil
 	t.forgetIfUnlisted(o)
 }
 
@@ -167,13 +176,13 @@ func (t *Table) SetAside(o *Op) {
 // Drop moves an Op from Aside to Dropped. If it is listed again, it is fetched again.
 func (t *Table) Drop(o *Op) {
 	t.remove(o)
-	o.Stage, o.Form = Dropped, nil
+	o.Stage, o.Copy = Dropped, nil
 }
 
 // Hold says that an Op is in the history, at i.
 func (t *Table) Hold(o *Op, i dag.Index) {
 	t.remove(o)
-	o.Stage, o.Form, o.Index = Held, nil, i
+	o.Stage, o.Copy, o.Index = Held, nil, i
 	if !o.KnownByID() {
 		t.Held.Put(&wire.Name{Prefix: o.prefix, Seq: o.seq, Length: o.length}, i, &o.ID)
 	}

@@ -184,6 +184,7 @@ func (p *Pool) markIfBulk(i dag.Index, parents []dag.Index, count int) {
 // climbAll admits ancestors that have come for the heads of lists, about as many as the budget.
 // The links take turns. It reports whether the budget ran out.
 func (p *Pool) climbAll(now time.Time) (more bool) {
+	const turn = 256
 	left := p.budget
 	for idle := 0; idle < len(p.sources) && left > 0; {
 		p.climber = (p.climber + 1) % len(p.sources)
@@ -196,7 +197,7 @@ func (p *Pool) climbAll(now time.Time) (more bool) {
 		if p.walkIsOver(a) {
 			continue
 		}
-		p.climb(now, a, min(left, verifyBatch)) // It has seen to any error, or can be tried again.
+		p.climb(now, a, min(left, turn)) // It has seen to any error, or can be tried again.
 		if admitted := int(p.Admitted - before); admitted > 0 {
 			idle, left = 0, left-admitted
 		}

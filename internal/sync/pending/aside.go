@@ -106,7 +106,7 @@ func (p *Pool) reviewAside(now time.Time) {
 	for _, s := range p.sources {
 		for n := s.aside.First(); n < s.aside.End(); n++ {
 			o := s.aside.At(n).op
-			if o.Stage == missing.Aside && (p.History.Wanted(o.Form) || p.History.CheckSigners(o.Form) != nil) {
+			if a := p.aside.copies[o]; a != nil && (p.History.Wanted(a.form) || p.History.CheckSigners(a.form) != nil) {
 				p.drop(o)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// assemble finds an arrival's parents and its id, and reports whether it is ready to be verified.
+// assemble finds an arrival's parents, and reports whether it is ready to be verified.
 // If it is not, it has been parked or dropped.
 func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	s := a.source
@@ -32,11 +32,18 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 
 	// Anyone can grind a key whose chain has another's name. Such an operation must not settle
 	// the entries of the links that mean the other.
-	tag := wire.TagOf(a.form.Author, a.form.Partition)
+	tag := wire.TagOf(a.copy.Author, a.copy.Partition)
 	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
-	genuine := a.Fits(tag) && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
 	// A bad signature would spoil a whole batch. But if the link gave the id, that is the last thing it does.
 	checkAlone := impostor || s.list.Doubted(now) && a.ID == nil
+	genuine := a.Fits(tag)
+	leftToPipeline := len(p.started) > 0 && a.rest != nil && genuine && !checkAlone && !a.Op.KnownByID()
+	if !leftToPipeline {
+		p.buildAll()
+		p.builder.build(a)
+		p.open.ids = p.open.ids[:0]
+		genuine = genuine && a.form != nil && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
+	}
 	if genuine && checkAlone && a.verified.Op() == nil {
 		a.verified = p.verifyNow([]*op.Op{a.form})[0]
 		genuine = a.verified.Op() != nil
@@ -52,13 +59,13 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 		s.wakeOwn(mistaken)
 		return false
 	}
-	a.Op.Stage, a.Op.ID, a.Op.Form = missing.Assembled, a.form.ID, a.form
+	a.Op.Stage, a.Op.ID, a.Op.Copy = missing.Assembled, a.copy.ID, a.copy
 	a.Op.From = s.list.Link()
 	p.wake(a.Op)
 	return true
 }
 
-// assembleForm reports whether the arrival now has its whole form, and so its id.
+// assembleForm reports whether the arrival now has all that its form is built from.
 func (p *Pool) assembleForm(now time.Time, a *arrival) bool {
 	if a.record == nil {
 		return p.assembleFull(a)
@@ -73,6 +80,7 @@ func (p *Pool) assembleFull(a *arrival) bool {
 		a.source.park(a, forHead)
 		return false
 	}
+	a.copy = &missing.Copy{Of: a.Op, Author: a.form.Author, Partition: a.form.Partition, ID: a.form.ID}
 	return true
 }
 
@@ -101,8 +109,8 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 	}
 	a.parents = p.newParents(1 + len(r.Far) + len(r.Near))
 	found := search{arrival: a, pool: p, end: p.History.Len()}
-	header := op.Header{Author: r.Author, Partition: r.Partition, Seq: a.Seq, Depth: r.Depth, Catalog: *a.catalog}
-	found.all(r, &header)
+	found.author, found.partition = r.Author, r.Partition
+	found.all(r)
 	switch {
 	case found.hopeless && found.oldParents >= freeOldParents:
 		s.list.WantFull(a.Number)
@@ -120,38 +128,33 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		return false
 	}
 
-	p.ids = p.History.AppendIDs(p.ids[:0], a.parents)
+	from := len(p.open.ids)
+	ids := p.History.AppendIDs(p.open.ids, a.parents)
+	a.assumed = slices.Grow(a.assumed, len(a.unheld))
 	for _, parent := range a.unheld {
-		p.ids = append(p.ids, parent.ID)
 		if parent.Stage == missing.Assembled {
-			a.assumed = append(a.assumed, assumption{parent, parent.ID})
+			a.assumed = append(a.assumed, parent.Copy)
+		} else {
+			ids = append(ids, parent.ID)
 		}
 	}
-	if len(p.ids) > 0 { // only the genesis has no parents, and its header names no database
-		header.DB = p.History.DB()
+	if db := p.History.DB(); db != *p.db {
+		p.db = new(db)
 	}
-	p.sorted = op.AppendSorted(p.sorted[:0], p.ids)
-	var err error
-	if a.form, err = op.SkimParts(header, p.sorted, r.Rest); err != nil {
-		p.spoil(now, a)
-		return false
-	}
+	p.open.ids, a.heldIDs = ids, ids[from:]
+	a.copy = &missing.Copy{Of: a.Op, Author: found.author, Partition: found.partition}
+	a.rest, a.depth, a.db = r.Rest, r.Depth, p.db
 	return true
 }
 
-// An assumption is the id that a parent was taken to have.
-type assumption struct {
-	parent *missing.Op
-	id     op.ID
-}
-
 // assumedWrongly reports whether a parent's name now stands for another id than the arrival was assembled with.
-func (p *Pool) assumedWrongly(a *arrival) bool {
-	return slices.ContainsFunc(a.assumed, func(taken assumption) bool {
-		if taken.parent.Stage == missing.Held {
-			return p.History.ID(taken.parent.Index) != taken.id
+// While another copy of that parent is being checked, only the arrival's own signature can tell.
+func (a *arrival) assumedWrongly() bool {
+	return slices.ContainsFunc(a.assumed, func(taken *missing.Copy) bool {
+		if parent := taken.Of; parent.Stage == missing.Assembled {
+			return parent.Copy != taken && a.verified.Op() == nil
 		}
-		return taken.parent.ID != taken.id
+		return taken.Of.ID != taken.ID
 	})
 }
 
@@ -182,18 +185,22 @@ type search struct {
 	pool *Pool
 	end  dag.Index // the history's length
 
+	// These name the record's chain.
+	author    op.Key
+	partition string
+
 	oldParents int
 	lacking    *missing.Op // the first parent that has not been assembled
 	hopeless   bool        // a parent is neither held nor on its way
 	unlisted   bool        // one such is of a chain that has not forked, and is not on the list
 }
 
-// all finds the parents, and fills in the header's chain from prev.
+// all finds the parents, and takes the chain from prev.
 //
 // It stops at the first that is lacking, and takes the nearest first, as the likeliest to be the
 // last to come. But where entries have been passed over or left out it goes on, since a long chain of
 // records would otherwise find its hopeless parents one round trip at a time.
-func (f *search) all(r *wire.Record, header *op.Header) {
+func (f *search) all(r *wire.Record) {
 	list := f.source.list
 	thorough := list.HasPassed() || f.source.hasGaps || f.source.latelyLostParent()
 	for near := r.Near; ; near = near[1:] {
@@ -205,7 +212,7 @@ func (f *search) all(r *wire.Record, header *op.Header) {
 			return
 		}
 	}
-	if f.Seq > 1 && f.addPrev(r, header) && !thorough {
+	if f.Seq > 1 && f.addPrev(r) && !thorough {
 		return
 	}
 	for _, name := range r.Far {
@@ -257,7 +264,7 @@ func (f *search) add(i dag.Index, o *missing.Op) (blocked bool) {
 	return true
 }
 
-func (f *search) addPrev(r *wire.Record, header *op.Header) (blocked bool) {
+func (f *search) addPrev(r *wire.Record) (blocked bool) {
 	var i dag.Index
 	var o *missing.Op
 	if r.PrevDistance != 0 {
@@ -268,9 +275,9 @@ func (f *search) addPrev(r *wire.Record, header *op.Header) (blocked bool) {
 	switch history := f.pool.History; {
 	case i != 0:
 		chain := history.Entry(i).Author
-		header.Author, header.Partition = history.KeyOf(chain), history.PartitionOf(chain)
-	case o != nil && o.Form != nil:
-		header.Author, header.Partition = o.Form.Author, o.Form.Partition
+		f.author, f.partition = history.KeyOf(chain), history.PartitionOf(chain)
+	case o != nil && o.Copy != nil:
+		f.author, f.partition = o.Copy.Author, o.Copy.Partition
 	case o != nil && o.Stage == missing.Dropped:
 		o = nil // its id is not enough
 	}

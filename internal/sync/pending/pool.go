@@ -4,8 +4,8 @@
 //
 //	queued      it has come, and its bytes are as they were on the link (source.go)
 //	parked      it waits for a parent, or for the entries before it on its list
-//	assembled   its parents' ids are known, and so is its own (assemble.go)
-//	verified    its signature has been checked, in a batch with others
+//	assembled   its parents have been found (assemble.go)
+//	verified    its id has been worked out and its signature checked, in a batch with others (batch.go)
 //	admitted, or set aside if it is unwanted (admit.go, aside.go)
 //
 // A wanted operation may first need its cancelled ancestors (ancestors.go, backfill.go).
@@ -24,6 +24,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/sync/backfill"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
@@ -37,8 +38,7 @@ type Config struct {
 	History   dag.Writer
 	Table     *missing.Table
 	Directory *names.Directory
-	// Verify begins to check some signatures, and returns a function that waits for the results.
-	Verify func(ops []*op.Op) (wait func() []op.Verified)
+	Pipeline  *pipeline.Pipeline
 	// OnAdmitted is told of each operation that is new, with the hops that it came and the
 	// links that had listed it.
 	OnAdmitted func(now time.Time, i dag.Index, hops uint8, listed missing.Links)
@@ -86,9 +86,18 @@ type Pool struct {
 	// first is the source that had the last turn with its arrivals, and climber with its ancestors.
 	first, climber int
 
+	// open is the batch that is being gathered, and started has those in the pipeline, oldest first.
+	open    batch
+	started []*batch
+	// oldestIsDue is set by fill if the oldest started batch is the next thing to be offered.
+	oldestIsDue bool
+	// db is the history's DB as last seen. It is replaced, and never changed in place.
+	db *op.ID
+
 	// The rest is scratch space.
 	record       wire.Record
-	ids, sorted  []op.ID
+	builder      builder
+	spareIDs     []op.ID
 	spareParents [][]dag.Index
 }
 
@@ -108,13 +117,22 @@ type arrival struct {
 	parent *missing.Op // the one that it waits for
 
 	// These are set once it is assembled. Its parents are those that are held and those that are not.
+	copy    *missing.Copy
+	parents []dag.Index
+	unheld  []*missing.Op
+	// assumed has the copies of the parents that were still being checked when the record was assembled.
+	// Each may yet be withdrawn, and its name then come to stand for another branch.
+	assumed []*missing.Copy
+
+	// These are what a builder needs of an assembled record. Rest is nil once it has been built.
+	rest    []byte
+	heldIDs []op.ID // of the parents that are not assumed
+	db      *op.ID
+	depth   uint32
+
+	// These are set once it is built, and once it is verified.
 	form     *op.Op
 	verified op.Verified
-	parents  []dag.Index
-	unheld   []*missing.Op
-	// assumed has the parents that were still being checked when the record was assembled. Each
-	// may yet be withdrawn, and its name then come to stand for another branch.
-	assumed []assumption
 
 	// sake is the wanted operation for which it is taken, if it is an ancestor.
 	sake *missing.Op
@@ -131,17 +149,19 @@ type arrival struct {
 func NewPool(config Config) *Pool {
 	return &Pool{
 		Config: config, batch: limit.AdmitBatch / 4, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
+		db:         new(op.ID),
 		farParents: names.NewCache(2048),
 		aside:      aside{copies: map[*missing.Op]*arrival{}},
 	}
 }
 
-// verifyBatch is how many signatures are handed over at once, to be checked while more are assembled.
-const verifyBatch = 256
-
-// batchesAhead is how many batches may be left to other cores while the oldest is offered. Their
-// signatures are then checked beside the admitting too, and not only beside the assembling.
-const batchesAhead = 2
+// bulk is op.Op.Bulk, for an arrival that is assembled and need not be built.
+func (a *arrival) bulk() int {
+	if a.form != nil {
+		return a.form.Bulk()
+	}
+	return len(a.rest) / limit.BulkBytes
+}
 
 // Admit admits what it can of what has come, up to about that many operations. It reports
 // whether more could be admitted at once.
@@ -154,12 +174,11 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.retryPaced(now)
 	// Ancestors have a budget of their own, so that a flood of them and other operations hold each other up little.
 	moreAncestors := p.climbAll(now)
-	for p.work < p.budget && len(p.later) < limit.AdmitBatch {
-		p.Directory.Update()
-		for _, s := range p.sources {
-			s.reviewHead(now)
+	for offered := 0; offered < p.budget; {
+		if p.oldestIsDue {
+			offered += p.offerOldest(now, p.budget-offered)
 		}
-		if !p.round(now) {
+		if p.fill(now, p.batch < most); !p.oldestIsDue {
 			break
 		}
 	}
@@ -168,7 +187,32 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 		s.list.Advance(now)
 		s.expireCache(now)
 	}
-	return moreAncestors || p.work >= p.budget && len(p.later) < limit.AdmitBatch/2
+	return moreAncestors || len(p.started) > 0 || p.work >= p.budget && len(p.later) < limit.AdmitBatch/2
+}
+
+// fill assembles arrivals until the pipeline is full, the budget is spent, or none is left.
+// A slow processor leaves nothing in the pipeline for the next call, since live operations would wait behind that.
+func (p *Pool) fill(now time.Time, isSlow bool) {
+	isDry := false
+	for p.mayAssemble() && !isDry {
+		p.Directory.Update()
+		for _, s := range p.sources {
+			s.reviewHead(now)
+		}
+		isDry = !p.round(now)
+		if len(p.started) == 0 {
+			p.closeOpen(now)
+		}
+	}
+	isHalted := isDry || len(p.later) >= limit.AdmitBatch || isSlow && p.work >= p.budget
+	if isHalted {
+		p.closeOpen(now)
+	}
+	p.oldestIsDue = len(p.started) >= batchesAhead || len(p.started) > 0 && isHalted
+}
+
+func (p *Pool) mayAssemble() bool {
+	return p.work < p.budget && len(p.later) < limit.AdmitBatch && len(p.started) < batchesAhead
 }
 
 // pace sizes the batch by how long the last full one took, so that a slow processor goes on
@@ -203,20 +247,11 @@ func (p *Pool) retry(now time.Time) {
 	}
 }
 
-// A batch is arrivals whose signatures are being checked.
-type batch struct {
-	arrivals []*arrival
-	wait     func() []op.Verified
-}
-
-// round assembles queued arrivals, verifies them and offers them to the history. It takes a few
-// from each link in turn, so that one link's backlog does not delay another's live operations.
-// It reports whether there were any.
+// round assembles queued arrivals. It takes a few from each link in turn, so that one link's
+// backlog does not delay another's live operations. It reports whether there were any.
 func (p *Pool) round(now time.Time) (found bool) {
 	const turn = 64
-	var batches []batch
-	var assembled []*arrival
-	for idle := 0; idle < len(p.sources) && p.work < p.budget; {
+	for idle := 0; idle < len(p.sources) && p.mayAssemble(); {
 		p.first = (p.first + 1) % len(p.sources)
 		s := p.sources[p.first]
 		if s.queue.Len() == 0 {
@@ -227,56 +262,19 @@ func (p *Pool) round(now time.Time) (found bool) {
 		for ends := p.work + turn; p.work < ends && s.queue.Len() > 0; {
 			p.work++
 			if a := s.dequeue(); p.assemble(now, a) {
-				assembled = append(assembled, a)
-				p.work += a.form.Bulk()
-			}
-			if len(assembled) == verifyBatch {
-				batches = append(batches, p.verify(assembled))
-				assembled = nil
-			}
-			if len(batches) > batchesAhead {
-				p.offerBatch(now, batches[0])
-				batches = batches[1:]
+				p.work += a.bulk()
+				p.gather(a)
 			}
 		}
-	}
-	if len(assembled) > 0 {
-		batches = append(batches, p.verify(assembled))
-	}
-
-	for _, b := range batches {
-		p.offerBatch(now, b)
 	}
 	return found
 }
 
-func (p *Pool) offerBatch(now time.Time, b batch) {
-	results := b.wait()
-	for _, a := range b.arrivals {
-		if a.verified.Op() == nil {
-			a.verified, results = results[0], results[1:]
-		}
-		p.offer(now, a)
-	}
-}
-
-func (p *Pool) verify(arrivals []*arrival) batch {
-	ops := make([]*op.Op, 0, len(arrivals))
-	for _, a := range arrivals {
-		if a.verified.Op() == nil {
-			ops = append(ops, a.form)
-		}
-	}
-	return batch{arrivals, p.startVerifying(ops)}
-}
-
-func (p *Pool) startVerifying(ops []*op.Op) (wait func() []op.Verified) {
+func (p *Pool) verifyNow(ops []*op.Op) []op.Verified {
 	p.Verified += uint64(len(ops))
 	p.Batches++
-	return p.Verify(ops)
+	return p.Pipeline.Verify(ops)
 }
-
-func (p *Pool) verifyNow(ops []*op.Op) []op.Verified { return p.startVerifying(ops)() }
 
 // wake queues the arrivals that were parked behind an operation.
 func (p *Pool) wake(parent *missing.Op) {
@@ -317,7 +315,7 @@ func (p *Pool) disassemble(a *arrival) {
 	if a.parents != nil && len(p.spareParents) < mostSpare {
 		p.spareParents = append(p.spareParents, a.parents[:0])
 	}
-	a.parents, a.unheld, a.assumed, a.walk = nil, nil, nil, nil
+	a.copy, a.parents, a.unheld, a.assumed, a.walk = nil, nil, nil, nil, nil
 	if a.record != nil {
 		a.form, a.verified = nil, op.Verified{}
 	}
@@ -342,7 +340,10 @@ func (p *Pool) Len() int {
 
 // Ready is the number of arrivals that wait only for the processor or the disk.
 func (p *Pool) Ready() int {
-	count := len(p.later)
+	count := len(p.later) + len(p.open.arrivals)
+	for _, b := range p.started {
+		count += len(b.arrivals)
+	}
 	for _, s := range p.sources {
 		count += s.queue.Len()
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/missing"
@@ -42,7 +43,7 @@ func newFixture(held, listed []op.Verified) *fixture {
 	directory := names.NewDirectory(h)
 	f.Pool = pending.NewPool(pending.Config{
 		History: h, Table: f.reader.Table, Directory: directory,
-		Verify:     func(ops []*op.Op) func() []op.Verified { return func() []op.Verified { return syncnet.Verify(ops) } },
+		Pipeline:   &pipeline.Pipeline{Verify: syncnet.Verify, IsSerial: true},
 		OnAdmitted: func(time.Time, dag.Index, uint8, missing.Links) {},
 	})
 	salt := &wire.Salt{1, 2, 3, 4}
@@ -228,7 +229,8 @@ func TestAChildIsNotAdmittedOnAnotherBranchOfItsParent(t *testing.T) {
 	branch := twin.Next(other)
 	f := newFixture([]op.Verified{other}, []op.Verified{parent, child})
 	named := f.delivery(0).Op
-	named.Stage, named.ID, named.Form = missing.Assembled, parent.Op().ID, parent.Op() // from another link's copy
+	named.Copy = &missing.Copy{Of: named, Author: parent.Op().Author, ID: parent.Op().ID}
+	named.Stage, named.ID = missing.Assembled, parent.Op().ID // from another link's copy
 	f.send(1, nil)
 	f.admit()
 
@@ -270,5 +272,36 @@ func TestCopiesOfTheHeadUnderALaterEntryAreChargedAndLeaveNothingBehind(t *testi
 	}
 	if grown := flat.LiveBytes() - before; grown > copies*4 || f.source.Waste < copies {
 		t.Errorf("the memory grew by %d bytes, and the link was charged for %d copies", grown, f.source.Waste)
+	}
+}
+
+// Deep in a backlog a record's id is worked out only in the pipeline, after its children have been assembled on it.
+func TestABadRecordDeepInABacklogCostsOnlyItself(t *testing.T) {
+	const count, bad = 900, 700
+	ops := chain(count)
+	spoilers := map[string]func(*wire.Record){
+		"malformed":     func(r *wire.Record) { r.Rest = r.Rest[:3] },
+		"empty":         func(r *wire.Record) { r.Rest = nil },
+		"another id":    func(r *wire.Record) { r.Depth++ },
+		"bad signature": func(r *wire.Record) { r.Rest[len(r.Rest)-60]++ },
+	}
+	for name, spoil := range spoilers {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(nil, ops)
+			f.Pipeline.IsSerial = false
+			f.reader.Pull(f.now)
+			for entry := range count {
+				f.send(entry, map[int]func(*wire.Record){bad: spoil}[entry])
+			}
+			f.admit()
+			if !f.history.Has(ops[:bad]...) || f.history.Has(ops[bad]) || f.Spoilt != 1 {
+				t.Fatalf("%d are held, and %d were spoilt", f.history.Len(), f.Spoilt)
+			}
+			f.send(bad, nil)
+			f.admit()
+			if !f.history.Has(ops...) || f.Len() != 0 || f.Ready() != 0 {
+				t.Errorf("%d are held, and %d are left", f.history.Len(), f.Len())
+			}
+		})
 	}
 }
