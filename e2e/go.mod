@@ -83,7 +83,7 @@ require (
 )
 
 require (
-	github.com/creack/pty v1.1.9
+	github.com/creack/pty v1.1.24
 	github.com/getkin/kin-openapi v0.154.0
 	github.com/jmoiron/sqlx v1.4.0
 	github.com/tursodatabase/libsql-client-go v0.0.0-20260528064733-9d5d30a29a60

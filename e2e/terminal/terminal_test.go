@@ -76,8 +76,10 @@ func founded(t *testing.T) (dir string) {
 func onScreen(t *testing.T, dir string, args ...string) *screen {
 	s := &screen{t: t, cmd: command(dir, args...)}
 	var err error
-	if s.tty, err = pty.StartWithSize(s.cmd, &pty.Winsize{Rows: 50, Cols: 200}); err != nil {
+	if s.tty, err = pty.StartWithSize(s.cmd, &pty.Winsize{Rows: 50, Cols: 200}); errors.Is(err, os.ErrNotExist) {
 		t.Skip("needs a pseudo-terminal:", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	t.Cleanup(func() {
 		s.cmd.Process.Kill()
