@@ -777,6 +777,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [closed-group-not-named-unsynced](closed-group-not-named-unsynced.md): once the grant that opened a group is cancelled, a hub that lacks the group does not name it as unsynced
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
+- [early-press-withdraws-nothing](early-press-withdraws-nothing.md): the app's button that lets a phone back in can do nothing †
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one †
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
@@ -805,6 +806,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stale-member-ends-unnamed-repair](stale-member-ends-unnamed-repair.md): a member who is out of date ends the repair of a hub that has lost its index too
 - [stale-source-completes-part](stale-source-completes-part.md): a half-filled disk answers once it has caught up with a member who has less than it has
+- [terminal-tests-skipped](terminal-tests-skipped.md): no test of the program on a terminal ran †
 - [thiefs-insert-doubles-moved-counts](thiefs-insert-doubles-moved-counts.md): a thief's insert makes two equal changes of key add up, even after its revocation
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [ticket-readmits-unused-key](ticket-readmits-unused-key.md): another group's ticket lets a revoked key back in, from a folder that never heard of its grant

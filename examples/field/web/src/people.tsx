@@ -127,7 +127,7 @@ function Reconsider({ person, onMove }: { person: Person; onMove(): void }) {
     <>
       <p className="banner warn">Whoever has this phone can then read and write again, and all that was undone comes back.</p>
       {problem}
-      <button className="danger" disabled={busy} onClick={() => attempt(withdraw)}>Let this phone back in</button>
+      <button className="danger" disabled={busy || standing.length === 0} onClick={() => attempt(withdraw)}>Let this phone back in</button>
     </>
   );
 }
