@@ -175,3 +175,16 @@ func crowdCommand() *cobra.Command {
 		return result, err
 	})
 }
+
+func callsCommand() *cobra.Command {
+	r := newRunner("calls", "Time what the users of one replica wait for, through each client and beside sqlite3", 1_000_000, "none")
+	var c bench.Calls
+	flags := r.cmd.Flags()
+	flags.StringSliceVar(&c.Parts, "parts", []string{"rows", "past", "live", "small"}, "what to time")
+	flags.IntSliceVar(&c.Sizes, "rows", []int{1, 1000, 100_000}, "the sizes of the tables")
+	flags.StringSliceVar(&c.Ways, "ways", []string{"sqlite3", "cli", "http", "hrana", "typescript", "sql"}, "the clients")
+	return r.runs(func(ctx context.Context, common bench.Common) (*bench.Result, error) {
+		c.Common = common
+		return c.Run(ctx)
+	})
+}
