@@ -1,10 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/watch"
 )
 
@@ -34,6 +34,7 @@ type Subscription struct {
 	outdated func(*replica.Snapshot) bool // nil before the first answer
 	rested   time.Time                    // it does not run again before this
 	lastTook time.Duration                // the length of its last run
+	isSlow   bool                         // neither of its last two runs was quick
 }
 
 // Subscribe makes a live query. The caller must Close it.
@@ -76,19 +77,10 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			if err != nil {
 				return Update{}, err
 			}
-			last, began := s.last, time.Now()
-			s.last, s.outdated, err = n.querier.run(ctx, &s.query)
-			for errors.Is(err, sandbox.ErrCrowded) && ctx.Err() == nil { // It has not run yet.
-				began = time.Now()
-				s.last, s.outdated, err = n.querier.run(ctx, &s.query)
-			}
-			if err != nil {
+			last := s.last
+			if err := s.run(ctx); err != nil {
 				return Update{}, err
 			}
-			if err := s.holdLast(); err != nil {
-				return Update{}, err
-			}
-			s.noteRun(began, time.Now())
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
 				return Update{Answer: s.last, Reset: true}, nil
 			}
@@ -99,11 +91,54 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 	})
 }
 
+// run waits for the query's turn, and then answers it. The wait holds no snapshot, and is no part of the query's time.
+func (s *Subscription) run(ctx context.Context) error {
+	lane, err := s.node.querier.lanes.enter(ctx, s.isSlow)
+	if err != nil {
+		return err
+	}
+	defer func() { <-lane }()
+	began := time.Now()
+	if s.last, s.outdated, err = s.node.querier.run(ctx, &s.query); err != nil {
+		return err
+	}
+	s.noteRun(began, time.Now())
+	return s.holdLast()
+}
+
+// liveLanes bounds how many live queries run at once. Each channel holds a token for each query that is running in it.
+// Other queries have turns of their own, and so never wait for a live one.
+type liveLanes struct {
+	any   chan struct{} // leaves a core free, if there are two
+	quick chan struct{} // is closed to a query that is known to be slow
+}
+
+func newLiveLanes() liveLanes {
+	width := max(1, min(runtime.NumCPU()-1, limit.Queries-limit.QuickLiveQueries))
+	return liveLanes{make(chan struct{}, width), make(chan struct{}, limit.QuickLiveQueries)}
+}
+
+// enter waits for room in a lane. The caller must take its token out of the lane that is returned.
+func (l liveLanes) enter(ctx context.Context, isSlow bool) (<-chan struct{}, error) {
+	if isSlow {
+		l.quick = nil
+	}
+	select {
+	case l.any <- struct{}{}:
+		return l.any, nil
+	case l.quick <- struct{}{}:
+		return l.quick, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
 // noteRun sets how long the query rests. The shorter of its last two runs counts, since the process
 // may have been suspended during one, and an app that wakes must not show stale rows for four times as long.
 func (s *Subscription) noteRun(began, ended time.Time) {
 	took := ended.Sub(began)
 	s.rested = ended.Add(limit.LiveQueryRest * min(took, s.lastTook))
+	s.isSlow = min(took, cmp.Or(s.lastTook, took)) > limit.QuickLiveTime
 	s.lastTook = took
 }
 

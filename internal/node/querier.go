@@ -21,6 +21,7 @@ type querier struct {
 	shown     *shown
 	projector *projector
 	coverage  func() Coverage
+	lanes     liveLanes
 }
 
 // run answers q, and says which later snapshots might answer otherwise.
@@ -65,21 +66,11 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 	}, nil
 }
 
-// timedOn runs q under its time limit. A live query's time starts with its turn, so that a wait for
-// other queries cannot end it. That wait has a limit of its own, since it holds the snapshot.
+// timedOn runs q under its time limit. A live query has waited for its turn already.
 func (q *Query) timedOn(ctx context.Context, snapshot *replica.Snapshot) (result sandbox.Result, reads sandbox.Reads, err error) {
 	query := snapshot.Query
 	if q.isLive {
-		var endTurn func()
-		err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
-			endTurn, err = snapshot.AwaitTurn(ctx)
-			return err
-		})
-		if err != nil {
-			return result, reads, err
-		}
-		defer endTurn()
-		query = snapshot.QueryInTurn
+		query = snapshot.QueryAtOnce
 	}
 	err = whileAwake(ctx, limit.StatementTime, func(ctx context.Context) (err error) {
 		result, reads, err = query(ctx, q.Statement)

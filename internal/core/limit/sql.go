@@ -22,7 +22,8 @@ const (
 
 // SQL from clients.
 const (
-	Queries             = 8         // running at once; others wait
+	Queries             = 8         // running at once, and at most as many live queries; others wait
+	QuickLiveQueries    = 2         // of those live queries, the ones that must be new or have been quick
 	Scratches           = 32        // transactions open at once that may go on to write, and as many that only read; others are refused
 	SlowWriteRuns       = 3         // runs of a slow write that other devices' writes keep overtaking; nothing is shown during the last
 	IdleConns           = 2         // connections kept for queries, and as many for writes
@@ -38,6 +39,7 @@ const (
 	RememberedIdleBytes = 256       // the same, if it wrote nothing; a retry gets no longer ones
 
 	InterruptGrace    = 20 * time.Millisecond // for SQLite to notice an interrupt, before it is halted
+	QuickLiveTime     = 50 * time.Millisecond // a live query that takes longer is slow
 	WriteLockWait     = 30 * time.Second      // a write waits for an interactive transaction
 	ContestedIdleTime = 5 * time.Second       // a transaction that has written may be idle while other writes wait
 	IdleTime          = time.Minute           // and while none does

@@ -102,23 +102,19 @@ func (d *sqlDevice) Conflicts(ctx context.Context, table schema.TableID, visit f
 // Query runs a SELECT. One that asks who wrote a row, or which rows are hidden, fails with
 // tables.ErrUnflushed unless s comes from Flush.
 func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
-	end, err := s.AwaitTurn(ctx)
-	if err != nil {
-		return sandbox.Result{}, sandbox.Reads{}, err
-	}
-	defer end()
-	return s.QueryInTurn(ctx, st)
+	return s.query(ctx, st, s.box.Query)
 }
 
-// AwaitTurn waits until another query may run. The caller must end the turn.
-func (s *Snapshot) AwaitTurn(ctx context.Context) (end func(), err error) {
-	return s.box.AwaitTurn(ctx)
+// QueryAtOnce is Query for a caller that has its own bound on how many queries run.
+func (s *Snapshot) QueryAtOnce(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
+	return s.query(ctx, st, s.box.QueryAtOnce)
 }
 
-// QueryInTurn is Query for a caller that has a turn.
-func (s *Snapshot) QueryInTurn(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
+type queryRunner func(context.Context, sandbox.Version, sandbox.Statement) (sandbox.Result, sandbox.Reads, error)
+
+func (s *Snapshot) query(ctx context.Context, st sandbox.Statement, run queryRunner) (sandbox.Result, sandbox.Reads, error) {
 	d := &sqlDevice{snapshot: s}
-	result, reads, err := s.box.QueryInTurn(ctx, d.version(), st)
+	result, reads, err := run(ctx, d.version(), st)
 	if d.finder != nil {
 		d.finder.Close()
 	}

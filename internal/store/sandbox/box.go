@@ -16,7 +16,6 @@ package sandbox
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -134,29 +133,17 @@ func (b *Box) Close() {
 
 // Query runs a SELECT or a PRAGMA on a version that the caller holds.
 func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
-	end, err := b.AwaitTurn(ctx)
-	if err != nil {
-		return Result{}, Reads{}, err
-	}
-	defer end()
-	return b.QueryInTurn(ctx, v, st)
-}
-
-// AwaitTurn waits until another query may run. The caller must end the turn.
-func (b *Box) AwaitTurn(ctx context.Context) (end func(), err error) {
 	select {
 	case b.turns <- struct{}{}:
-		return func() { <-b.turns }, nil
+		defer func() { <-b.turns }()
+		return b.QueryAtOnce(ctx, v, st)
 	case <-ctx.Done():
-		return nil, fmt.Errorf("%w: %w", ErrCrowded, ctx.Err())
+		return Result{}, Reads{}, fmt.Errorf("after waiting for other queries: %w", ctx.Err())
 	}
 }
 
-// ErrCrowded comes with the context's error if a query never had its turn.
-var ErrCrowded = errors.New("after waiting for other queries")
-
-// QueryInTurn is Query for a caller that has a turn.
-func (b *Box) QueryInTurn(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
+// QueryAtOnce is Query for a caller that has its own bound on how many queries run.
+func (b *Box) QueryAtOnce(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
 	if asksForOutline(v.Catalog, st.SQL) {
 		var result Result
 		err := b.describeSchema(ctx, v, st, &result)

@@ -56,3 +56,23 @@ func TestLiveQueriesThatAreTooSlowAllFail(t *testing.T) {
 	}
 	subscribers.Wait()
 }
+
+func TestAReadDoesNotWaitForLiveQueries(t *testing.T) {
+	const endless = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n`
+	db := Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`)
+	var subscribers sync.WaitGroup
+	defer subscribers.Wait()
+	ctx, unsubscribe := context.WithCancel(t.Context())
+	defer unsubscribe()
+	for range limit.Queries {
+		subscribers.Go(func() {
+			for _, err := range db.Subscribe(ctx, tidewatch.Query{SQL: endless}) {
+				if ctx.Err() == nil {
+					t.Errorf("a live query ended before the read was answered: %v", err)
+				}
+			}
+		})
+	}
+	time.Sleep(100 * time.Millisecond)
+	WantRows(t, "[[0]]", must(db.Query(ctx, `SELECT count(*) FROM t`)))
+}
