@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -93,6 +94,7 @@ type Result struct {
 
 func resultOf(r replica.Result) Result {
 	result := Result{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, RowsAffected: r.RowsAffected, Warning: r.Warning}
+	result.Results = slices.Grow(result.Results, len(r.Results))
 	for _, each := range r.Results {
 		result.Results = append(result.Results, statementResultOf(each))
 	}
@@ -356,6 +358,10 @@ func valueOf(arg any) (Value, error) {
 	switch arg := arg.(type) {
 	case Value:
 		return arg, nil
+	case *Value:
+		if arg != nil {
+			return *arg, nil
+		}
 	case ID:
 		return op.Text(arg.String()), nil
 	case Key:

@@ -3,9 +3,7 @@
 package api
 
 import (
-	"bytes"
 	"encoding"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,12 +17,15 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api/apijson"
 	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/console"
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // Config says who may call.
@@ -266,38 +267,39 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 
 // decodeBytes is decode for JSON that has been read.
 func decodeBytes(body []byte, into any) error {
-	body = bytes.TrimPrefix(body, []byte("\ufeff")) // Some editors and shells begin a file with this mark.
-	err := op.CheckJSONText(body)
-	d := json.NewDecoder(bytes.NewReader(body))
-	d.DisallowUnknownFields()
-	if err == nil {
-		err = d.Decode(into)
-	}
-	if err == nil {
-		if _, err = d.Token(); err == nil {
-			err = errors.New("more follows the first value")
-		}
-	}
-	if errors.Is(err, io.EOF) {
+	err := apijson.DecodeStrictly(body, into)
+	if err == nil || err == io.EOF {
 		return nil
 	}
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return wrongType(mismatch)
+	if misfit, ok := errors.AsType[*json.SemanticError](err); ok {
+		return describeMisfit(misfit)
 	}
-	return badRequest("reading the request's JSON: %v", err)
+	return badRequest("reading the request's JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
 }
 
-// wrongType describes a value of the wrong type in JSON's terms. The decoder's
+// describeMisfit describes sound JSON that does not fit a request. The decoder's
 // own message names Go types, which mean nothing to a client.
-func wrongType(mismatch *json.UnmarshalTypeError) error {
+func describeMisfit(misfit *json.SemanticError) error {
 	place := "the request"
-	if mismatch.Field != "" {
-		// The rest of the path can hold the names of embedded Go structs.
-		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:]
-		place = strconv.Quote(field)
+	for name := range misfit.JSONPointer.Tokens() {
+		if _, notIndex := strconv.Atoi(name); notIndex != nil {
+			place = strconv.Quote(name)
+		}
 	}
-	return badRequest("%s has a JSON %s where %s belongs", place, mismatch.Value, jsonType(mismatch.Type))
+	switch misfit.Err {
+	case json.ErrUnknownName:
+		return badRequest("reading the request's JSON: unknown field %.80q", misfit.JSONPointer.LastToken())
+	case nil, strconv.ErrSyntax, strconv.ErrRange:
+		found := kindNames[misfit.JSONKind]
+		if misfit.Err != nil {
+			found = fmt.Sprintf("%s %.40s", found, misfit.JSONValue)
+		}
+		return badRequest("%s has a JSON %s where %s belongs", place, found, jsonType(misfit.GoType))
+	}
+	return badRequest("reading %s: %v", place, misfit.Err)
 }
+
+var kindNames = map[jsontext.Kind]string{'n': "null", 't': "bool", 'f': "bool", '"': "string", '0': "number", '{': "object", '[': "array"}
 
 // jsonType names the JSON values that decode into a Go type.
 func jsonType(t reflect.Type) string {
@@ -325,7 +327,7 @@ func jsonType(t reflect.Type) string {
 func writeJSON(w http.ResponseWriter, status int, v any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	json.NewEncoder(w).Encode(v) // fails only if the client has gone
+	apijson.Write(w, v) // fails only if the client has gone
 }
 
 var statuses = map[tidewatch.Code]int{

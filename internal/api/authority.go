@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"tidewatch.example/tidewatch"
 )
 
@@ -194,11 +196,11 @@ func (c *cutTime) UnmarshalJSON(text []byte) error {
 // A cutList is an opList that may not be null either, which is the "op" of a write that changed nothing.
 type cutList opList
 
-func (c *cutList) UnmarshalJSON(text []byte) error {
-	if string(text) == "null" {
+func (c *cutList) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() == 'n' {
 		return errors.New(`"keep_through" is null; name an operation, or leave it out`)
 	}
-	return (*opList)(c).UnmarshalJSON(text)
+	return (*opList)(c).UnmarshalJSONFrom(d)
 }
 
 type revokeRequest struct {

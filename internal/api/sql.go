@@ -2,8 +2,11 @@ package api
 
 import (
 	"database/sql"
-	"encoding/json"
 	"net/http"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/budget"
@@ -12,19 +15,20 @@ import (
 // params is a statement's arguments: a list, or an object for named ones.
 type params []any
 
-func (p *params) UnmarshalJSON(b []byte) error {
-	if b[0] == '{' {
+func (p *params) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() == '{' {
 		var named map[string]tidewatch.Value
-		err := json.Unmarshal(b, &named)
+		err := json.UnmarshalDecode(d, &named)
 		for name, v := range named {
 			*p = append(*p, sql.Named(name, v))
 		}
 		return err
 	}
-	var values []tidewatch.Value
-	err := json.Unmarshal(b, &values)
-	for _, v := range values {
-		*p = append(*p, v)
+	values := make([]tidewatch.Value, 0, 8)
+	err := json.UnmarshalDecode(d, &values)
+	*p = slices.Grow(*p, len(values))
+	for i := range values {
+		*p = append(*p, &values[i])
 	}
 	return err
 }
@@ -32,12 +36,12 @@ func (p *params) UnmarshalJSON(b []byte) error {
 // opList is ids of operations, or prefixes of them: one, or a list.
 type opList []string
 
-func (l *opList) UnmarshalJSON(b []byte) error {
-	if b[0] == '"' {
+func (l *opList) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() == '"' {
 		*l = make(opList, 1)
-		return json.Unmarshal(b, &(*l)[0])
+		return json.UnmarshalDecode(d, &(*l)[0])
 	}
-	return json.Unmarshal(b, (*[]string)(l))
+	return json.UnmarshalDecode(d, (*[]string)(l))
 }
 
 func (s *server) findOps(prefixes opList) ([]tidewatch.ID, error) {
@@ -78,9 +82,9 @@ func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := tidewatch.Transaction{After: after, RequestID: in.RequestID, Stale: in.Stale}
-	for _, st := range in.Statements {
-		t.Statements = append(t.Statements, tidewatch.Statement{SQL: st.SQL, Args: st.Params})
+	t := tidewatch.Transaction{After: after, RequestID: in.RequestID, Stale: in.Stale, Statements: make([]tidewatch.Statement, len(in.Statements))}
+	for i, st := range in.Statements {
+		t.Statements[i] = tidewatch.Statement{SQL: st.SQL, Args: st.Params}
 	}
 	return s.db.Write(r.Context(), t)
 }

@@ -6,11 +6,8 @@
 package hrana
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,9 +18,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api/apijson"
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A Server holds the streams that are between requests.
@@ -164,6 +161,11 @@ func (s *Server) Pipeline(w http.ResponseWriter, r *http.Request, readOnly bool)
 	}{continuation{Baton: s.park(st)}, results})
 }
 
+type rowLine struct {
+	Type string `json:"type"`
+	Row  row    `json:"row"`
+}
+
 // Cursor answers POST /v3/cursor, which is a batch whose result comes line by line.
 func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 	var in struct {
@@ -183,23 +185,23 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 	st.endCall(r.Context())
 	reply(w, http.StatusOK, continuation{Baton: s.park(st)})
 	type line = map[string]any
-	lines := json.NewEncoder(w) // it fails only if the client has gone
+	send := func(line any) { apijson.Write(w, line) } // It fails only if the client has gone.
 	if err != nil {
-		lines.Encode(line{"type": "error", "error": failureOf(err)})
+		send(line{"type": "error", "error": failureOf(err)})
 		return
 	}
 	for step, done := range result.StepResults {
 		if failed := result.StepErrors[step]; failed != nil {
-			lines.Encode(line{"type": "step_error", "step": step, "error": failed})
+			send(line{"type": "step_error", "step": step, "error": failed})
 		}
 		if done == nil {
 			continue
 		}
-		lines.Encode(line{"type": "step_begin", "step": step, "cols": done.Columns})
+		send(line{"type": "step_begin", "step": step, "cols": done.Columns})
 		for _, row := range done.Rows {
-			lines.Encode(line{"type": "row", "row": row})
+			send(rowLine{"row", row})
 		}
-		lines.Encode(line{"type": "step_end", "affected_row_count": done.RowsAffected, "last_insert_rowid": done.LastInsertID})
+		send(line{"type": "step_end", "affected_row_count": done.RowsAffected, "last_insert_rowid": done.LastInsertID})
 	}
 }
 
@@ -207,7 +209,7 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 func decode(w http.ResponseWriter, r *http.Request, into any) bool {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit.RequestBytes))
 	if err == nil {
-		err = cmp.Or(op.CheckJSONText(body), json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), into))
+		err = apijson.Decode(body, into)
 	}
 	_, isLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {
@@ -226,5 +228,5 @@ func decode(w http.ResponseWriter, r *http.Request, into any) bool {
 func reply(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	json.NewEncoder(w).Encode(body) // fails only if the client has gone
+	apijson.Write(w, body) // fails only if the client has gone
 }

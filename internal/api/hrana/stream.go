@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A stream is a session, and the SQL texts that its client has stored. It belongs
@@ -161,13 +162,13 @@ func columnsOf(names, types []string) []column {
 }
 
 type statementResult struct {
-	Columns      []column  `json:"cols"`
-	Rows         [][]value `json:"rows"`
-	RowsAffected int64     `json:"affected_row_count"`
-	LastInsertID *string   `json:"last_insert_rowid"`
-	RowsRead     int       `json:"rows_read"`
-	RowsWritten  int64     `json:"rows_written"`
-	DurationMs   float64   `json:"query_duration_ms"`
+	Columns      []column `json:"cols"`
+	Rows         []row    `json:"rows"`
+	RowsAffected int64    `json:"affected_row_count"`
+	LastInsertID *string  `json:"last_insert_rowid"`
+	RowsRead     int      `json:"rows_read"`
+	RowsWritten  int64    `json:"rows_written"`
+	DurationMs   float64  `json:"query_duration_ms"`
 }
 
 func (st *stream) execute(ctx context.Context, s statement) (*statementResult, error) {
@@ -175,12 +176,12 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 	if err != nil {
 		return nil, err
 	}
-	var args []any
-	for _, arg := range s.Args {
-		args = append(args, arg.Value)
+	args := make([]any, 0, len(s.Args)+len(s.NamedArgs))
+	for i := range s.Args {
+		args = append(args, (*op.Value)(&s.Args[i]))
 	}
 	for _, arg := range s.NamedArgs {
-		args = append(args, sql.Named(arg.Name, arg.Value.Value))
+		args = append(args, sql.Named(arg.Name, op.Value(arg.Value)))
 	}
 	began := time.Now()
 	a := &answer{result: new(statementResult), wantRows: s.WantRows == nil || *s.WantRows}
@@ -194,14 +195,14 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 // resultOf is the result of the statement that the session has just run, with those of its rows that are wanted.
 func (st *stream) resultOf(done tidewatch.StatementResult, rows [][]tidewatch.Value) statementResult {
 	result := statementResult{
-		Columns: columnsOf(done.Columns, done.Types), Rows: [][]value{},
+		Columns: columnsOf(done.Columns, done.Types), Rows: make([]row, len(rows)),
 		RowsAffected: done.RowsAffected, RowsRead: len(done.Rows), RowsWritten: done.RowsAffected,
 	}
 	if id, err := st.session.LastInsertID(); err == nil && done.RowsAffected > 0 {
 		result.LastInsertID = new(strconv.FormatInt(id, 10))
 	}
-	for _, row := range rows {
-		result.Rows = append(result.Rows, valuesOf(row))
+	for i := range rows {
+		result.Rows[i] = rows[i]
 	}
 	return result
 }

@@ -2,73 +2,86 @@ package hrana
 
 import (
 	"encoding/base64"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A value is a SQL value in the protocol's JSON, where an integer is a string so
 // that JavaScript keeps all its bits.
-type value struct{ op.Value }
+type value op.Value
 
-func valuesOf(row []op.Value) []value {
-	values := make([]value, len(row))
-	for i, v := range row {
-		values[i].Value = v
+// A row is such values in an answer.
+type row []op.Value
+
+func (r row) MarshalJSONTo(e *jsontext.Encoder) error {
+	b := append(e.AvailableBuffer(), '[')
+	for i, v := range r {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(appendFields(append(b, `{"type":`...), v), '}')
 	}
-	return values
+	return e.WriteValue(append(b, ']'))
 }
 
-func (v value) MarshalJSON() ([]byte, error) {
+// appendFields appends a value's type, and the field that follows it.
+func appendFields(b []byte, v op.Value) []byte {
 	switch v.Type() {
-	case op.TypeNull:
-		return []byte(`{"type":"null"}`), nil
 	case op.TypeInt:
-		return fmt.Appendf(nil, `{"type":"integer","value":"%d"}`, v.Int()), nil
+		return append(v.AppendJSON(append(b, `"integer","value":"`...)), '"')
+	case op.TypeReal:
+		return v.AppendJSON(append(b, `"float","value":`...))
+	case op.TypeText:
+		return v.AppendJSON(append(b, `"text","value":`...))
 	case op.TypeBlob:
-		return fmt.Appendf(nil, `{"type":"blob","base64":"%s"}`, base64.RawStdEncoding.EncodeToString([]byte(v.Text()))), nil
+		return append(base64.RawStdEncoding.AppendEncode(append(b, `"blob","base64":"`...), []byte(v.Text())), '"')
 	}
-	kind := "text"
-	if v.Type() == op.TypeReal {
-		kind = "float"
-	}
-	plain, err := v.Value.MarshalJSON()
-	return fmt.Appendf(nil, `{"type":"%s","value":%s}`, kind, plain), err
+	return append(b, `"null"`...)
 }
 
-func (v *value) UnmarshalJSON(b []byte) error {
-	var in struct {
-		Type   string          `json:"type"`
-		Value  json.RawMessage `json:"value"`
-		Base64 string          `json:"base64"`
-	}
-	if err := json.Unmarshal(b, &in); err != nil {
+func (v *value) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	var in spelling
+	if err := json.UnmarshalDecode(d, &in); err != nil {
 		return err
 	}
+	read, err := in.read()
+	*v = value(read)
+	return err
+}
+
+// A spelling is the fields of a value, which may come in any order.
+type spelling struct {
+	Type   string         `json:"type"`
+	Value  jsontext.Value `json:"value"`
+	Base64 string         `json:"base64"`
+}
+
+func (in *spelling) read() (v op.Value, _ error) {
 	switch in.Type {
 	case "null":
-		v.Value = op.Value{}
-		return nil
+		return v, nil
 	case "integer":
 		i, err := strconv.ParseInt(strings.Trim(string(in.Value), `"`), 10, 64)
-		v.Value = op.Int(i)
-		return err
+		return op.Int(i), err
 	case "float":
 		f, err := strconv.ParseFloat(string(in.Value), 64)
-		v.Value = op.Real(f)
-		return err
+		return op.Real(f), err
 	case "text":
-		var text string
-		err := json.Unmarshal(in.Value, &text)
-		v.Value = op.Text(text)
-		return err
+		if in.Value.Kind() != '"' {
+			return v, errors.New("the value of a text must be a string")
+		}
+		err := v.UnmarshalJSON(in.Value)
+		return v, err
 	case "blob":
 		blob, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(in.Base64, "="))
-		v.Value = op.Blob(blob)
-		return err
+		return op.Blob(blob), err
 	}
-	return fmt.Errorf("there is no value of the type %.40q", in.Type)
+	return v, fmt.Errorf("there is no value of the type %.40q", in.Type)
 }

@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,8 +17,8 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/api/apijson"
 	"tidewatch.example/tidewatch/internal/console"
-	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // retryGap is the pause before asking again a replica that is catching up.
@@ -91,7 +92,8 @@ func Call[Out any](ctx context.Context, c *Client, method, path string, in any) 
 		return out, err
 	}
 	defer body.Close()
-	if err := json.NewDecoder(body).Decode(&out); err != nil {
+	text, err := io.ReadAll(body)
+	if err := cmp.Or(err, apijson.Decode(text, &out)); err != nil {
 		return out, fmt.Errorf("reading the replica's answer: %w", err)
 	}
 	return out, nil
@@ -101,10 +103,7 @@ func Call[Out any](ctx context.Context, c *Client, method, path string, in any) 
 func (c *Client) Open(ctx context.Context, method, path string, in any) (_ io.ReadCloser, err error) {
 	var text []byte
 	if in != nil {
-		if text, err = json.Marshal(in); err != nil {
-			return nil, err
-		}
-		if err := op.CheckEncodedJSON(text); err != nil {
+		if text, err = apijson.Encode(in); err != nil {
 			return nil, &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: err.Error()}
 		}
 	}

@@ -2,11 +2,13 @@ package op
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"math"
 	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // jsonBlob is how JSON carries a BLOB: {"blob": "BASE64"}.
@@ -16,32 +18,44 @@ type jsonBlob struct {
 
 // MarshalJSON keeps the value's type and every bit of it: an INTEGER has
 // neither a point nor an exponent, and a REAL always has one.
-func (v Value) MarshalJSON() ([]byte, error) {
-	switch v.typ {
-	case TypeInt:
-		return strconv.AppendInt(nil, v.Int(), 10), nil
-	case TypeReal:
-		return realJSON(v.Real()), nil
-	case TypeText:
-		return json.Marshal(v.str)
-	case TypeBlob:
-		return json.Marshal(jsonBlob{append([]byte{}, v.str...)})
+func (v Value) MarshalJSON() ([]byte, error) { return v.AppendJSON(nil), nil }
+
+// MarshalJSONTo is MarshalJSON for the successor of encoding/json, whose caller says what becomes of text that is not UTF-8.
+func (v Value) MarshalJSONTo(e *jsontext.Encoder) error {
+	if v.typ == TypeText {
+		return e.WriteToken(jsontext.String(v.str))
 	}
-	return []byte("null"), nil
+	return e.WriteValue(v.AppendJSON(e.AvailableBuffer()))
 }
 
-// realJSON spells what JSON lacks as SQLite does. Only a query can yield these.
-func realJSON(f float64) []byte {
+// AppendJSON appends what MarshalJSON gives.
+func (v Value) AppendJSON(b []byte) []byte {
+	switch v.typ {
+	case TypeInt:
+		return strconv.AppendInt(b, v.Int(), 10)
+	case TypeReal:
+		return appendRealJSON(b, v.Real())
+	case TypeText:
+		b, _ = jsontext.AppendQuote(b, v.str) // Bytes that are not UTF-8 become U+FFFD.
+		return b
+	case TypeBlob:
+		return append(base64.StdEncoding.AppendEncode(append(b, `{"blob":"`...), []byte(v.str)), `"}`...)
+	}
+	return append(b, "null"...)
+}
+
+// appendRealJSON spells what JSON lacks as SQLite does. Only a query can yield these.
+func appendRealJSON(b []byte, f float64) []byte {
 	switch {
 	case math.IsNaN(f):
-		return []byte("null")
+		return append(b, "null"...)
 	case math.IsInf(f, 1):
-		return []byte("9e999")
+		return append(b, "9e999"...)
 	case math.IsInf(f, -1):
-		return []byte("-9e999")
+		return append(b, "-9e999"...)
 	}
-	b, _ := json.Marshal(f)
-	if !bytes.ContainsAny(b, ".e") {
+	start := len(b)
+	if b = jsontext.AppendFloat(b, f, 64); !bytes.ContainsAny(b[start:], ".e") {
 		b = append(b, ".0"...)
 	}
 	return b
@@ -61,8 +75,9 @@ func (v *Value) UnmarshalJSON(b []byte) error {
 	case 'f':
 		*v = Int(0)
 	case '"':
-		*v = Text("")
-		return cmp.Or(CheckJSONText(b), json.Unmarshal(b, &v.str))
+		text, err := jsontext.AppendUnquote(make([]byte, 0, 128), b)
+		*v = Text(string(text))
+		return err
 	case '{':
 		var blob jsonBlob
 		if json.Unmarshal(b, &blob) != nil || blob.Blob == nil {
