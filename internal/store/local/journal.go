@@ -40,6 +40,8 @@ type Journal struct {
 	needsCheckpoint bool
 	hasWritten      bool // since Open
 	isClosed        bool
+
+	payload []byte // scratch space for Save
 }
 
 // These facts are the journal's own.
@@ -247,7 +249,7 @@ func (j *Journal) Save(s Save) error {
 	if err := j.prepare(); err != nil {
 		return err
 	}
-	payload := appendHadChanges(s.Extent.appendEntry(nil), j.state.had, s.Had)
+	payload := appendHadChanges(s.Extent.appendEntry(j.payload[:0]), j.state.had, s.Had)
 	payload = appendArrivals(payload, s.Arrivals)
 	for _, a := range s.Answers {
 		payload = a.appendEntry(payload)
@@ -260,7 +262,8 @@ func (j *Journal) Save(s Save) error {
 	}
 	const lapShare = 8
 	if int64(len(s.Frames)) <= j.recent.half/lapShare && int64(len(payload)) <= j.recent.half/4 {
-		return j.commit(appendEntry(payload, framesEntry, append(codec.AppendInt(nil, at), s.Frames...)))
+		j.payload = appendNumberedEntry(payload, framesEntry, at, s.Frames)
+		return j.commit(j.payload)
 	}
 	if err := j.log.sync(); err != nil {
 		return err

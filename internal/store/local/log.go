@@ -25,6 +25,7 @@ type lateLog struct {
 	// unwritten has the patches while the file may lack them: from a start or a failed fsync until the next
 	// fsync succeeds. Reads take those bytes from here, so that a full disk hides nothing that was saved.
 	unwritten atomic.Pointer[[]patch]
+	spare     []byte // the memory of an earlier patch, which no read can still be using
 }
 
 // applyCommit takes in a commit's entries about the log's bytes.
@@ -43,7 +44,8 @@ func (l *lateLog) add(at int64, b []byte) {
 	if n := len(l.patches); n > 0 && l.patches[n-1].end() == at {
 		l.patches[n-1].bytes = append(l.patches[n-1].bytes, b...)
 	} else {
-		l.patches = append(l.patches, patch{at, slices.Clone(b)})
+		l.patches = append(l.patches, patch{at, append(l.spare, b...)})
+		l.spare = nil
 	}
 }
 
@@ -69,8 +71,10 @@ func (l *lateLog) sync() error {
 		l.doubt()
 		return err
 	}
+	if wasRead := l.unwritten.Swap(nil) != nil; !wasRead && len(l.patches) > 0 {
+		l.spare = l.patches[0].bytes[:0]
+	}
 	l.patches = nil
-	l.unwritten.Store(nil)
 	return nil
 }
 

@@ -34,6 +34,8 @@ type recent struct {
 	hasHeaders bool  // both are sound
 	isUnread   bool  // both halves have sectors that could not be read
 	isForeign  bool  // the file begins with something, and neither half with a header
+
+	encoded []byte // scratch space
 }
 
 // load returns the sound commits after a serial, in order. It reports whether there is a header to read them by.
@@ -114,7 +116,8 @@ func (r *recent) hasRoomFor(payload []byte) bool {
 // add makes a commit durable, with one fsync. After a failure, void must succeed before anything else is written.
 func (r *recent) add(serial uint64, payload []byte) error {
 	commit := record{r.next, serial, payload}
-	if err := r.writeTwice(commit.encode(r.salt), commit.at); err != nil {
+	r.encoded = commit.encodeIn(r.encoded, r.salt)
+	if err := r.writeTwice(r.encoded, commit.at); err != nil {
 		return err
 	}
 	r.zeroAhead(commit.end())

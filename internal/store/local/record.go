@@ -39,8 +39,11 @@ type record struct {
 func (r record) payloadAt() int64 { return r.at + recordHeader }
 func (r record) end() int64       { return r.payloadAt() + int64(len(r.payload)) }
 
-func (r record) encode(s salt) []byte {
-	b := make([]byte, recordHeader, recordHeader+len(r.payload))
+func (r record) encode(s salt) []byte { return r.encodeIn(nil, s) }
+
+// encodeIn uses the memory of spare.
+func (r record) encodeIn(spare []byte, s salt) []byte {
+	b := slices.Grow(spare[:0], recordHeader+len(r.payload))[:recordHeader]
 	copy(b, s[:])
 	le.PutUint32(b[12:], uint32(len(r.payload)))
 	le.PutUint64(b[16:], r.serial)

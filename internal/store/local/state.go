@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"encoding/binary"
 	"hash/crc32"
 	"maps"
 	"math"
@@ -31,6 +32,13 @@ const (
 
 func appendEntry(b []byte, kind byte, body []byte) []byte {
 	return codec.AppendBytes(append(b, kind), body)
+}
+
+// appendNumberedEntry adds an entry whose body is a number, and then some bytes.
+func appendNumberedEntry(b []byte, kind byte, number int64, rest []byte) []byte {
+	head := codec.AppendInt(make([]byte, 0, binary.MaxVarintLen64), number)
+	b = codec.AppendInt(append(b, kind), len(head)+len(rest))
+	return append(append(b, head...), rest...)
 }
 
 // An Extent is how much the log has saved.

@@ -59,7 +59,7 @@ func appendStamp(list []Arrivals, timeMs int64, s stamp) []Arrivals {
 
 func appendArrivals(b []byte, list []Arrivals) []byte {
 	for _, a := range list {
-		b = appendEntry(b, timesEntry, append(codec.AppendInt(nil, a.timeMs), a.stamps...))
+		b = appendNumberedEntry(b, timesEntry, a.timeMs, a.stamps)
 	}
 	return b
 }

@@ -223,7 +223,7 @@ func (l *Log) link(o *op.Op, parents []Pos, mark Mark) (entry, error) {
 // that is alone shares its fate with no other record.
 func (l *Log) stageRecord(record []byte, alone bool) int64 {
 	if need := frameHeader + len(record) + 8; cap(l.recent)-len(l.recent) < need {
-		l.recent = slices.Grow(l.recent, len(l.recent)+need)
+		l.renewRecent(need)
 	}
 	offset, end := l.openFrame, l.recentAt+int64(len(l.recent))
 	if offset == 0 || alone || end-offset+int64(len(record))+2 > frameBytes {
@@ -235,6 +235,16 @@ func (l *Log) stageRecord(record []byte, alone bool) int64 {
 		l.openFrame = 0
 	}
 	return offset
+}
+
+// renewRecent moves the staged frames to a new buffer, with room for so many more bytes.
+func (l *Log) renewRecent(need int) {
+	saved, staged := l.recent[:l.end-l.recentAt], l.recent[l.end-l.recentAt:]
+	if len(saved) > 0 {
+		l.lessRecent, l.lessRecentAt = saved, l.recentAt
+	}
+	size := max(2*len(staged)+need, min(2*len(l.recent), l.opts.RecentBytes))
+	l.recent, l.recentAt = append(make([]byte, 0, size), staged...), l.end
 }
 
 // stageEntry adds the next operation to every index. Rollback undoes it.

@@ -29,6 +29,9 @@ type Reader struct {
 	tailAt   int      // the number of tail[0]
 	recent   []byte   // the newest bytes of the log, staged frames included
 	recentAt int64    // the offset of recent[0]
+	// lessRecent is what recent was before it ran out of room, and lessRecentAt is its offset.
+	lessRecent   []byte
+	lessRecentAt int64
 }
 
 // Len is the number of operations, which is the position of the last. On a Log
@@ -226,10 +229,21 @@ func (r *Reader) Ancestor(p Pos, seq uint32) Pos {
 	return 0
 }
 
+// frameInMemory returns nil unless the frame at offset is recent.
+func (r *Reader) frameInMemory(offset int64) frame {
+	switch {
+	case offset >= r.recentAt:
+		return r.recent[offset-r.recentAt:]
+	case uint64(offset-r.lessRecentAt) < uint64(len(r.lessRecent)):
+		return r.lessRecent[offset-r.lessRecentAt:]
+	}
+	return nil
+}
+
 // frame returns the frame at offset, from memory if it is recent.
 func (r *Reader) frame(from *frameReader, offset int64) (frame, error) {
-	if offset >= r.recentAt {
-		return frame(r.recent[offset-r.recentAt:]), nil
+	if f := r.frameInMemory(offset); f != nil {
+		return f, nil
 	}
 	return from.frame(offset)
 }
@@ -253,8 +267,7 @@ func (r *Reader) Read(p Pos) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	if offset >= r.recentAt {
-		f := frame(r.recent[offset-r.recentAt:])
+	if f := r.frameInMemory(offset); f != nil {
 		return r.decode(nil, f.record(p), p, f)
 	}
 	buf := frameBuffers.Get().(*[frameBytes]byte)
