@@ -1,11 +1,12 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -20,61 +21,105 @@ type chainName struct {
 
 func chainOf(o *op.Op) chainName { return chainName{o.Author, o.Partition} }
 
-// authors translates between this numbering and the log's, and holds the waiting end of each chain.
+// authors has one record for each chain, and translates between this numbering and the log's.
 type authors struct {
-	fromLog []Author       // for the authors that have a saved operation
-	toLog   []oplog.Author // notInLog for the others
+	chains  flat.Array[chain]  // by Author
+	fromLog flat.Array[Author] // for the authors that have a saved operation
 
-	unsaved    map[chainName]Author // those others
-	extensions []*extension         // by Author; nil if it has nothing waiting
+	// These have the other authors.
+	unsaved      map[chainName]Author
+	unsavedNames map[Author]chainName
+
+	named [namedTips]namedTip // by Index, modulo the length
 }
 
-const notInLog = ^oplog.Author(0)
-
-// An extension is the waiting operations of one author.
-type extension struct {
-	name   chainName
-	ops    []*waiting // by Seq, then by Index
-	forked bool       // the whole chain has more than one tip
+// A chain is how one author's operations end, as far as they have an Index.
+type chain struct {
+	tip      Index        // the first to be admitted of those with the greatest seq
+	latest   Index        // the last to be admitted
+	top      uint32       // the greatest seq
+	inLog    oplog.Author // oplog.NoAuthor until one of them is saved
+	isForked bool
 }
 
-func newAuthors(count int) authors {
-	a := authors{unsaved: map[chainName]Author{}, extensions: make([]*extension, count)}
-	for i := range count {
-		a.fromLog, a.toLog = append(a.fromLog, Author(i)), append(a.toLog, oplog.Author(i))
+// A namedTip is the tip of an unforked chain that has just been looked up by its seq. An old tip is
+// about to be a prev, and the log can describe it without a read if it is told the chain.
+type namedTip struct {
+	index Index
+	seq   uint32
+	inLog oplog.Author
+}
+
+const namedTips = 512
+
+func (a *authors) namedTip(i Index) *namedTip { return &a.named[i%namedTips] }
+
+// nameTip returns a chain's tip.
+func (a *authors) nameTip(c *chain) Index {
+	if !c.isForked {
+		*a.namedTip(c.tip) = namedTip{c.tip, c.top, c.inLog}
 	}
-	return a
+	return c.tip
 }
+
+// load takes in the authors of a log whose positions are its Indexes.
+func (a *authors) load(log *oplog.Log) {
+	a.unsaved, a.unsavedNames = map[chainName]Author{}, map[Author]chainName{}
+	a.chains.Extend(log.Authors())
+	a.fromLog.Extend(log.Authors())
+	for inLog := range oplog.Author(log.Authors()) {
+		top := log.Top(inLog)
+		a.chains.Set(int(inLog), chain{tip: Index(log.At(inLog, top)), top: top, inLog: inLog, isForked: log.Forked(inLog)})
+		a.fromLog.Set(int(inLog), Author(inLog))
+	}
+}
+
+// at is valid until the next chain is numbered.
+func (a *authors) at(author Author) *chain { return a.chains.At(int(author)) }
+
+// ofSaved translates the number of a chain that has a saved operation.
+func (a *authors) ofSaved(inLog oplog.Author) Author { return a.fromLog.Get(int(inLog)) }
 
 // number numbers a chain that is new.
 func (a *authors) number(name chainName) Author {
-	author := Author(len(a.toLog))
-	a.toLog, a.unsaved[name] = append(a.toLog, notInLog), author
-	a.extensions = append(a.extensions, nil)
+	author := Author(a.chains.Len())
+	a.chains.Append(chain{inLog: oplog.NoAuthor})
+	a.unsaved[name], a.unsavedNames[author] = author, name
 	return author
 }
 
 // noteSaved takes in the authors that the log has gained. Nothing may be staged.
 func (a *authors) noteSaved(log *oplog.Log) {
-	for len(a.fromLog) < log.Authors() {
-		inLog := oplog.Author(len(a.fromLog))
+	for a.fromLog.Len() < log.Authors() {
+		inLog := oplog.Author(a.fromLog.Len())
 		name := chainName{log.KeyOf(inLog), log.PartitionOf(inLog)}
 		author, ok := a.unsaved[name]
 		if !ok {
 			author = a.number(name)
 		}
 		delete(a.unsaved, name)
-		a.fromLog, a.toLog[author] = append(a.fromLog, author), inLog
+		delete(a.unsavedNames, author)
+		a.fromLog.Append(author)
+		a.at(author).inLog = inLog
 	}
 }
 
+// add takes an operation that has just got an Index. It returns the rung below, if the operation is a rung.
+func (c *chain) add(i Index, seq uint32) (below Index) {
+	c.latest, c.isForked = i, c.isForked || seq <= c.top
+	if seq > c.top {
+		below, c.tip, c.top = c.tip, i, seq
+	}
+	return below
+}
+
 // Authors is the number of authors.
-func (h *History) Authors() int { return len(h.authors.toLog) }
+func (h *History) Authors() int { return h.authors.chains.Len() }
 
 // AuthorIn returns the number of a key's chain in a partition, if the history has any of it.
 func (h *History) AuthorIn(k op.Key, partition string) (Author, bool) {
-	if inLog, ok := h.log.AuthorIn(k, partition); ok && int(inLog) < len(h.authors.fromLog) {
-		return h.authors.fromLog[inLog], true
+	if inLog, ok := h.log.AuthorIn(k, partition); ok && int(inLog) < h.authors.fromLog.Len() {
+		return h.authors.ofSaved(inLog), true
 	}
 	a, ok := h.authors.unsaved[chainName{k, partition}]
 	return a, ok
@@ -82,77 +127,61 @@ func (h *History) AuthorIn(k op.Key, partition string) (Author, bool) {
 
 // KeyOf is an author's key.
 func (h *History) KeyOf(a Author) op.Key {
-	if inLog := h.authors.toLog[a]; inLog != notInLog {
+	if inLog := h.authors.at(a).inLog; inLog != oplog.NoAuthor {
 		return h.log.KeyOf(inLog)
 	}
-	return h.authors.extensions[a].name.key
+	return h.authors.unsavedNames[a].key
 }
 
 // PartitionOf is an author's partition.
 func (h *History) PartitionOf(a Author) string {
-	if inLog := h.authors.toLog[a]; inLog != notInLog {
+	if !h.ledger.Partitioned() {
+		return schema.Root
+	}
+	if inLog := h.authors.at(a).inLog; inLog != oplog.NoAuthor {
 		return h.log.PartitionOf(inLog)
 	}
-	return h.authors.extensions[a].name.partition
+	return h.authors.unsavedNames[a].partition
 }
 
 // Top is the author's greatest seq.
-func (h *History) Top(a Author) uint32 {
-	top := h.topInLog(a)
-	if x := h.authors.extensions[a]; x != nil {
-		return max(top, x.ops[len(x.ops)-1].Seq)
-	}
-	return top
-}
+func (h *History) Top(a Author) uint32 { return h.authors.at(a).top }
 
-// topInLog is the greatest seq of the author's operations that are in the log and have an Index.
-func (h *History) topInLog(a Author) uint32 {
-	inLog := h.authors.toLog[a]
-	top := h.log.Top(inLog)
-	if !h.hasUnindexed() || h.IndexOf(h.log.At(inLog, top)) != 0 {
-		return top
-	}
-	return uint32(sort.Search(int(top), func(below int) bool { return h.IndexOf(h.log.At(inLog, uint32(below+1))) == 0 }))
-}
+// Forked reports whether the author has more than one tip.
+func (h *History) Forked(a Author) bool { return h.authors.at(a).isForked }
 
 // hasUnindexed reports whether the log has staged operations that did not come through the window.
 func (h *History) hasUnindexed() bool { return int(h.log.Len()-h.settled) > len(h.window.staged) }
 
 // At is the first that was admitted of the author's operations with that seq, or zero.
 func (h *History) At(a Author, seq uint32) Index {
-	if i := h.recent.at(a, seq, h.Len()); i != 0 {
+	c := h.authors.at(a)
+	switch {
+	case seq > c.top || seq == 0:
+		return 0
+	case seq == c.top:
+		return h.authors.nameTip(c)
+	}
+	if i := h.recent.at(a, rung{c.tip, c.top}, seq, &h.window); i != 0 {
 		return i
 	}
-	if i := h.IndexOf(h.log.At(h.authors.toLog[a], seq)); i != 0 {
-		return i
-	}
-	if x := h.authors.extensions[a]; x != nil {
-		if at, found := x.search(seq); found {
-			return x.ops[at].index
-		}
-	}
-	return 0
-}
-
-func (x *extension) search(seq uint32) (at int, found bool) {
-	return slices.BinarySearchFunc(x.ops, seq, func(w *waiting, seq uint32) int { return cmp.Compare(w.Seq, seq) })
+	return h.IndexOf(h.log.At(c.inLog, seq))
 }
 
 // Tips lists the leaves of the author's tree of prev links, ascending, in a new slice.
 // More than one means that it has forked. A liar can make thousands, so admitting never asks for them.
 func (h *History) Tips(a Author) []Index {
-	x := h.authors.extensions[a]
-	if x != nil && !x.forked {
-		return []Index{x.ops[len(x.ops)-1].index}
+	c := h.authors.at(a)
+	if !c.isForked {
+		return []Index{h.authors.nameTip(c)}
 	}
 	tips := h.tipsInLog(a)
-	if x != nil {
-		extended := map[Index]bool{}
-		for _, w := range x.ops {
-			extended[w.prev] = true
-			tips = append(tips, w.index)
+	if c.latest > h.Saved() {
+		for w := range h.window.unlogged {
+			if w.Author == a {
+				tips = append(slices.DeleteFunc(tips, func(tip Index) bool { return tip == w.prev }), w.index)
+			}
 		}
-		tips = slices.DeleteFunc(tips, func(tip Index) bool { return extended[tip] })
 	}
 	slices.Sort(tips)
 	return slices.Compact(tips)
@@ -161,7 +190,11 @@ func (h *History) Tips(a Author) []Index {
 // tipsInLog is Tips, in no order, for the operations that are in the log and have an Index.
 func (h *History) tipsInLog(a Author) (tips []Index) {
 	var buried []Index
-	for _, tip := range h.log.Tips(h.authors.toLog[a]) {
+	inLog, isKnown := h.log.AuthorIn(h.KeyOf(a), h.PartitionOf(a)) // which finds a chain that is only staged
+	if !isKnown {
+		return nil
+	}
+	for _, tip := range h.log.Tips(inLog) {
 		if i := h.IndexOf(tip); i != 0 {
 			tips = append(tips, i)
 		} else if i := h.lastIndexed(tip); i != 0 {
@@ -186,29 +219,6 @@ func (h *History) lastIndexed(tip Pos) Index {
 	return h.IndexOf(h.log.Ancestor(tip, uint32(seq)))
 }
 
-// Forked reports whether the author has more than one tip.
-func (h *History) Forked(a Author) bool {
-	if x := h.authors.extensions[a]; x != nil {
-		return x.forked
-	}
-	branches := h.log.Branches(h.authors.toLog[a])
-	unindexed := int(h.log.Len()-h.settled) - len(h.window.staged) // each of which may have opened one
-	return branches > 1 && (branches > 1+unindexed || len(h.Tips(a)) > 1)
-}
-
-// A chainEnd says how a chain ends. It is zero for a chain that has no operation.
-type chainEnd struct {
-	forked bool
-	tip    Index // zero if the chain has forked
-}
-
-func (h *History) endOf(a Author) chainEnd {
-	if h.Forked(a) {
-		return chainEnd{forked: true}
-	}
-	return chainEnd{tip: h.At(a, h.Top(a))}
-}
-
 // Ancestor is the operation numbered seq on the prev-chain that ends at i, i included, or zero.
 func (h *History) Ancestor(i Index, seq uint32) Index {
 	w := h.window.at(i)
@@ -226,30 +236,4 @@ func (h *History) Ancestor(i Index, seq uint32) Index {
 		return i
 	}
 	return 0
-}
-
-// extend adds a waiting operation to its author's chain, which ended as given.
-func (a *authors) extend(w *waiting, end chainEnd) {
-	x := a.extensions[w.Author]
-	if x == nil {
-		x = &extension{name: chainOf(w.op.Op())}
-		a.extensions[w.Author] = x
-	}
-	at, _ := x.search(w.Seq + 1)
-	x.ops = slices.Insert(x.ops, at, w)
-	x.forked = end.forked || w.prev != end.tip
-}
-
-// retire takes a saved operation out of its author's extension.
-func (a *authors) retire(w *waiting) {
-	x := a.extensions[w.Author]
-	switch at := slices.Index(x.ops, w); {
-	case len(x.ops) == 1:
-		a.extensions[w.Author] = nil
-	case at == 0:
-		x.ops[0] = nil
-		x.ops = x.ops[1:]
-	default:
-		x.ops = slices.Delete(x.ops, at, at+1)
-	}
 }

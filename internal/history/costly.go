@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -47,12 +48,12 @@ func (h *History) mayKeepBack(v *ledger.Valid) bool {
 
 // visits asks the owner how many other rows showing an operation would visit. It is zero
 // for one that could not be kept back.
-func (h *History) visits(v ledger.Valid, t turn, how Arrival) int {
-	if !h.mayKeepBack(&v) {
+func (h *History) visits(v *ledger.Valid, t turn, how Arrival) int {
+	if !h.mayKeepBack(v) {
 		return 0
 	}
 	isOverdue := v.Revises() && !t.live && h.isVouchedFor(how, t.sponsor)
-	return h.Visits(v, isOverdue)
+	return h.Visits(*v, isOverdue)
 }
 
 func (h *History) keepBack(w *waiting) {
@@ -108,7 +109,7 @@ func (h *History) StageCostly(now time.Time, id op.ID, took time.Duration) error
 	}
 	h.window.release(c.waiting)
 	c.chosen = false
-	h.chooseAncestors([]Index{c.index})
+	h.chooseAncestors(bitmap.Only(c.index))
 	return h.stage(isChosen)
 }
 

@@ -1,62 +1,94 @@
 package history
 
 import (
+	"math/bits"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// latest has what a child needs of each of the last operations, in two dense arrays. The same
-// facts are in the window or the log, but hundreds of parents would each cost a cache miss there.
+// latest has what a child needs of each of the last operations, in dense arrays. The same facts
+// are in the window or the log, but hundreds of parents would each cost a cache miss there.
+//
+// Each item of an array is for the 64 operations of one word of a set of parents.
 type latest struct {
-	first Index // the first that it was told of
+	first Index // the first operation that it was told of
 	end   Index // the last
 
-	// These are by Index less first, modulo latestOps.
-	ids    flat.Array[op.ID]
-	depths []uint32 // zero unless the operation is ordinary: see ledger.Era
+	ids    flat.Ring[[64]op.ID]
+	depths flat.Ring[[64]uint32] // of the operations that are ordinary
+	kinds  flat.Ring[ordinaries]
 
-	era      ledger.Era
-	eraBegan Index // the depths of the operations up to here are void
+	era ledger.Era // in which those are ordinary
+}
+
+// ordinaries says which of 64 operations are ordinary: see ledger.Era.
+type ordinaries struct {
+	all     uint64
+	deepest uint64 // those that have the greatest depth
+	depth   uint32 // that depth
 }
 
 // latestOps is eight seconds at the peak rate.
 const latestOps = 1 << 14
 
-func newLatest(end Index) latest { return latest{first: end + 1, end: end, eraBegan: end} }
+func newLatest(end Index) latest {
+	const words = latestOps / 64
+	word := wordOf(end + 1)
+	return latest{
+		first: end + 1, end: end,
+		ids:    flat.NewRing[[64]op.ID](word, words),
+		depths: flat.NewRing[[64]uint32](word, words),
+		kinds:  flat.NewRing[ordinaries](word, words),
+	}
+}
+
+func wordOf(i Index) uint64 { return uint64(i / 64) }
+
+// lowest is the first operation of a word that is among some bits.
+func lowest(word bitmap.Word[Index], among uint64) Index {
+	return word.First + Index(bits.TrailingZeros64(among))
+}
 
 // add takes the next operation. Its depth is given only if it is ordinary in the present era.
 func (l *latest) add(id op.ID, depth uint32) {
 	l.end++
-	slot := (l.end - l.first) % latestOps
-	if int(slot) == l.ids.Len() {
-		l.ids.Append(id)
-		l.depths = append(l.depths, depth)
+	word, place := wordOf(l.end), l.end%64
+	l.ids.Reach(word)[place] = id
+	l.depths.Reach(word)[place] = depth
+	kinds := l.kinds.Reach(word)
+	if depth == 0 {
 		return
 	}
-	l.ids.Set(int(slot), id)
-	l.depths[slot] = depth
+	kinds.all |= 1 << place
+	if depth > kinds.depth {
+		kinds.depth, kinds.deepest = depth, 0
+	}
+	if depth == kinds.depth {
+		kinds.deepest |= 1 << place
+	}
 }
 
 // enter says what the ledger's era now is.
 func (l *latest) enter(era ledger.Era) {
 	if era != l.era {
-		l.era, l.eraBegan = era, l.end
+		l.era = era
+		l.kinds.Clear()
 	}
 }
 
 // appendIDs appends to ids those that it has of some operations. It returns the other operations
-// in the memory of spare. Like telling, it makes no call in its loop, and so keeps all in registers.
+// in the memory of spare. It makes no call in its loop, and so keeps all in registers.
 func (l *latest) appendIDs(ids []op.ID, spare, of []Index) (_ []op.ID, older []Index) {
 	older = slices.Grow(spare[:0], len(of))[:len(of)]
 	found := slices.Grow(ids, len(of))[:len(ids)+len(of)]
 	foundCount, olderCount := len(ids), 0
-	first, end, known := l.first, l.end, l.ids
 	for _, i := range of {
-		if end-i < Index(known.Len()) {
-			found[foundCount] = *known.At(int((i - first) % latestOps))
+		if known := l.ids.At(wordOf(i)); known != nil && i >= l.first {
+			found[foundCount] = known[i%64]
 			foundCount++
 		} else {
 			older[olderCount] = i
@@ -68,26 +100,39 @@ func (l *latest) appendIDs(ids []op.ID, spare, of []Index) (_ []op.ID, older []I
 
 // telling lists the parents that validation must look at: the deepest of those that are
 // ordinary, and all the others. It uses the memory of spare.
-func (l *latest) telling(spare, parents []Index) []Index {
-	others := slices.Grow(spare[:0], len(parents))[:len(parents)]
-	count := 0
-	first, end, depths := l.first, l.end, l.depths
-	span := min(end-l.eraBegan, Index(len(depths)))
-	var deepest uint64 // its depth, and then its distance from the end
-	for _, i := range parents {
-		var depth uint32
-		if end-i < span {
-			depth = depths[(i-first)%latestOps]
+func (l *latest) telling(spare []Index, parents bitmap.Sparse[Index]) []Index {
+	told := spare[:0]
+	var deepest Index
+	var depth uint32
+	for _, word := range slices.Backward(parents) { // The later words are the deeper, so that most need no search.
+		others := word.Bits
+		if kinds := l.kinds.At(wordOf(word.First)); kinds != nil {
+			others &^= kinds.all
+			if kinds.depth > depth {
+				deepest, depth = l.deeperAmong(word, kinds, deepest, depth)
+			}
 		}
-		if depth == 0 {
-			others[count] = i
-			count++
-			continue
+		for ; others != 0; others &= others - 1 {
+			told = append(told, lowest(word, others))
 		}
-		deepest = max(deepest, uint64(depth)<<32|uint64(end-i))
 	}
-	if deepest == 0 {
-		return others[:count]
+	slices.Reverse(told)
+	if deepest != 0 {
+		told = append(told, deepest)
 	}
-	return append(others[:count], end-Index(uint32(deepest)))
+	return told
+}
+
+// deeperAmong returns the deepest of a word's ordinary operations and another, with its depth.
+func (l *latest) deeperAmong(word bitmap.Word[Index], kinds *ordinaries, deepest Index, depth uint32) (Index, uint32) {
+	if found := word.Bits & kinds.deepest; found != 0 {
+		return lowest(word, found), kinds.depth
+	}
+	depths := l.depths.At(wordOf(word.First))
+	for left := word.Bits & kinds.all; left != 0; left &= left - 1 {
+		if i := lowest(word, left); depths[i%64] > depth {
+			deepest, depth = i, depths[i%64]
+		}
+	}
+	return deepest, depth
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -41,7 +42,7 @@ func TestOnlyTheDeepestOfTheOrdinaryParentsIsLookedAt(t *testing.T) {
 	shallow := f.others[1].Next(report())
 	f.mustAdmit(shallow)
 	grant := f.Find(f.base[1].Op().ID)
-	got := f.latest.telling(nil, []Index{f.Find(shallow.Op().ID), grant, f.Find(deep.Op().ID)})
+	got := f.latest.telling(nil, f.sorter.Sort([]Index{f.Find(shallow.Op().ID), grant, f.Find(deep.Op().ID)}, f.Len()+1))
 	if want := []Index{grant, f.Find(deep.Op().ID)}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -93,12 +94,12 @@ func TestLatestForgetsTheOldest(t *testing.T) {
 	for i := Index(first); i <= first+latestOps; i++ {
 		l.add(idOf(i), uint32(i))
 	}
-	all := []Index{first - 1, first, first + 1, first + latestOps}
+	all := []Index{first - 1, first, first + 64, first + latestOps}
 	ids, older := l.appendIDs(nil, nil, all)
 	if !slices.Equal(ids, []op.ID{idOf(all[2]), idOf(all[3])}) || !slices.Equal(older, all[:2]) {
 		t.Errorf("it has %v, and lacks %v", ids, older)
 	}
-	if got := l.telling(nil, all); !slices.Equal(got, []Index{all[0], all[1], all[3]}) {
+	if got := l.telling(nil, new(bitmap.Sorter[Index]).Sort(all, l.end+1)); !slices.Equal(slices.Sorted(slices.Values(got)), []Index{all[0], all[1], all[3]}) {
 		t.Errorf("the telling parents are %v", got)
 	}
 }

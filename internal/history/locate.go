@@ -1,76 +1,113 @@
 package history
 
 import (
-	"math"
+	"iter"
+	"math/bits"
 	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A locator knows where in the log the latest operations are, staged or saved. Every parent
-// of every operation is looked up several times, and this takes one read of a small array.
+// A locator knows where in the log the latest operations are, staged or saved. Each item of its
+// arrays is for the 64 operations of one word of a set of parents.
 type locator struct {
-	first  Index   // the first that it was told of
-	end    Index   // the last
-	shifts []int32 // Pos less Index, or unlogged, by Index less first modulo locatedOps
+	shifts   flat.Ring[[64]int32] // Pos less Index, which is zero for what the log held at the start
+	unlogged flat.Ring[uint64]    // a bit for each operation that is not in the log
 }
 
-const (
-	locatedOps = 1 << 16
-	unlogged   = math.MinInt32
-)
+const locatedOps = 1 << 16
+
+func newLocator(end Index) locator {
+	word := wordOf(end + 1)
+	return locator{flat.NewRing[[64]int32](word, locatedOps/64), flat.NewRing[uint64](word, locatedOps/64)}
+}
 
 // set says that the operation at i, which is known or the next, is at p, or in no place if p is zero.
 func (l *locator) set(i Index, p Pos) {
-	l.end = max(l.end, i)
-	if l.end-i >= locatedOps {
-		return
-	}
-	slot := (i - l.first) % locatedOps
-	if int(slot) == len(l.shifts) {
-		l.shifts = append(l.shifts, 0)
-	}
-	l.shifts[slot] = unlogged
-	if p != 0 {
-		l.shifts[slot] = int32(int64(p) - int64(i))
+	shifts, unlogged := l.shifts.Reach(wordOf(i)), l.unlogged.Reach(wordOf(i))
+	switch {
+	case shifts == nil:
+	case p == 0:
+		*unlogged |= 1 << (i % 64)
+	default:
+		*unlogged &^= 1 << (i % 64)
+		shifts[i%64] = int32(int64(p) - int64(i))
 	}
 }
 
-// fill puts in positions those of the first of some operations, as long as it has them, and
-// returns how many that is.
-func (l *locator) fill(positions []Pos, ops []Index) int {
-	first, end, shifts := l.first, l.end, l.shifts
-	positions = positions[:len(ops)]
-	for n, i := range ops {
-		if end-i >= Index(len(shifts)) {
-			return n
-		}
-		shift := shifts[(i-first)%locatedOps]
-		if shift == unlogged {
-			return n
-		}
-		positions[n] = Pos(int64(i) + int64(shift))
+// mayBeUnlogged is a word's bits, less some or all of those for operations that are in the log.
+func (l *locator) mayBeUnlogged(word bitmap.Word[Index]) uint64 {
+	if unlogged := l.unlogged.At(wordOf(word.First)); unlogged != nil {
+		return word.Bits & *unlogged
 	}
-	return len(ops)
+	return word.Bits
 }
 
-// locate finds some operations. It returns the positions of those that are in the log,
-// staged or saved, and the others. Both are valid until the next call.
-func (h *History) locate(ops []Index) (logged []Pos, others []*waiting) {
-	logged, others = slices.Grow(h.positions[:0], len(ops)), h.unlogged[:0]
-	for ; ; ops = ops[1:] {
-		filled := h.locator.fill(logged[len(logged):], ops)
-		logged, ops = logged[:len(logged)+filled], ops[filled:]
-		if len(ops) == 0 {
-			break
-		}
-		switch w := h.window.at(ops[0]); {
-		case w == nil:
-			logged = append(logged, h.order.posOf(ops[0]))
-		case w.pos != 0:
-			logged = append(logged, w.pos)
-		default:
-			others = append(others, w)
+// unloggedAmong yields those of some operations that are not in the log.
+func (h *History) unloggedAmong(ops bitmap.Sparse[Index]) iter.Seq[*waiting] {
+	return func(yield func(*waiting) bool) {
+		for _, word := range ops {
+			for left := h.locator.mayBeUnlogged(word); left != 0; left &= left - 1 {
+				if w := h.window.at(lowest(word, left)); w != nil && w.pos == 0 && !yield(w) {
+					return
+				}
+			}
 		}
 	}
-	h.positions, h.unlogged = logged, others
-	return logged, others
+}
+
+// appendShifted appends the positions of a word's operations. There must be room for 64.
+func appendShifted(positions []Pos, word bitmap.Word[Index], shifts *[64]int32) []Pos {
+	room := (*[64]Pos)(positions[len(positions):cap(positions)])
+	var count uint
+	for left := word.Bits; left != 0; left &= left - 1 {
+		place := bits.TrailingZeros64(left) & 63
+		room[count%64] = Pos(int64(word.First) + int64(place) + int64(shifts[place]))
+		count++
+	}
+	return positions[:len(positions)+int(count)]
+}
+
+// locateSaved is the position of a saved operation. With that comes its chain in the log if the
+// operation is known to be the top there, and otherwise oplog.NoAuthor.
+func (h *History) locateSaved(i Index) (Pos, oplog.Author) {
+	if tip := h.authors.namedTip(i); tip.index == i && h.log.Top(tip.inLog) == tip.seq {
+		return h.log.At(tip.inLog, tip.seq), tip.inLog
+	}
+	if shifts := h.locator.shifts.At(wordOf(i)); shifts != nil {
+		return Pos(int64(i) + int64(shifts[i%64])), oplog.NoAuthor
+	}
+	return h.order.posOf(i), oplog.NoAuthor
+}
+
+// position is where an operation is staged or saved, or zero.
+func (h *History) position(i Index) Pos {
+	if w := h.window.at(i); w != nil {
+		return w.pos
+	}
+	p, _ := h.locateSaved(i)
+	return p
+}
+
+// locate finds some operations, and reports whether all are in the log, staged or saved. If
+// so it returns their positions, in no order, which are valid until the next call.
+func (h *History) locate(ops bitmap.Sparse[Index]) (_ []Pos, areLogged bool) {
+	h.positions = h.positions[:0]
+	for _, word := range slices.Backward(ops) { // One that is not in the log is among the last.
+		h.positions = slices.Grow(h.positions, 64)
+		if shifts := h.locator.shifts.At(wordOf(word.First)); shifts != nil && h.locator.mayBeUnlogged(word) == 0 {
+			h.positions = appendShifted(h.positions, word, shifts)
+			continue
+		}
+		for left := word.Bits; left != 0; left &= left - 1 {
+			p := h.position(lowest(word, left))
+			if p == 0 {
+				return nil, false
+			}
+			h.positions = append(h.positions, p)
+		}
+	}
+	return h.positions, true
 }

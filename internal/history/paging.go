@@ -82,7 +82,8 @@ func (h *History) pageOut() {
 	}
 	start := 0
 	for n, w := range chosen {
-		for _, i := range h.parentsOf(w) {
+		h.indexes = w.parents.AppendTo(h.indexes[:0])
+		for _, i := range h.indexes {
 			if parent := window.at(i); parent != nil {
 				parent.hasPagedChild = true
 			}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -16,6 +17,7 @@ type waiting struct {
 	Entry
 	index   Index
 	prev    Index // zero if Seq is 1
+	below   Index // see recentChains
 	parents bitmap.Sparse[Index]
 	op      op.Verified
 	valid   ledger.Valid
@@ -32,6 +34,20 @@ type waiting struct {
 	hasPagedChild bool // so it is no head
 }
 
+// spareWaiting has zero records, which may have room for parents.
+var spareWaiting = sync.Pool{New: func() any { return new(waiting) }}
+
+// recycle is for a record that nothing will use again.
+func (w *waiting) recycle() {
+	const mostKeptWords = 64 // since sizeOf does not count unused room
+	room := w.parents[:0]
+	if cap(room) > mostKeptWords {
+		room = nil
+	}
+	*w = waiting{parents: room}
+	spareWaiting.Put(w)
+}
+
 // weight is how many small operations would take as long to show.
 func (w *waiting) weight() int {
 	if w.isPagedOut() {
@@ -46,7 +62,9 @@ func (w *waiting) isInRoot() bool { return w.isPagedOut() || w.op.Op().Partition
 type window struct {
 	base  Index      // every operation up to here is saved
 	slots []*waiting // for the Indexes after base; nil if saved. The first is never nil
-	byID  map[op.ID]Index
+	// byID has the waiting operations up to indexed. Few are ever sought by id, so find extends it.
+	byID    map[op.ID]Index
+	indexed Index
 
 	count, bytes int // of the waiting operations
 	paged        int // those of them that are paged out
@@ -82,6 +100,31 @@ func (w *window) all(yield func(*waiting) bool) {
 	}
 }
 
+// unlogged yields the waiting operations that are not staged, each after its parents.
+func (w *window) unlogged(yield func(*waiting) bool) {
+	for _, o := range w.unstaged {
+		if !yield(o) {
+			return
+		}
+	}
+	for _, c := range w.costly {
+		if !yield(c.waiting) {
+			return
+		}
+	}
+}
+
+// find is the Index of the waiting operation with that id, or zero.
+func (w *window) find(id op.ID) Index {
+	for w.indexed = max(w.indexed, w.base); w.indexed < w.end(); {
+		w.indexed++
+		if o := w.at(w.indexed); o != nil {
+			w.byID[o.ID] = o.index
+		}
+	}
+	return w.byID[id]
+}
+
 // isFuller reports whether the window has reached 1/divisor of a limit.
 func (w *window) isFuller(divisor int) bool {
 	ops, bytes := limit.WindowOps/divisor, limit.WindowBytes/divisor
@@ -97,7 +140,6 @@ func (w *window) isFuller(divisor int) bool {
 // add puts an operation at the end. Its index must be the next.
 func (w *window) add(o *waiting) {
 	w.slots = append(w.slots, o)
-	w.byID[o.ID] = o.index
 	w.count++
 	w.bytes += o.size
 }
@@ -131,7 +173,9 @@ func (w *window) addSaved() Index {
 // remove lets go of an operation that is saved.
 func (w *window) remove(o *waiting) {
 	w.slots[o.index-w.base-1] = nil
-	delete(w.byID, o.ID)
+	if o.index <= w.indexed {
+		delete(w.byID, o.ID)
+	}
 	w.count--
 	w.bytes -= o.size
 	if o.isPagedOut() {
@@ -147,7 +191,7 @@ func (w *window) remove(o *waiting) {
 // times as much as their encoding.
 func sizeOf(o *op.Op, parents bitmap.Sparse[Index]) int {
 	const fixed, perChange, perValue = 800, 128, 48
-	size := fixed + 2*len(o.Rest()) + len(o.Parents)*len(o.ID) + bitmap.WordBytes*cap(parents)
+	size := fixed + 2*len(o.Rest()) + len(o.Parents)*len(o.ID) + bitmap.WordBytes*len(parents)
 	rows, _ := o.Body.(op.Rows)
 	for i := range rows {
 		size += perChange + perValue*(len(rows[i].Key)+len(rows[i].Sets))

@@ -55,6 +55,14 @@ func (s Set) Has(p Pos) bool {
 	return s.chunk(c)[word]&bit != 0
 }
 
+// HasAny reports whether the set has one of some positions.
+func (s Set) HasAny(positions Sparse[Pos]) bool {
+	return s.n > 0 && slices.ContainsFunc(positions, func(w Word[Pos]) bool {
+		c, word, _ := split(w.First)
+		return s.chunk(c)[word]&w.Bits != 0
+	})
+}
+
 // Len is the number of positions in the set.
 func (s Set) Len() int { return s.n }
 

@@ -18,6 +18,9 @@ type Word[N ~uint64] struct {
 // WordBytes is the memory of a Word.
 const WordBytes = 16
 
+// Only is the set of one number.
+func Only[N ~uint64](number N) Sparse[N] { return Sparse[N]{{number &^ 63, 1 << (number % 64)}} }
+
 // AppendTo appends the numbers in ascending order.
 func (s Sparse[N]) AppendTo(numbers []N) []N {
 	for _, word := range s {
@@ -37,7 +40,6 @@ func (s Sparse[N]) AppendTo(numbers []N) []N {
 // A Sorter is the scratch space for making Sparse sets. It holds nothing between calls.
 type Sorter[N ~uint64] struct {
 	near  [sortedWords]uint64
-	used  [sortedWords / lineWords]bool // which parts of near have any bit set
 	far   []N
 	words Sparse[N]
 }
@@ -46,14 +48,14 @@ type Sorter[N ~uint64] struct {
 const sortedWords = 1 << 10
 
 // lineWords is how many words are passed over at once if they are unused.
-const lineWords = 16
+const lineWords = sortedWords / 64
 
 // Sort makes a set of numbers that are below end. It is valid until the next call.
 func (s *Sorter[N]) Sort(numbers []N, end N) Sparse[N] {
 	s.words = s.words[:0]
 	firstWord := max(end/64+1, sortedWords) - sortedWords
 	s.far = slices.Grow(s.far[:0], len(numbers))
-	far := s.mark(numbers, firstWord)
+	far, usedLines := s.mark(numbers, firstWord)
 
 	slices.Sort(far)
 	for _, number := range far {
@@ -63,17 +65,15 @@ func (s *Sorter[N]) Sort(numbers []N, end N) Sparse[N] {
 		}
 		s.words[len(s.words)-1].Bits |= 1 << (number % 64)
 	}
-	for line, isUsed := range &s.used {
-		if isUsed {
-			s.drain(N(line), firstWord)
-		}
+	for ; usedLines != 0; usedLines &= usedLines - 1 {
+		s.drain(N(bits.TrailingZeros64(usedLines)), firstWord)
 	}
 	return s.words
 }
 
-// mark sets the bits of the numbers that are near, and returns the others. Its loop makes no
-// call, so that the compiler can keep all in registers.
-func (s *Sorter[N]) mark(numbers []N, firstWord N) []N {
+// mark sets the bits of the numbers that are near, and returns the others, with a bit for each line that
+// it has used. Its loop makes no call, so that the compiler can keep all in registers.
+func (s *Sorter[N]) mark(numbers []N, firstWord N) (_ []N, usedLines uint64) {
 	far, farCount := s.far[:len(numbers)], 0
 	for _, number := range numbers {
 		w := number/64 - firstWord
@@ -83,9 +83,9 @@ func (s *Sorter[N]) mark(numbers []N, firstWord N) []N {
 			continue
 		}
 		s.near[w] |= 1 << (number % 64)
-		s.used[w/lineWords] = true
+		usedLines |= 1 << (w / lineWords % 64)
 	}
-	return far[:farCount]
+	return far[:farCount], usedLines
 }
 
 // drain moves one line of the bitmap to the set.
@@ -96,5 +96,4 @@ func (s *Sorter[N]) drain(line, firstWord N) {
 			s.near[w] = 0
 		}
 	}
-	s.used[line] = false
 }

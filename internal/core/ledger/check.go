@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -28,9 +27,9 @@ type Valid struct {
 	// This much is all that a child needs, if it is checked ahead of the log.
 	seq       uint32
 	depth     uint32
-	rootDepth uint32 // the greatest depth of a root operation among it and its past
-	chain     oplog.Author
-	forks     uint64 // forkState.opened when it was checked
+	rootDepth uint32       // the greatest depth of a root operation among it and its past
+	chain     oplog.Author // oplog.NoAuthor if the log had nothing of it
+	forks     uint64       // forkState.opened when it was checked
 	partition string
 	past      versionSet
 	spent     uint64            // at least what its chain has spent under its grant, if that is one and limited
@@ -167,13 +166,14 @@ func (e invalid) Unwrap() []error { return []error{ErrInvalid, e.reason} }
 // none: signatures verify only under usable keys.
 func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	o := v.Op()
+	v.chain = l.chainOf(o)
 	if genesis, ok := o.Body.(op.Genesis); ok {
 		return l.checkGenesis(v, genesis)
 	}
 	if o.DB != l.DB() {
 		return fmt.Errorf("it belongs to database %s, not to %s", o.DB.Short(), l.DB().Short())
 	}
-	s := l.summarize(o.Partition, v.parents, ahead)
+	s := l.summarize(o.Partition, v.chain, v.parents, ahead)
 	if err := l.checkHeader(v, &s); err != nil {
 		return err
 	}
@@ -223,9 +223,9 @@ type summary struct {
 	stale     bool // a branch has been opened since one that is ahead of the log was checked
 }
 
-// summarize leaves the Briefs of the parents that are in the log in l.briefs.
-func (l *Ledger) summarize(partition string, parents []Pos, ahead []*Valid) (s summary) {
-	l.briefs = l.log.AppendBriefs(l.briefs[:0], parents)
+// summarize leaves the Briefs of the parents that are in the log in l.briefs. Chain may be oplog.NoAuthor.
+func (l *Ledger) summarize(partition string, chain oplog.Author, parents []Pos, ahead []*Valid) (s summary) {
+	l.briefs = l.log.AppendBriefs(l.briefs[:0], chain, parents)
 	for i := range l.briefs {
 		b := &l.briefs[i]
 		s.depth = max(s.depth, b.Depth)
@@ -285,11 +285,6 @@ func (l *Ledger) checkHeader(v *Valid, s *summary) error {
 // is the operation before it in its chain.
 func (l *Ledger) findPrev(v *Valid, ahead []*Valid) (Pos, *Valid) {
 	o := v.Op()
-	chain, known := l.log.AuthorIn(o.Author, o.Partition)
-	v.chain = chain
-	if !known {
-		v.chain = math.MaxUint32
-	}
 	if o.Seq == 1 {
 		return 0, nil
 	}
@@ -297,7 +292,7 @@ func (l *Ledger) findPrev(v *Valid, ahead []*Valid) (Pos, *Valid) {
 		if l.briefs[i].Author != v.chain {
 			continue
 		}
-		if e := l.log.Entry(v.parents[i]); e.ID == o.Prev && e.Seq == o.Seq-1 {
+		if e := l.log.EntryOn(v.chain, v.parents[i]); e.ID == o.Prev && e.Seq == o.Seq-1 {
 			return v.parents[i], nil
 		}
 	}

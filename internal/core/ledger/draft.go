@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // This file tells an author what the rules ask of an operation that is not signed yet.
@@ -151,7 +152,7 @@ func Reserve(c *schema.Catalog, role schema.RoleID, allowance uint64) uint64 {
 // depths that row changes have seen as far as the operation needs to be valid.
 func (desk Desk) Complete(d *op.Draft, parents []Pos) {
 	l := desk.l
-	s := l.summarize(d.Partition, parents, nil)
+	s := l.summarize(d.Partition, oplog.NoAuthor, parents, nil)
 	catalog := l.source.schemas.under(s.versions)
 	d.Depth, d.Catalog = s.depth+1, catalog.Hash()
 	d.Parents = l.log.AppendIDs(nil, parents)

@@ -33,11 +33,8 @@ type newcomer struct {
 	isAct   bool
 }
 
-func (h *history) touches(parents []Pos) bool {
-	if h.leftover.Len() == 0 && h.extra.Len() == 0 {
-		return false
-	}
-	return slices.ContainsFunc(parents, func(p Pos) bool { return h.leftover.Has(p) || h.extra.Has(p) })
+func (h *history) touches(parents bitmap.Sparse[Pos]) bool {
+	return h.leftover.HasAny(parents) || h.extra.HasAny(parents)
 }
 
 func (h *history) appendTo(b []byte) []byte {

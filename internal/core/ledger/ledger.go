@@ -44,6 +44,7 @@ type Ledger struct {
 	marking   []Pos // the revocations and schema changes that have marks, live or not
 
 	unsettled []newcomer // the operations after now.Len
+	covered   []Pos      // has the memory of their lists of covered parents
 	now       View       // the verdicts at the last settle
 	view      View       // the verdicts at the last Commit
 	staged    []Applied
@@ -78,9 +79,11 @@ type Ledger struct {
 	findings  *findings // of the Speculation that is offered, or nil
 
 	// These are scratch space, which no call leaves anything in.
-	briefs []oplog.Brief
-	held   []schema.Held
-	note   []byte
+	briefs  []oplog.Brief
+	held    []schema.Held
+	note    []byte
+	parents []Pos
+	sorter  bitmap.Sorter[Pos]
 }
 
 // keptStaged is the most room for staged operations that outlasts a commit.
@@ -173,15 +176,21 @@ func (l *Ledger) Resolve(o *op.Op) (parents []Pos, missing []op.ID) {
 // author's previous operation, and the one that made its grant.
 func (l *Ledger) findParent(o *op.Op, id op.ID) Pos {
 	if id == o.Prev {
-		if chain, ok := l.log.AuthorIn(o.Author, o.Partition); ok {
-			if p := l.log.At(chain, o.Seq-1); p != 0 && l.log.ID(p) == id {
-				return p
-			}
+		if p := l.log.At(l.chainOf(o), o.Seq-1); p != 0 && l.log.ID(p) == id {
+			return p
 		}
 	} else if len(o.Uses) > 0 && id == o.Uses[0].Op {
 		return l.find(id)
 	}
 	return l.log.Find(id)
+}
+
+// chainOf is the number of an operation's chain, or oplog.NoAuthor if the log has nothing of that.
+func (l *Ledger) chainOf(o *op.Op) oplog.Author {
+	if chain, known := l.log.AuthorIn(o.Author, o.Partition); known {
+		return chain
+	}
+	return oplog.NoAuthor
 }
 
 // find is the log's Find, but quicker for an operation that made grants.
@@ -214,21 +223,27 @@ func (l *Ledger) Append(v Valid) Pos {
 	if v.aborts != l.aborts {
 		panic("ledger: the operation was checked against a log that has been rolled back")
 	}
+	return l.AppendAt(&v, l.sorter.Sort(v.parents, l.log.Len()+1))
+}
+
+// AppendAt is Append for an operation that passed Check or CheckAhead, and all of whose
+// parents are now in the log, at those positions. Others may have been appended meanwhile.
+func (l *Ledger) AppendAt(v *Valid, parents bitmap.Sparse[Pos]) Pos {
 	if v.act != nil && v.act.Kind == op.KindProof {
 		if p := l.authority.Proof(v.act.Suspends, v.act.Partition); p != 0 {
 			return p // The ledger has made it since the caller looked.
 		}
 	}
 	o := v.Op()
-	e := l.entrantOf(&v)
-	l.prepare(&e)
-	mark := l.markOf(&v, &e)
-	l.note = e.note.appendTo(l.note[:0], e.Pos, flags(mark.Flags))
-	appendToLog := l.log.Append
-	if v.local {
-		appendToLog = l.log.AppendOwn
+	e := l.entrantOf(v, parents)
+	chain := v.chain
+	if chain == oplog.NoAuthor || v.aborts != l.aborts {
+		chain = l.chainOf(o)
 	}
-	p := appendToLog(v.op, v.parents, mark, l.note)
+	l.prepare(&e)
+	mark := l.markOf(v, &e, chain)
+	l.note = e.note.appendTo(l.note[:0], e.Pos, flags(mark.Flags))
+	p := l.log.Add(&oplog.Addition{Op: v.op, Parents: e.parents, ParentSet: parents, Author: chain, Mark: mark, Note: l.note, IsLocal: v.local})
 	if cap(l.note) > keptStaged {
 		l.note = nil
 	}
@@ -250,36 +265,32 @@ func (l *Ledger) Append(v Valid) Pos {
 	return p
 }
 
-// AppendAt is Append for an operation that passed Check or CheckAhead, and all of whose
-// parents are now in the log, at those positions. Others may have been appended meanwhile.
-func (l *Ledger) AppendAt(v Valid, parents []Pos) Pos {
-	v.parents, v.aborts = parents, l.aborts
-	return l.Append(v)
-}
-
 // An entrant is an operation on its way into the ledger, from Append or from a replay.
 type entrant struct {
 	authority.Op
 	note
-	mark    op.Mark // the one that it fits
-	parents []Pos
-	past    versionSet // without itself
-	act     *act
-	version *schema.Version
+	mark      op.Mark // the one that it fits
+	parents   []Pos   // ascending
+	parentSet bitmap.Sparse[Pos]
+	past      versionSet // without itself
+	act       *act
+	version   *schema.Version
 
 	activations []activation // set by prepare
 }
 
-func (l *Ledger) entrantOf(v *Valid) entrant {
+func (l *Ledger) entrantOf(v *Valid, parents bitmap.Sparse[Pos]) entrant {
+	l.parents = parents.AppendTo(l.parents[:0])
 	o := v.Op()
-	e := entrant{mark: o.Mark(), parents: v.parents, past: v.past, act: v.act, version: v.version}
+	e := entrant{mark: o.Mark(), parents: l.parents, parentSet: parents, past: v.past, act: v.act, version: v.version}
 	e.Op = authority.Op{Pos: l.log.Len() + 1, Seq: o.Seq, Kind: o.Body.Kind(), Cost: v.cost, Uses: v.uses, Counter: v.counter}
 	e.uses, e.tail = v.uses, v.memo
-	for _, parent := range v.parents {
-		if l.log.IsHead(parent) {
-			e.covered = append(e.covered, parent)
-		}
+	if len(l.unsettled) == 0 {
+		l.covered = l.covered[:0]
 	}
+	earlier := len(l.covered)
+	l.covered = l.log.AppendHeadsAmong(l.covered, parents)
+	e.covered = l.covered[earlier:]
 	if a := e.act; a != nil {
 		a.Pos, a.cost = e.Pos, v.cost
 		for i := range a.Makes {
@@ -290,7 +301,7 @@ func (l *Ledger) entrantOf(v *Valid) entrant {
 	return e
 }
 
-func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
+func (l *Ledger) markOf(v *Valid, e *entrant, chain oplog.Author) oplog.Mark {
 	schemas := &l.source.schemas
 	versions := v.past
 	if v.version != nil {
@@ -305,8 +316,7 @@ func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
 			e.spelt = versions
 		}
 	}
-	chain, known := l.log.AuthorIn(e.mark.Author, e.mark.Partition)
-	if !known || !slices.Equal(v.uses, l.source.usualUses(chain)) {
+	if chain == oplog.NoAuthor || !slices.Equal(v.uses, l.source.usualUses(chain)) {
 		f |= flagCites
 	}
 	if v.local {
@@ -355,7 +365,7 @@ func (l *Ledger) take(e *entrant, f flags) {
 	}
 	l.authority.Append(e.Op, act, e.mark)
 	l.policy.take(e, &s.schemas)
-	l.unsettled = append(l.unsettled, newcomer{e.covered, l.now.history.touches(e.parents), e.act != nil})
+	l.unsettled = append(l.unsettled, newcomer{e.covered, l.now.history.touches(e.parentSet), e.act != nil})
 }
 
 // takeAct records what the ledger keeps of an act that package authority does not.
@@ -464,7 +474,7 @@ func (l *Ledger) publish() {
 	}
 	l.staged, l.revising = make([]Applied, 0, min(len(l.staged), keptStaged)), false
 	if cap(l.unsettled) > keptStaged {
-		l.unsettled = nil
+		l.unsettled, l.covered = nil, nil
 	}
 }
 

@@ -46,8 +46,8 @@ func (l *Ledger) PastView(at, from []Pos) (*Past, error) {
 	if l.source.schemas.partitioned() { // An operation in a group may descend from a leftover of the root.
 		p.span.heads, p.span.leftover = l.log.Heads(), bitmap.Set{}
 	}
-	p.atVersions = l.summarize(schema.Root, at, nil).versions
-	p.fromVersions = l.summarize(schema.Root, from, nil).versions
+	p.atVersions = l.summarize(schema.Root, oplog.NoAuthor, at, nil).versions
+	p.fromVersions = l.summarize(schema.Root, oplog.NoAuthor, from, nil).versions
 	if len(at) > 0 || len(from) > 0 {
 		p.source.chains = freezeChains(l.log)
 		p.authority = l.authority.Clone(p.source)

@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // An operation's founders are those of its own catalog, so validity needs nothing from this file.
@@ -73,7 +74,7 @@ func (l *Ledger) FoundersFor(o *op.Op) schema.Founders {
 	if len(missing) > 0 || len(parents) == 0 {
 		return l.source.schemas.founders()
 	}
-	return l.source.schemas.under(l.summarize(o.Partition, parents, nil).versions).Founders()
+	return l.source.schemas.under(l.summarize(o.Partition, oplog.NoAuthor, parents, nil).versions).Founders()
 }
 
 // doubtsAboutFounders lists why a proposal that has just been settled should not stand: it needed a

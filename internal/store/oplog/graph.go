@@ -70,24 +70,30 @@ func (c *chain) anchorTop() {
 }
 
 // A chainTable has each author's chain. Nearly all have neither forks nor anchors, and
-// those take 24 bytes and no pointer.
+// those take 128 bytes and no pointer.
 type chainTable struct {
 	tops     flat.Array[chainTop] // by Author
 	detailed map[Author]chain     // the chains that have forks or anchors
 }
 
 type chainTop struct {
-	seq           uint32
-	isDetailed    bool
-	pos, undoneTo Pos
+	seq        uint32
+	isDetailed bool
+	pos        Pos
+	tip        tipEntry // that of pos, if it isKnown
 }
 
-// top is zero if there is no such author.
-func (t *chainTable) top(a Author) chainTop {
+func (t *chainTop) isKnown() bool { return t.tip.Seq != 0 }
+
+// noTop is the top of a chain that does not exist. It never changes.
+var noTop chainTop
+
+// top is valid until the next author is added.
+func (t *chainTable) top(a Author) *chainTop {
 	if uint64(a) >= uint64(t.tops.Len()) {
-		return chainTop{}
+		return &noTop
 	}
-	return t.tops.Get(int(a))
+	return t.tops.At(int(a))
 }
 
 // get returns an author's chain, or an empty one.
@@ -96,7 +102,7 @@ func (t *chainTable) get(a Author) chain {
 	if top.isDetailed {
 		return t.detailed[a]
 	}
-	return chain{top: anchor{top.seq, top.pos}, undoneTo: top.undoneTo}
+	return chain{top: anchor{top.seq, top.pos}, undoneTo: top.pos}
 }
 
 // set replaces an author's chain, or adds that of the next author.
@@ -113,7 +119,11 @@ func (t *chainTable) set(a Author, c chain) {
 	case t.top(a).isDetailed:
 		delete(t.detailed, a)
 	}
-	t.tops.Set(int(a), chainTop{c.top.seq, isDetailed, c.top.pos, c.undoneTo})
+	top := t.top(a)
+	if top.pos != c.top.pos {
+		top.tip.Seq = 0
+	}
+	top.seq, top.isDetailed, top.pos = c.top.seq, isDetailed, c.top.pos
 }
 
 // Tips are the leaves of the author's tree of prev links, ascending. More than
@@ -175,6 +185,11 @@ func (l *Log) At(a Author, seq uint32) Pos {
 // Heads are the operations with no child, ascending, in a new slice.
 func (l *Log) Heads() []Pos { return slices.Clone(l.heads.all()) }
 
+// AppendHeadsAmong appends those of some operations that have no child, ascending.
+func (l *Log) AppendHeadsAmong(heads []Pos, set bitmap.Sparse[Pos]) []Pos {
+	return l.heads.appendAmong(heads, set)
+}
+
 // IsHead reports whether the operation at p has no child.
 func (l *Log) IsHead(p Pos) bool { return l.heads.has(p) }
 
@@ -208,17 +223,24 @@ func (h *headSet) remove(p Pos) {
 	}
 }
 
+func (h *headSet) appendAmong(heads []Pos, set bitmap.Sparse[Pos]) []Pos {
+	for _, word := range set {
+		if int(word.First/64) >= h.bitmap.Len() {
+			break
+		}
+		for found := word.Bits & h.bitmap.Get(int(word.First/64)); found != 0; found &= found - 1 {
+			heads = append(heads, word.First+Pos(bits.TrailingZeros64(found)))
+		}
+	}
+	return heads
+}
+
 // cover removes those of an operation's parents that are heads.
 func (h *headSet) cover(parents bitmap.Sparse[Pos]) {
-	for _, word := range parents {
-		if int(word.First/64) >= h.bitmap.Len() {
-			return
-		}
-		for heads := word.Bits & h.bitmap.Get(int(word.First/64)); heads != 0; heads &= heads - 1 {
-			p := word.First + Pos(bits.TrailingZeros64(heads))
-			h.remove(p)
-			h.covered = append(h.covered, p)
-		}
+	earlier := len(h.covered)
+	h.covered = h.appendAmong(h.covered, parents)
+	for _, p := range h.covered[earlier:] {
+		h.remove(p)
 	}
 }
 

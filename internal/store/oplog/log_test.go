@@ -181,7 +181,7 @@ func TestIDsThatShareAPrefix(t *testing.T) {
 			l.Rollback()
 			equal(t, "Find", p, l.Find(id(p)), 0)
 			e := entry{Entry: Entry{ID: id(p), Seq: 1}, frame: l.stageRecord(nil, false)}
-			l.stageEntry(&e, &op.Op{Draft: op.Draft{Author: op.Key{1}}}, nil)
+			l.stageEntry(&tipEntry{entry: e}, &op.Op{Draft: op.Draft{Author: op.Key{1}}}, nil)
 			if keep {
 				check(t, l.Sync(0))
 			}

@@ -472,7 +472,7 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	if o == nil {
 		return false
 	}
-	e, err := r.link(o, s.Parents, s.Mark)
+	e, err := r.link(o, NoAuthor, s.Parents, s.Mark)
 	if err != nil || e.Author != s.Author {
 		return false
 	}

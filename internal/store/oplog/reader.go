@@ -108,31 +108,6 @@ func (r *Reader) AppendIDs(ids []op.ID, positions []Pos) []op.ID {
 	return ids
 }
 
-// A Brief is the part of an Entry that validation needs of each of hundreds of parents.
-type Brief struct {
-	Author Author
-	Depth  uint32
-	Mark   Mark
-}
-
-// AppendBriefs appends the Brief of each position, faster than Entry would.
-func (r *Reader) AppendBriefs(briefs []Brief, positions []Pos) []Brief {
-	var spare entry
-	from := len(briefs)
-	briefs = slices.Grow(briefs, len(positions))[:from+len(positions)]
-	for i, p := range positions {
-		e := r.inTail(p)
-		if e == nil {
-			e = r.entry(p, &spare)
-		}
-		// A composite literal would go through the stack, and wait there for each cache miss.
-		b := &briefs[from+i]
-		b.Author, b.Depth = e.Author, e.Depth
-		b.Mark.Flags, b.Mark.Cost, b.Mark.RootDepth = e.Mark.Flags, e.Mark.Cost, e.Mark.RootDepth
-	}
-	return briefs
-}
-
 // Entries yields the entries at from through to, both included, as far as the log
 // has them. It disturbs no cache. If it cannot read one it stops early and sets Err.
 func (r *Reader) Entries(from, to Pos) iter.Seq2[Pos, Entry] {

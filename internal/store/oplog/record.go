@@ -135,43 +135,49 @@ func readPosition(r *codec.Reader) Pos { return Pos(r.AtMost(uint64(bitmap.MaxPo
 // peak about one recent operation in five is a parent, so most take one digit.
 func appendParents(b []byte, p Pos, parents []Pos) []byte {
 	b = codec.AppendInt(b, len(parents))
-	const mostBytes = 8 // of one gap, since a position has 48 bits
-	at := len(b)
-	b = slices.Grow(b, mostBytes*(len(parents)+1))
-	b = b[:cap(b)]
-	var digits uint64 // those of the byte at b[at], and later
-	var held uint     // their bits
+	const mostDigits = 16 // of one gap, since a position has 48 bits
+	b = slices.Grow(b, mostDigits*(len(parents)+1))
+	digits := b[len(b):cap(b)]
+	return b[:len(b)+packDigits(digits, spellGaps(digits, p, parents))]
+}
+
+// spellGaps writes each digit in a byte of its own, and returns how many there are.
+func spellGaps(digits []byte, p Pos, parents []Pos) (count int) {
 	for i := len(parents) - 1; i >= 0; i-- {
 		gap := p - parents[i] - 1
 		p = parents[i]
-		for last := false; !last; gap >>= 3 {
-			code := gapCode{uint8(gap&7 | 8), 4}
-			if last = gap < Pos(len(gapCodes)); last {
-				code = gapCodes[gap]
-			}
-			digits |= uint64(code.digits) << (held & 63)
-			held += uint(code.bits)
-			le.PutUint16(b[at:], uint16(digits))
-			at += int(held / 8)
-			digits >>= held &^ 7 & 63
-			held %= 8
+		for ; gap >= Pos(len(shortGaps)); gap >>= 3 {
+			digits[count] = byte(gap&7 | 8)
+			count++
 		}
+		*(*[2]byte)(digits[count : count+2 : count+2]) = shortGaps[gap]
+		count += int(gap+120) >> 6 // 1 below 8, and otherwise 2
 	}
-	return b[:at+int(held+7)/8]
+	return count
 }
 
-type gapCode struct{ digits, bits uint8 }
-
-// gapCodes has the codes of one and two digits, since a branch on which it is cannot be predicted.
-var gapCodes = func() (codes [64]gapCode) {
-	for gap := range uint8(len(codes)) {
-		codes[gap].digits, codes[gap].bits = gap, 4
+// shortGaps has the gaps of one and two digits, since a branch on which it is cannot be predicted.
+var shortGaps = func() (spelt [64][2]byte) {
+	for gap := range byte(len(spelt)) {
+		spelt[gap][0] = gap
 		if gap >= 8 {
-			codes[gap].digits, codes[gap].bits = gap>>3<<4|gap&7|8, 8
+			spelt[gap] = [2]byte{gap&7 | 8, gap >> 3}
 		}
 	}
-	return codes
+	return spelt
 }()
+
+// packDigits puts the first digits two to a byte, in place, and returns their size. It needs eight more bytes of room.
+func packDigits(digits []byte, count int) (size int) {
+	clear(digits[count : count+8])
+	for at := 0; at < count; at += 8 {
+		eight := le.Uint64(digits[at : at+8 : at+8])
+		eight = (eight | eight>>4) & 0x00ff00ff_00ff00ff
+		eight = (eight | eight>>8) & 0x0000ffff_0000ffff
+		le.PutUint32(digits[at/2:], uint32(eight|eight>>16))
+	}
+	return (count + 1) / 2
+}
 
 // decodeParents fills parents from the start of b, and says how many bytes that took.
 func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {

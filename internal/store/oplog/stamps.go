@@ -1,9 +1,12 @@
 package oplog
 
-// A stamp is what Append checks of each parent: its depth, and a part of its id.
+// A stamp is what Append checks of each parent: its depth, and a part of its id. The stamp of
+// several operations has the greatest of their depths, and the sum of those parts.
 type stamp struct{ word, depth uint32 }
 
 func stampOf(e *entry) stamp { return stamp{uint32(e.ID.Word()), e.Depth} }
+
+func (s stamp) plus(other stamp) stamp { return stamp{s.word + other.word, max(s.depth, other.depth)} }
 
 // stamps has those of the latest operations. An entry is eleven times as large, so reading
 // hundreds of those would cost a cache miss each.
@@ -26,7 +29,13 @@ func (s *stamps) set(p Pos, st stamp) {
 	s.byPos[p%stampedOps] = st
 }
 
-// at reports whether it has the stamp at p, in a log of that length.
-func (s *stamps) at(p, length Pos) (stamp, bool) {
-	return s.byPos[p%stampedOps], s.first-1 < p && p <= length
+// has takes a position in the log.
+func (s *stamps) has(p Pos) bool { return s.first-1 < p }
+
+// sum takes positions whose stamps it has.
+func (s *stamps) sum(positions []Pos) (all stamp) {
+	for _, p := range positions {
+		all = all.plus(s.byPos[p%stampedOps])
+	}
+	return all
 }

@@ -1,0 +1,36 @@
+package flat
+
+// A Ring has the last so many of a series of items, by their consecutive numbers. It takes memory only as it fills.
+type Ring[T any] struct {
+	items Array[T]
+	first uint64 // the number of the series' first item
+	next  uint64 // 1 more than that of its last
+	mask  uint64 // 1 less than the most items that are kept
+}
+
+// NewRing returns an empty ring for a series that begins at a number. Most must be a power of two.
+func NewRing[T any](first uint64, most int) Ring[T] {
+	return Ring[T]{first: first, next: first, mask: uint64(most - 1)}
+}
+
+// At points at an item as Array.At does. It returns nil if the item is forgotten, or has yet to come.
+func (r *Ring[T]) At(number uint64) *T {
+	if r.next-1-number >= uint64(len(r.items.items)) {
+		return nil
+	}
+	return &r.items.items[(number-r.first)&r.mask]
+}
+
+// Reach is At, but first adds a zero item if the number is the next.
+func (r *Ring[T]) Reach(number uint64) *T {
+	if number == r.next {
+		r.next++
+		r.items.Extend(int(min(r.next-r.first, r.mask+1)))
+		var zero T
+		*r.At(number) = zero
+	}
+	return r.At(number)
+}
+
+// Clear sets every item to zero.
+func (r *Ring[T]) Clear() { clear(r.items.items) }
