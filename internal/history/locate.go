@@ -2,8 +2,6 @@ package history
 
 import (
 	"iter"
-	"math/bits"
-	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/flat"
@@ -58,18 +56,6 @@ func (h *History) unloggedAmong(ops bitmap.Sparse[Index]) iter.Seq[*waiting] {
 	}
 }
 
-// appendShifted appends the positions of a word's operations. There must be room for 64.
-func appendShifted(positions []Pos, word bitmap.Word[Index], shifts *[64]int32) []Pos {
-	room := (*[64]Pos)(positions[len(positions):cap(positions)])
-	var count uint
-	for left := word.Bits; left != 0; left &= left - 1 {
-		place := bits.TrailingZeros64(left) & 63
-		room[count%64] = Pos(int64(word.First) + int64(place) + int64(shifts[place]))
-		count++
-	}
-	return positions[:len(positions)+int(count)]
-}
-
 // locateSaved is the position of a saved operation. With that comes its chain in the log if the
 // operation is known to be the top there, and otherwise oplog.NoAuthor.
 func (h *History) locateSaved(i Index) (Pos, oplog.Author) {
@@ -91,23 +77,26 @@ func (h *History) position(i Index) Pos {
 	return p
 }
 
-// locate finds some operations, and reports whether all are in the log, staged or saved. If
-// so it returns their positions, in no order, which are valid until the next call.
-func (h *History) locate(ops bitmap.Sparse[Index]) (_ []Pos, areLogged bool) {
-	h.positions = h.positions[:0]
-	for _, word := range slices.Backward(ops) { // One that is not in the log is among the last.
-		h.positions = slices.Grow(h.positions, 64)
-		if shifts := h.locator.shifts.At(wordOf(word.First)); shifts != nil && h.locator.mayBeUnlogged(word) == 0 {
-			h.positions = appendShifted(h.positions, word, shifts)
+// areLogged reports whether some operations are all in the log, staged or saved.
+func (h *History) areLogged(ops bitmap.Sparse[Index]) bool {
+	for range h.unloggedAmong(ops) {
+		return false
+	}
+	return true
+}
+
+// locate is the positions of some operations that are in the log. It is valid until the next call.
+func (h *History) locate(ops bitmap.Sparse[Index]) bitmap.Sparse[Pos] {
+	sorter := &h.posSorter
+	sorter.Begin(h.log.Len() + 1)
+	for _, word := range ops {
+		if shifts := h.locator.shifts.At(wordOf(word.First)); shifts != nil {
+			sorter.AddShifted(bitmap.Word[Pos]{First: Pos(word.First), Bits: word.Bits}, shifts)
 			continue
 		}
 		for left := word.Bits; left != 0; left &= left - 1 {
-			p := h.position(lowest(word, left))
-			if p == 0 {
-				return nil, false
-			}
-			h.positions = append(h.positions, p)
+			sorter.Add(h.position(lowest(word, left)))
 		}
 	}
-	return h.positions, true
+	return sorter.Finish()
 }

@@ -25,6 +25,10 @@ type awarenessIndex struct {
 	byAuthor flat.Array[lastOp]
 	// forgotten bounds the awareness of the other devices' operations that are not in recent.
 	forgotten oplog.Pos
+	// lastOwn is the latest of this device's operations that has been added.
+	lastOwn oplog.Pos
+
+	parents []oplog.Pos // scratch space
 }
 
 // distances is an awareness, as how far before its operation the bounds lie.
@@ -54,22 +58,43 @@ func (d distances) from(p oplog.Pos) awareness {
 
 // addOwn takes in an operation of this device's.
 func (x *awarenessIndex) addOwn(p oplog.Pos, author oplog.Author) {
+	x.lastOwn = max(x.lastOwn, p)
 	x.put(p, author, awareness{p, p})
 }
 
 // add takes in another device's operation, and returns its awareness. Operations before
 // oldest do not matter, and isOwn tells whether a later one is this device's.
-func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Record, oldest oplog.Pos, isOwn func(oplog.Pos) bool) awareness {
-	var prev lastOp
-	if int(r.Author) < x.byAuthor.Len() {
-		prev = x.byAuthor.Get(int(r.Author))
-	}
+func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Skimmed, oldest oplog.Pos, isOwn func(oplog.Pos) bool) awareness {
 	if p != x.next {
 		x.restart(p)
 	}
-	firstRecent, _ := slices.BinarySearch(r.Parents, p-oplog.Pos(x.recent.Len()))
-	seen := x.ofRecent(p, r.Parents[firstRecent:])
-	for _, parent := range r.Parents[:firstRecent] {
+	// Within a second of an own write, nearly every parent has seen it, and the other parents can add nothing.
+	const fewParents = 4
+	x.parents, _ = r.LatestParents(x.parents, fewParents)
+	seen := x.ofRecent(p, x.parents[x.firstRecent(p):])
+	if seen.least == 0 || seen.least < x.lastOwn {
+		x.parents, _ = r.LatestParents(x.parents, r.ParentCount)
+		seen = x.ofParents(p, r.Author, oldest, isOwn)
+	}
+	x.put(p, r.Author, seen)
+	return seen
+}
+
+// firstRecent is the place in x.parents, which are those of the operation at p, from which they are in recent.
+func (x *awarenessIndex) firstRecent(p oplog.Pos) int {
+	place, _ := slices.BinarySearch(x.parents, p-oplog.Pos(x.recent.Len()))
+	return place
+}
+
+// ofParents is the awareness that the operation at p has from x.parents.
+func (x *awarenessIndex) ofParents(p oplog.Pos, author oplog.Author, oldest oplog.Pos, isOwn func(oplog.Pos) bool) awareness {
+	var prev lastOp
+	if int(author) < x.byAuthor.Len() {
+		prev = x.byAuthor.Get(int(author))
+	}
+	firstRecent := x.firstRecent(p)
+	seen := x.ofRecent(p, x.parents[firstRecent:])
+	for _, parent := range x.parents[:firstRecent] {
 		var known awareness
 		switch {
 		case parent == prev.pos:
@@ -83,7 +108,6 @@ func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Record, oldest oplog.Pos, isO
 		}
 		seen = awareness{max(seen.least, known.least), max(seen.most, known.most)}
 	}
-	x.put(p, r.Author, seen)
 	return seen
 }
 

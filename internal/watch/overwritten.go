@@ -56,7 +56,6 @@ type overwriteWatch struct {
 	recaused  map[overwrite]bool   // the overwrites found then, by inserts whose causes mention news
 
 	awareness awarenessIndex // it spares nearly every search
-	parents   []oplog.Pos    // scratch space
 }
 
 // A rowChange is a change in terms that outlast a schema change.
@@ -127,12 +126,10 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 		w.awareness.forgotten, w.unread = upto, true
 	}
 	for _, p := range latestOwn(log, tips, upto) {
-		record, err := log.Read(p)
-		if err == nil {
-			_, err = w.take(p, &record)
-		}
-		if err != nil {
-			return err
+		for _, record := range log.Skim(p, p) {
+			if _, err := w.take(p, &record); err != nil {
+				return err
+			}
 		}
 	}
 	w.isStale, w.taken, w.recalled = false, upto, upto
@@ -372,7 +369,7 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 	if from > to {
 		return nil, log.Err()
 	}
-	for p, record := range log.Skim(from, to, &w.parents) {
+	for p, record := range log.Skim(from, to) {
 		beaten, err := w.take(p, &record)
 		if err != nil {
 			return nil, err
@@ -385,7 +382,7 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 }
 
 // take returns the operations of this device's that the one at p beats without having seen them.
-func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog.Pos, err error) {
+func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Skimmed) (beaten []oplog.Pos, err error) {
 	isOwn := w.log.KeyOf(record.Author) == w.self
 	w.taken = p
 	seen := w.noteAwareness(p, record, isOwn)
@@ -518,7 +515,7 @@ func (w *overwriteWatch) appendDispossessed(beaten []oplog.Pos, table *schema.Ta
 }
 
 // noteAwareness returns the awareness of the operation at p, which is the next.
-func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn bool) awareness {
+func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Skimmed, isOwn bool) awareness {
 	if isOwn {
 		w.awareness.addOwn(p, record.Author)
 		return awareness{p, p}

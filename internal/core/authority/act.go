@@ -36,6 +36,8 @@ type Grant struct {
 	ID  GrantID
 	Key op.Key
 	Terms
+	// Under is the grant that was used to make it, or zero if several were.
+	Under GrantID
 }
 
 // Terms is all that a grant says but its key. Many grants have the same.

@@ -15,16 +15,14 @@ func (s *State) AppendCheckpoint(b []byte) []byte {
 	v := s.Verdicts()
 	b = v.Cancelled.AppendTo(b)
 	const usualAccountBytes = 20
-	b = slices.Grow(b, usualAccountBytes*s.accounts.byChain.len())
-	b = codec.AppendInt(b, s.accounts.byChain.len())
-	for g := range s.accounts.latest.entries.Keys() {
-		for c, account := range s.accounts.of(g) {
-			b = codec.AppendInt(codec.AppendInt(b, g), c)
-			for counter, total := range account.Total {
-				b = codec.AppendInt(codec.AppendInt(b, total), total-account.Live[counter])
-			}
-			b = codec.AppendInt(codec.AppendInt(b, account.first), account.last-account.first)
+	b = slices.Grow(b, usualAccountBytes*s.accounts.byChain.count)
+	b = codec.AppendInt(b, s.accounts.byChain.count)
+	for key, account := range s.accounts.byChain.all {
+		b = codec.AppendInt(codec.AppendInt(b, key.grant), key.chain)
+		for counter, total := range account.Total {
+			b = codec.AppendInt(codec.AppendInt(b, total), total-account.Live[counter])
 		}
+		b = codec.AppendInt(codec.AppendInt(b, account.first), account.last-account.first)
 	}
 	var proofs bitmap.Editor
 	for _, against := range s.proofs.entries.All() {

@@ -67,7 +67,7 @@ func (s *State) putGrant(g Grant, maker op.ID, made bool) {
 	}
 	s.touchAt(g.ID, g.Rank)
 	if made {
-		s.grants.set(g.ID, storedGrant{g.Key, s.terms.number(g.Terms)})
+		s.grants.set(g.ID, storedGrant{g.Key, s.terms.number(sharedTerms{g.Terms, g.Under})})
 	}
 	if g.Partition == schema.Root {
 		s.groups.set(g.Scope, s.groups.get(g.Scope)+sign(made))

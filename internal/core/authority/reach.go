@@ -50,6 +50,10 @@ func (s *State) reach(g GrantID, c Chain) reach {
 	if !s.isMade(g) {
 		return reach{}
 	}
+	return s.reachIfMade(g, c)
+}
+
+func (s *State) reachIfMade(g GrantID, c Chain) reach {
 	endings, proofs := s.endings.get(g), s.proofs.get(g)
 	if endings == nil && proofs == nil {
 		return reach{all: true}
@@ -189,6 +193,13 @@ func (s *State) Allows(o Op) bool {
 		}
 	}
 	return true
+}
+
+// allowsNew is Allows for a valid operation, between revisions. Its grants are then made unless their operations are cancelled.
+func (s *State) allowsNew(o Op) bool {
+	return !slices.ContainsFunc(o.Uses, func(g GrantID) bool {
+		return s.cancelled.Has(g.Pos()) || !s.contains(s.reachIfMade(g, o.Chain), o)
+	})
 }
 
 // A Reach is the operations of one chain that a grant would leave live, if they used it. Equal ones have the same operations.

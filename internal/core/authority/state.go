@@ -3,9 +3,7 @@ package authority
 import (
 	"iter"
 	"maps"
-	"math"
 	"slices"
-	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -109,7 +107,7 @@ func (s *State) journals() [17]journal {
 // is the one that the operation fits. The grants that it makes exist at once. Any other
 // effect waits for Settle, so that barriers which undo each other cost nothing.
 func (s *State) Append(o Op, act *Act, mark op.Mark) {
-	live := s.Allows(o)
+	live := s.allowsNew(o)
 	if o.Kind == op.KindProof {
 		live = s.isMade(act.Suspends)
 		s.putProof(act.Suspends, proof{pos: o.Pos, partition: act.Partition, unhashed: act.Unhashed})
@@ -229,16 +227,22 @@ func (s *State) Clone(log Log) *State {
 	return &c
 }
 
-// A termsTable numbers Terms from 1, so that a grant need hold no pointer.
-type termsTable struct {
-	list    []Terms
-	numbers map[Terms]uint32
+// sharedTerms is what many grants have in common.
+type sharedTerms struct {
+	Terms
+	under GrantID
 }
 
-func (t *termsTable) number(terms Terms) uint32 {
+// A termsTable numbers sharedTerms from 1, so that a grant need hold no pointer.
+type termsTable struct {
+	list    []sharedTerms
+	numbers map[sharedTerms]uint32
+}
+
+func (t *termsTable) number(terms sharedTerms) uint32 {
 	if t.numbers[terms] == 0 {
 		if t.numbers == nil {
-			t.numbers = map[Terms]uint32{}
+			t.numbers = map[sharedTerms]uint32{}
 		}
 		t.list = append(t.list, terms)
 		t.numbers[terms] = uint32(len(t.list))
@@ -261,7 +265,8 @@ func (s *State) Grant(id GrantID) (g Grant, made bool) {
 	if stored.terms == 0 {
 		return Grant{}, false
 	}
-	return Grant{id, stored.key, s.terms.list[stored.terms-1]}, true
+	shared := &s.terms.list[stored.terms-1]
+	return Grant{id, stored.key, shared.Terms, shared.under}, true
 }
 
 func (s *State) isMade(id GrantID) bool { return id == Founders || s.grants.get(id).terms != 0 }
@@ -343,69 +348,3 @@ func (s *State) proof(g GrantID, partition string) (found proof) {
 func (s *State) putProof(g GrantID, p proof) {
 	s.proofs.set(g, s.proofs.get(g).with(leaf(uint64(p.pos), p)))
 }
-
-// An Account is what has been done under one grant on one chain.
-// Its arrays are indexed by Counter.
-type Account struct {
-	Total [counters]uint64 // the cost of all such operations in the log, on every branch, up to math.MaxUint64
-	Live  [counters]uint64 // the cost of those that their grants leave live
-
-	first, last Pos
-	previous    Chain // 1 more than the chain that used the grant before this one did; zero if none
-}
-
-type accountKey struct {
-	grant GrantID
-	chain Chain
-}
-
-// accounts has an Account for each grant and chain that an operation has brought together,
-// cancelled or not. Other goroutines read it, so the State changes it under the lock.
-type accounts struct {
-	mu      sync.RWMutex
-	byChain table[accountKey, Account]
-	latest  table[GrantID, Chain] // 1 more than the chain that was last to begin using the grant
-}
-
-func (a *accounts) charge(o Op, live bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, g := range o.Uses {
-		if g == Founders {
-			continue
-		}
-		key := accountKey{g, o.Chain}
-		account := a.byChain.get(key)
-		if account.first == 0 {
-			account.first, account.previous = o.Pos, a.latest.get(g)
-			a.latest.set(g, o.Chain+1)
-		}
-		account.last = o.Pos
-		account.Total[o.Counter] += min(o.Cost, math.MaxUint64-account.Total[o.Counter])
-		if live {
-			account.Live[o.Counter] += o.Cost
-		}
-		a.byChain.set(key, account)
-	}
-}
-
-func (a *accounts) of(g GrantID) iter.Seq2[Chain, Account] {
-	return func(yield func(Chain, Account) bool) {
-		for next := a.latest.get(g); next != 0; {
-			account := a.byChain.get(accountKey{g, next - 1})
-			if !yield(next-1, account) {
-				return
-			}
-			next = account.previous
-		}
-	}
-}
-
-// Account is what has been done under a grant on a chain. The founders' grant has none.
-func (s *State) Account(g GrantID, c Chain) Account { return s.accounts.byChain.get(accountKey{g, c}) }
-
-// Accounts yields the chains that have used a grant, of which there is one for each partition.
-func (s *State) Accounts(g GrantID) iter.Seq2[Chain, Account] { return s.accounts.of(g) }
-
-// UsedGrants yields the grants that any operation uses, apart from the founders'.
-func (s *State) UsedGrants() iter.Seq[GrantID] { return s.accounts.latest.entries.Keys() }

@@ -48,12 +48,15 @@ func (t *table[K, V]) store(key K, value V) (old V) {
 
 func (t *table[K, V]) savepoint() int { return t.undo.Len() }
 
-func (t *table[K, V]) rollback(savepoint int) {
-	for i := t.undo.Len() - 1; i >= savepoint; i-- {
-		earlier := t.undo.Get(i)
-		t.store(earlier.key, earlier.value)
+func (t *table[K, V]) rollback(savepoint int) { undoTo(&t.undo, savepoint, t.store) }
+
+// undoTo stores the earlier values that were noted after a savepoint, the latest first, and forgets them.
+func undoTo[K, V comparable](undo *flat.Array[tableEntry[K, V]], savepoint int, store func(K, V) V) {
+	for i := undo.Len() - 1; i >= savepoint; i-- {
+		earlier := undo.Get(i)
+		store(earlier.key, earlier.value)
 	}
-	t.undo.Truncate(savepoint)
+	undo.Truncate(savepoint)
 }
 
 func (t *table[K, V]) commit() { t.undo.Truncate(0) }

@@ -18,6 +18,15 @@ type Word[N ~uint64] struct {
 // WordBytes is the memory of a Word.
 const WordBytes = 16
 
+// Last is the greatest number in a word that is not zero.
+func (w Word[N]) Last() N { return w.First + N(bits.Len64(w.Bits)-1) }
+
+// Has reports whether a number is in the set.
+func (s Sparse[N]) Has(number N) bool {
+	at := slices.IndexFunc(s, func(word Word[N]) bool { return word.First == number&^63 })
+	return at >= 0 && s[at].Bits&(1<<(number%64)) != 0
+}
+
 // Only is the set of one number.
 func Only[N ~uint64](number N) Sparse[N] { return Sparse[N]{{number &^ 63, 1 << (number % 64)}} }
 
@@ -37,11 +46,13 @@ func (s Sparse[N]) AppendTo(numbers []N) []N {
 	return numbers
 }
 
-// A Sorter is the scratch space for making Sparse sets. It holds nothing between calls.
+// A Sorter makes Sparse sets of numbers that come in any order.
 type Sorter[N ~uint64] struct {
-	near  [sortedWords]uint64
-	far   []N
-	words Sparse[N]
+	near      [sortedWords]uint64 // a bitmap of the numbers from first on
+	first     N
+	usedLines uint64 // a bit for each line of near that has any bit set
+	far       []N    // the other numbers
+	words     Sparse[N]
 }
 
 // A Sorter needs no comparisons for the numbers in the last sortedWords of the bitmap.
@@ -52,47 +63,80 @@ const lineWords = sortedWords / 64
 
 // Sort makes a set of numbers that are below end. It is valid until the next call.
 func (s *Sorter[N]) Sort(numbers []N, end N) Sparse[N] {
-	s.words = s.words[:0]
-	firstWord := max(end/64+1, sortedWords) - sortedWords
-	s.far = slices.Grow(s.far[:0], len(numbers))
-	far, usedLines := s.mark(numbers, firstWord)
+	s.Begin(end)
+	s.Add(numbers...)
+	return s.Finish()
+}
 
-	slices.Sort(far)
-	for _, number := range far {
+// Begin begins a set of numbers that are below end. Finish must follow.
+func (s *Sorter[N]) Begin(end N) { s.first = 64 * (max(end/64+1, sortedWords) - sortedWords) }
+
+// Add adds some numbers.
+func (s *Sorter[N]) Add(numbers ...N) {
+	for numbers = s.addNear(numbers); len(numbers) > 0; numbers = s.addNear(numbers[1:]) {
+		s.far = append(s.far, numbers[0])
+	}
+}
+
+// addNear returns the numbers from the first that is far. It makes no call, so that the compiler can keep all in registers.
+func (s *Sorter[N]) addNear(numbers []N) []N {
+	first, usedLines, count := s.first, s.usedLines, 0
+	for ; count < len(numbers); count++ {
+		place := numbers[count] - first
+		if place >= 64*sortedWords {
+			break
+		}
+		s.near[place/64%sortedWords] |= 1 << (place % 64)
+		usedLines |= 1 << (place / 64 / lineWords % 64)
+	}
+	s.usedLines = usedLines
+	return numbers[count:]
+}
+
+// AddShifted adds each number of a word, plus the shift that is at its place in the word.
+func (s *Sorter[N]) AddShifted(word Word[N], shifts *[64]int32) {
+	first, usedLines := word.First-s.first, s.usedLines
+	var far uint64
+	for left := word.Bits; left != 0; left &= left - 1 {
+		bit := bits.TrailingZeros64(left) & 63
+		place := first + N(bit) + N(shifts[bit])
+		if place >= 64*sortedWords {
+			far |= 1 << bit
+			continue
+		}
+		s.near[place/64%sortedWords] |= 1 << (place % 64)
+		usedLines |= 1 << (place / 64 / lineWords % 64)
+	}
+	s.usedLines = usedLines
+	for ; far != 0; far &= far - 1 {
+		bit := bits.TrailingZeros64(far)
+		s.far = append(s.far, word.First+N(bit)+N(shifts[bit]))
+	}
+}
+
+// Finish returns the set, which is valid until the next is finished.
+func (s *Sorter[N]) Finish() Sparse[N] {
+	s.words = s.words[:0]
+	slices.Sort(s.far)
+	for _, number := range s.far {
 		first := number &^ 63
 		if len(s.words) == 0 || s.words[len(s.words)-1].First != first {
 			s.words = append(s.words, Word[N]{First: first})
 		}
 		s.words[len(s.words)-1].Bits |= 1 << (number % 64)
 	}
-	for ; usedLines != 0; usedLines &= usedLines - 1 {
-		s.drain(N(bits.TrailingZeros64(usedLines)), firstWord)
+	s.far = s.far[:0]
+	for ; s.usedLines != 0; s.usedLines &= s.usedLines - 1 {
+		s.drain(N(bits.TrailingZeros64(s.usedLines)))
 	}
 	return s.words
 }
 
-// mark sets the bits of the numbers that are near, and returns the others, with a bit for each line that
-// it has used. Its loop makes no call, so that the compiler can keep all in registers.
-func (s *Sorter[N]) mark(numbers []N, firstWord N) (_ []N, usedLines uint64) {
-	far, farCount := s.far[:len(numbers)], 0
-	for _, number := range numbers {
-		w := number/64 - firstWord
-		if w >= sortedWords {
-			far[farCount] = number
-			farCount++
-			continue
-		}
-		s.near[w] |= 1 << (number % 64)
-		usedLines |= 1 << (w / lineWords % 64)
-	}
-	return far[:farCount], usedLines
-}
-
 // drain moves one line of the bitmap to the set.
-func (s *Sorter[N]) drain(line, firstWord N) {
+func (s *Sorter[N]) drain(line N) {
 	for w := line * lineWords; w < (line+1)*lineWords; w++ {
 		if s.near[w] != 0 {
-			s.words = append(s.words, Word[N]{64 * (firstWord + w), s.near[w]})
+			s.words = append(s.words, Word[N]{s.first + 64*w, s.near[w]})
 			s.near[w] = 0
 		}
 	}

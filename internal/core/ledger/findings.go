@@ -128,7 +128,7 @@ func (l *Ledger) tryPolicies(s source, next []Valid) *policyTrial {
 		if len(missing) > 0 || l.log.Find(v.Op().ID) != 0 {
 			continue
 		}
-		e := entrant{mark: v.Op().Mark(), parents: parents, act: v.act, version: v.version}
+		e := entrant{mark: v.Op().Mark(), parents: slices.Clone(l.sorter.Sort(parents, l.log.Len()+1)), act: v.act, version: v.version}
 		e.Pos = l.log.Len() + 1
 		l.findActivations(&e)
 		if v.version != nil {

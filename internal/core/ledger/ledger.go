@@ -79,11 +79,10 @@ type Ledger struct {
 	findings  *findings // of the Speculation that is offered, or nil
 
 	// These are scratch space, which no call leaves anything in.
-	briefs  []oplog.Brief
-	held    []schema.Held
-	note    []byte
-	parents []Pos
-	sorter  bitmap.Sorter[Pos]
+	briefs []oplog.Brief
+	held   []schema.Held
+	note   []byte
+	sorter bitmap.Sorter[Pos]
 }
 
 // keptStaged is the most room for staged operations that outlasts a commit.
@@ -243,7 +242,7 @@ func (l *Ledger) AppendAt(v *Valid, parents bitmap.Sparse[Pos]) Pos {
 	l.prepare(&e)
 	mark := l.markOf(v, &e, chain)
 	l.note = e.note.appendTo(l.note[:0], e.Pos, flags(mark.Flags))
-	p := l.log.Add(&oplog.Addition{Op: v.op, Parents: e.parents, ParentSet: parents, Author: chain, Mark: mark, Note: l.note, IsLocal: v.local})
+	p := l.log.Add(&oplog.Addition{Op: v.op, Parents: parents, Author: chain, Mark: mark, Note: l.note, IsLocal: v.local})
 	if cap(l.note) > keptStaged {
 		l.note = nil
 	}
@@ -269,20 +268,18 @@ func (l *Ledger) AppendAt(v *Valid, parents bitmap.Sparse[Pos]) Pos {
 type entrant struct {
 	authority.Op
 	note
-	mark      op.Mark // the one that it fits
-	parents   []Pos   // ascending
-	parentSet bitmap.Sparse[Pos]
-	past      versionSet // without itself
-	act       *act
-	version   *schema.Version
+	mark    op.Mark // the one that it fits
+	parents bitmap.Sparse[Pos]
+	past    versionSet // without itself
+	act     *act
+	version *schema.Version
 
 	activations []activation // set by prepare
 }
 
 func (l *Ledger) entrantOf(v *Valid, parents bitmap.Sparse[Pos]) entrant {
-	l.parents = parents.AppendTo(l.parents[:0])
 	o := v.Op()
-	e := entrant{mark: o.Mark(), parents: l.parents, parentSet: parents, past: v.past, act: v.act, version: v.version}
+	e := entrant{mark: o.Mark(), parents: parents, past: v.past, act: v.act, version: v.version}
 	e.Op = authority.Op{Pos: l.log.Len() + 1, Seq: o.Seq, Kind: o.Body.Kind(), Cost: v.cost, Uses: v.uses, Counter: v.counter}
 	e.uses, e.tail = v.uses, v.memo
 	if len(l.unsettled) == 0 {
@@ -296,6 +293,7 @@ func (l *Ledger) entrantOf(v *Valid, parents bitmap.Sparse[Pos]) entrant {
 		for i := range a.Makes {
 			a.Makes[i].ID = authority.GrantAt(e.Pos, i)
 		}
+		a.noteUses(v.uses)
 		e.tail = appendAct(nil, a)
 	}
 	return e
@@ -365,7 +363,7 @@ func (l *Ledger) take(e *entrant, f flags) {
 	}
 	l.authority.Append(e.Op, act, e.mark)
 	l.policy.take(e, &s.schemas)
-	l.unsettled = append(l.unsettled, newcomer{e.covered, l.now.history.touches(e.parentSet), e.act != nil})
+	l.unsettled = append(l.unsettled, newcomer{e.covered, l.now.history.touches(e.parents), e.act != nil})
 }
 
 // takeAct records what the ledger keeps of an act that package authority does not.

@@ -71,7 +71,7 @@ func (l *Ledger) replay() {
 
 func (l *Ledger) readEntrant(p Pos, record *oplog.Record) entrant {
 	s := &l.source
-	e := entrant{Op: s.Op(p), note: s.note(p, record), parents: record.Parents, parentSet: l.sorter.Sort(record.Parents, p)}
+	e := entrant{Op: s.Op(p), note: s.note(p, record), parents: l.sorter.Sort(record.Parents, p)}
 	e.mark = op.Mark{Partition: l.log.PartitionOf(record.Author), Author: l.log.KeyOf(record.Author), Seq: record.Seq}
 	if e.mark.Partition != schema.Root {
 		e.mark.ID = l.log.ID(p)

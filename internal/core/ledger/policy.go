@@ -145,7 +145,7 @@ func (l *Ledger) findActivations(e *entrant) {
 		marks := l.source.schemas.all[number].marks[group]
 		others := slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return m == e.mark })
 		if seen, come := l.locateAll(others); come && len(others) < len(marks) && bar.since[group] == 0 {
-			past := knownPast{append(seen, e.parents...), func(partition string) bool { return partition == group }}
+			past := knownPast{e.parents.AppendTo(seen), func(partition string) bool { return partition == group }}
 			e.activations = append(e.activations, activation{number: number, partitions: []string{group}, pasts: []knownPast{past}})
 		}
 	}
@@ -153,8 +153,8 @@ func (l *Ledger) findActivations(e *entrant) {
 
 func (l *Ledger) prepareChange(e *entrant) {
 	a := activation{number: len(l.source.schemas.all), partitions: []string{schema.Root}}
-	a.pasts = []knownPast{{e.parents, func(partition string) bool { return partition == schema.Root }}}
-	seen, waiting := slices.Clone(e.parents), map[string]bool{}
+	a.pasts = []knownPast{{e.parents.AppendTo(nil), func(partition string) bool { return partition == schema.Root }}}
+	seen, waiting := e.parents.AppendTo(nil), map[string]bool{}
 	for group, marks := range byGroup(e.act.Marks) {
 		at, come := l.locateAll(marks)
 		if come {

@@ -30,6 +30,16 @@ type act struct {
 	managesGroups bool
 }
 
+// noteUses tells the grants that an act makes which grants it uses.
+func (a *act) noteUses(uses []authority.GrantID) {
+	if len(uses) != 1 {
+		return
+	}
+	for i := range a.Makes {
+		a.Makes[i].Under = uses[0]
+	}
+}
+
 // A source reads the ledger's own marks and notes back from a prefix of a log. It is the
 // log as package authority sees it. A View has a copy, over a snapshot of the log.
 //
@@ -128,11 +138,13 @@ func (s *source) decodeAct(p Pos, record *oplog.Record) *act {
 	a.Act = authority.Act{Pos: p, ID: e.ID, Kind: e.Kind, Partition: s.log.PartitionOf(e.Author)}
 	var err error
 	a.time, a.body, err = op.ReadBody(record.Seq, record.Rest)
+	note := s.note(p, record)
 	if err == nil {
-		err = readAct(s.note(p, record).tail, a)
+		err = readAct(note.tail, a)
 	}
 	if grants, ok := a.body.(op.Grants); ok && err == nil {
 		a.Makes, err = grantsMade(s.schemas.under(s.versions(record.Mark)), grants, p, a.Partition)
+		a.noteUses(note.uses)
 	}
 	a.Marks = op.MarksOf(a.body)
 	s.fail(p, err)

@@ -50,7 +50,11 @@ func (r Roster) sponsorOf(g authority.Grant) Sponsor {
 // payerOf is the first grant with an allowance that was used to make g, which must be made.
 func (r Roster) payerOf(g authority.Grant) (payer authority.Grant, found bool) {
 	l := r.l
-	for _, id := range l.source.Op(g.ID.Pos()).Uses {
+	uses := []authority.GrantID{g.Under}
+	if g.Under == 0 {
+		uses = l.source.Op(g.ID.Pos()).Uses
+	}
+	for _, id := range uses {
 		above, made := l.authority.Grant(id)
 		if made && l.catalog().HasAllowance(above.Role) {
 			return above, true

@@ -18,10 +18,8 @@ const NoAuthor Author = math.MaxUint32
 
 // An Addition is an operation that the log does not hold yet, with all that is saved beside it.
 type Addition struct {
-	Op op.Verified
-	// Parents has the positions of its parents, ascending. ParentSet has the same positions.
-	Parents   []Pos
-	ParentSet bitmap.Sparse[Pos]
+	Op      op.Verified
+	Parents bitmap.Sparse[Pos]
 	// Author is the number of its chain, which spares a search, or else NoAuthor.
 	Author Author
 	// Mark and Note, of up to 16 MB, are the caller's to define.
@@ -34,9 +32,7 @@ type Addition struct {
 
 // Append is Add for a caller that has the parents in any order.
 func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
-	set := l.sorter.Sort(parents, l.len+1)
-	l.parents = set.AppendTo(l.parents[:0])
-	return l.Add(&Addition{Op: v, Parents: l.parents, ParentSet: set, Author: NoAuthor, Mark: mark, Note: note})
+	return l.Add(&Addition{Op: v, Parents: l.sorter.Sort(parents, l.len+1), Author: NoAuthor, Mark: mark, Note: note})
 }
 
 // Add stages an operation, and returns its position. It keeps none of the slices.
@@ -60,24 +56,24 @@ func (l *Log) Add(a *Addition) Pos {
 	isOwn := a.IsLocal || o.Author == l.opts.Own
 	if isOwn {
 		l.had.stagedOwn = append(l.had.stagedOwn, p)
-		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, a.Parents)))
+		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, a.Parents.AppendTo(nil))))
 	}
 	context, isNew := l.numberContext(contextOf(o))
 	if isNew || flags&hasKey != 0 {
 		flags |= hasContext
 	}
-	record := Record{Author: e.Author, Seq: o.Seq, Depth: o.Depth, Context: context, Parents: a.Parents, Rest: o.Rest(), Mark: a.Mark, Note: a.Note}
-	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
+	record := Record{Author: e.Author, Seq: o.Seq, Depth: o.Depth, Context: context, Rest: o.Rest(), Mark: a.Mark, Note: a.Note}
+	l.scratch = appendRecord(l.scratch[:0], &record, &l.parents, o, flags)
 	e.frame = l.stageRecord(l.scratch, isOwn)
-	l.stageEntry(&e, o, a.ParentSet)
+	l.stageEntry(&e, o, a.Parents)
 	l.noteLag(a.Parents)
 	return p
 }
 
 var errWrongParents = errors.New("the positions are not those of its parents")
 
-// link works out the entry of the next operation, but for its frame. Parents must ascend.
-func (l *Log) link(o *op.Op, given Author, parents []Pos, mark Mark) (e tipEntry, _ error) {
+// link works out the entry of the next operation, but for its frame. It also sets l.parents.
+func (l *Log) link(o *op.Op, given Author, parents bitmap.Sparse[Pos], mark Mark) (e tipEntry, _ error) {
 	e.Entry = Entry{ID: o.ID, Author: l.chainFor(o, given), Seq: o.Seq, Depth: o.Depth, Kind: o.Body.Kind(), Mark: mark}
 	e.restBits = uint8(bits.Len(uint(len(o.Rest()) - 1)))
 	switch {
@@ -85,13 +81,14 @@ func (l *Log) link(o *op.Op, given Author, parents []Pos, mark Mark) (e tipEntry
 		return e, errors.New("the log is full")
 	case o.DB != l.db:
 		return e, errors.New("it belongs to another database")
-	case len(parents) != o.ParentCount() || len(parents) > 0 && parents[len(parents)-1] > l.len:
+	case slices.ContainsFunc(parents, func(word bitmap.Word[Pos]) bool { return word.Last() > l.len }):
 		return e, errWrongParents
 	case o.Seq <= l.Top(e.Author) && l.Find(o.ID) != 0:
 		return e, errors.New("the log holds it already")
 	}
-	switch all := l.stampOfAll(e.Author, parents); {
-	case all.word != uint32(o.ParentsSum()): // catches a caller's mistake, which would be saved for ever
+	l.listParents(e.Author, parents)
+	switch all := l.parents.stamp; {
+	case l.parents.count != o.ParentCount() || all.word != uint32(o.ParentsSum()): // catches a caller's mistake, which would be saved for ever
 		return e, errWrongParents
 	case o.Depth != all.depth+1:
 		return e, errors.New("its depth is not what its parents give")
@@ -112,25 +109,15 @@ func (l *Log) chainFor(o *op.Op, given Author) Author {
 	return Author(l.keys.Len())
 }
 
-// stampOfAll takes the ascending parents of an operation on a chain.
-func (l *Log) stampOfAll(chain Author, parents []Pos) (all stamp) {
-	var spare entry
-	for ; len(parents) > 0 && !l.stamps.has(parents[0]); parents = parents[1:] {
-		all = all.plus(stampOf(l.entryOn(chain, parents[0], &spare)))
-	}
-	return all.plus(l.stamps.sum(parents))
-}
-
 // follow links an entry to its prev, and reports whether that is among the parents.
-func (l *Log) follow(e *tipEntry, prev *op.ID, parents []Pos) bool {
+func (l *Log) follow(e *tipEntry, prev *op.ID, parents bitmap.Sparse[Pos]) bool {
 	isPrev := func(other *entry) bool { return other.ID == *prev && other.Author == e.Author && other.Seq+1 == e.Seq }
 	if top := l.knownTop(e.Author); isPrev(&top.tip.entry) {
 		l.setJumps(e, top.pos, &top.tip)
-		_, isParent := slices.BinarySearch(parents, top.pos)
-		return isParent
+		return parents.Has(top.pos)
 	}
 	var spare entry
-	for _, p := range parents {
+	for _, p := range parents.AppendTo(nil) {
 		if other := l.entry(p, &spare); isPrev(other) {
 			l.setJumps(e, p, &tipEntry{entry: *other})
 			return true

@@ -54,7 +54,7 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 	for a := range l.keys.Len() {
 		name, c := l.keys.Get(a), l.chains.get(Author(a))
 		b = codec.AppendInt(append(b, name.key[:]...), name.partition)
-		b = appendPositions(b, l.Tips(Author(a)))
+		b = appendPositions(b, c.tips)
 		b = codec.AppendInt(c.top.appendTo(b), len(c.anchors))
 		for _, anchor := range c.anchors {
 			b = anchor.appendTo(b)

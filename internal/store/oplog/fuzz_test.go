@@ -51,13 +51,17 @@ func FuzzParents(f *testing.F) {
 	f.Add([]byte{0x10, 0x9f, 0x03}, uint32(5000), uint8(3))
 	f.Fuzz(func(t *testing.T, b []byte, p uint32, n uint8) {
 		parents := make([]Pos, n%128)
-		if _, ok := decodeParents(parents, b, Pos(p)); !ok {
+		if !decodeParents(parents, b, Pos(p)) {
 			return
 		}
 		backward := slices.Clone(parents)
 		slices.Reverse(backward)
 		equalLists(t, "Sort", p, new(bitmap.Sorter[Pos]).Sort(backward, Pos(p)).AppendTo(nil), parents)
-		decodeParents(backward, appendParents(nil, Pos(p), parents)[1:], Pos(p))
+		gaps := gapsOf(Pos(p), parents)
+		if size, ok := sizeOfGaps(append(gaps, b...), len(parents)); !ok || size != len(gaps) {
+			t.Fatalf("gaps of %d bytes are taken for %d", len(gaps), size)
+		}
+		decodeParents(backward, gaps, Pos(p))
 		equalLists(t, "decodeParents", p, backward, parents)
 	})
 }

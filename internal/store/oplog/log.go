@@ -73,7 +73,7 @@ type Log struct {
 
 	// These are scratch space.
 	sorter  bitmap.Sorter[Pos]
-	parents []Pos
+	parents parentList
 	scratch []byte
 }
 

@@ -472,7 +472,8 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	if o == nil {
 		return false
 	}
-	e, err := r.link(o, NoAuthor, s.Parents, s.Mark)
+	parents := r.sorter.Sort(s.Parents, p)
+	e, err := r.link(o, NoAuthor, parents, s.Mark)
 	if err != nil || e.Author != s.Author {
 		return false
 	}
@@ -488,7 +489,7 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 		r.had.stagedOwn = append(r.had.stagedOwn, p)
 	}
 	e.frame = frame
-	r.stageEntry(&e, o, r.sorter.Sort(s.Parents, r.len+1))
+	r.stageEntry(&e, o, parents)
 	return true
 }
 

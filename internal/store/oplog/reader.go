@@ -303,17 +303,23 @@ func (r *Reader) Assemble(p Pos, record Record) (*op.Op, error) {
 
 // Scan yields the records at from through to, both included, as far as the log
 // has them. If it cannot read one it stops early and sets Err.
-func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] { return r.scan(from, to, nil) }
-
-// Skim is Scan for a caller that is done with each record's Parents before the next
-// record. They use the memory of *spare, which grows as needed.
-func (r *Reader) Skim(from, to Pos, spare *[]Pos) iter.Seq2[Pos, Record] {
-	return r.scan(from, to, spare)
+func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
+	return func(yield func(Pos, Record) bool) {
+		for p, s := range r.Skim(from, to) {
+			var ok bool
+			if s.Parents, ok = s.LatestParents(nil, s.ParentCount); !ok {
+				r.fail(fmt.Errorf("record %d has bad parents", p))
+			}
+			if !ok || !yield(p, s.Record) {
+				return
+			}
+		}
+	}
 }
 
-func (r *Reader) scan(from, to Pos, spare *[]Pos) iter.Seq2[Pos, Record] {
-	return func(yield func(Pos, Record) bool) {
-		var parents []Pos
+// Skim is Scan for a caller that needs few of the parents, or none.
+func (r *Reader) Skim(from, to Pos) iter.Seq2[Pos, Skimmed] {
+	return func(yield func(Pos, Skimmed) bool) {
 		next, to := max(from, 1), min(to, r.len)
 		if next > to {
 			return
@@ -337,14 +343,11 @@ func (r *Reader) scan(from, to Pos, spare *[]Pos) iter.Seq2[Pos, Record] {
 				if p < next {
 					continue
 				}
-				if spare != nil {
-					parents = *spare
+				s, err := skimRecord(b, p, f.received())
+				if err != nil {
+					r.fail(fmt.Errorf("record %d: %w", p, err))
 				}
-				record, err := r.decode(parents, b, p, f)
-				if spare != nil {
-					*spare = record.Parents
-				}
-				if err != nil || !yield(p, record) || p == to {
+				if err != nil || !yield(p, s.Skimmed) || p == to {
 					return
 				}
 			}

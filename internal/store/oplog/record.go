@@ -1,6 +1,7 @@
 package oplog
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -31,7 +32,7 @@ type Record struct {
 //	partition, catalog              with hasContext
 //	key                             with hasKey
 //	note                            with hasNote: a length and the bytes
-//	parents                         a count, and gaps (see appendParents)
+//	parents                         a count, and gaps (see parents.go)
 //	database, parents' ids          with hasIDs
 //	rest                            to the end
 const (
@@ -52,13 +53,13 @@ const (
 
 // stored is a Record with the parts that only some records have.
 type stored struct {
-	Record
+	Skimmed
 	spelt *context
 	key   []byte
 	ids   []byte
 }
 
-func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
+func appendRecord(b []byte, r *Record, parents *parentList, o *op.Op, flags uint64) []byte {
 	if len(r.Note) > 0 {
 		flags |= hasNote
 	}
@@ -76,7 +77,7 @@ func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
 	if flags&hasNote != 0 {
 		b = codec.AppendBytes(b, r.Note)
 	}
-	b = appendParents(b, p, r.Parents)
+	b = append(codec.AppendInt(b, parents.count), parents.gaps...)
 	if flags&hasIDs != 0 {
 		b = append(b, o.DB[:]...)
 		for i := range o.Parents {
@@ -93,9 +94,22 @@ func decodeRecord(b []byte, p Pos, received int64) (stored, error) {
 
 // redecodeRecord uses the memory of spare for the parents.
 func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error) {
+	s, err := skimRecord(b, p, received)
+	if err != nil {
+		return s, err
+	}
+	var ok bool
+	if s.Parents, ok = s.LatestParents(spare, s.ParentCount); !ok {
+		err = errors.New("bad parents")
+	}
+	return s, err
+}
+
+// skimRecord leaves out the parents.
+func skimRecord(b []byte, p Pos, received int64) (s stored, _ error) {
 	r := codec.NewReader(b)
 	head := r.AtMost(math.MaxUint32<<flagBits, "an author's number")
-	s := stored{Record: Record{Author: Author(head >> flagBits), Received: received}}
+	s.pos, s.Author, s.Received = p, Author(head>>flagBits), received
 	s.Seq = readUint32(&r)
 	s.Depth = readUint32(&r)
 	s.Context = Context(readUint32(&r))
@@ -109,18 +123,14 @@ func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error
 	if head&hasNote != 0 {
 		s.Note = r.Bytes(noteBytes, "a note's length")
 	}
-	if n := int(r.AtMost(limit.Parents, "the number of parents")); spare == nil || n > cap(spare) {
-		s.Parents = make([]Pos, n)
-	} else {
-		s.Parents = spare[:n]
-	}
-	if size, ok := decodeParents(s.Parents, b[len(b)-r.Len():], p); ok {
-		r.Take(size)
+	s.ParentCount = int(r.AtMost(limit.Parents, "the number of parents"))
+	if size, ok := sizeOfGaps(b[len(b)-r.Len():], s.ParentCount); ok {
+		s.gaps = r.Take(size)
 	} else {
 		r.Failf("bad parents")
 	}
 	if head&hasIDs != 0 {
-		s.ids = r.Take((1 + len(s.Parents)) * idBytes)
+		s.ids = r.Take((1 + s.ParentCount) * idBytes)
 	}
 	s.Rest = r.Take(r.Len())
 	return s, r.Err()
@@ -130,77 +140,23 @@ func readUint32(r *codec.Reader) uint32 { return uint32(r.AtMost(math.MaxUint32,
 
 func readPosition(r *codec.Reader) Pos { return Pos(r.AtMost(uint64(bitmap.MaxPos), "a position")) }
 
-// appendParents encodes ascending positions below p. Going down from p, it
-// says how many positions to skip before each, as a varint of 4-bit digits. At
-// peak about one recent operation in five is a parent, so most take one digit.
-func appendParents(b []byte, p Pos, parents []Pos) []byte {
-	b = codec.AppendInt(b, len(parents))
-	const mostDigits = 16 // of one gap, since a position has 48 bits
-	b = slices.Grow(b, mostDigits*(len(parents)+1))
-	digits := b[len(b):cap(b)]
-	return b[:len(b)+packDigits(digits, spellGaps(digits, p, parents))]
+// A Skimmed is a record whose Parents have not been decoded.
+type Skimmed struct {
+	Record
+	ParentCount int
+
+	pos  Pos
+	gaps []byte
 }
 
-// spellGaps writes each digit in a byte of its own, and returns how many there are.
-func spellGaps(digits []byte, p Pos, parents []Pos) (count int) {
-	for i := len(parents) - 1; i >= 0; i-- {
-		gap := p - parents[i] - 1
-		p = parents[i]
-		for ; gap >= Pos(len(shortGaps)); gap >>= 3 {
-			digits[count] = byte(gap&7 | 8)
-			count++
-		}
-		*(*[2]byte)(digits[count : count+2 : count+2]) = shortGaps[gap]
-		count += int(gap+120) >> 6 // 1 below 8, and otherwise 2
+// LatestParents decodes up to most of the last parents, ascending, in the memory of spare.
+// It reports whether they make sense, which the frame's checksum has all but ensured.
+func (s *Skimmed) LatestParents(spare []Pos, most int) (_ []Pos, ok bool) {
+	count := min(most, s.ParentCount)
+	if spare == nil || count > cap(spare) {
+		spare = make([]Pos, count)
 	}
-	return count
-}
-
-// shortGaps has the gaps of one and two digits, since a branch on which it is cannot be predicted.
-var shortGaps = func() (spelt [64][2]byte) {
-	for gap := range byte(len(spelt)) {
-		spelt[gap][0] = gap
-		if gap >= 8 {
-			spelt[gap] = [2]byte{gap&7 | 8, gap >> 3}
-		}
-	}
-	return spelt
-}()
-
-// packDigits puts the first digits two to a byte, in place, and returns their size. It needs eight more bytes of room.
-func packDigits(digits []byte, count int) (size int) {
-	clear(digits[count : count+8])
-	for at := 0; at < count; at += 8 {
-		eight := le.Uint64(digits[at : at+8 : at+8])
-		eight = (eight | eight>>4) & 0x00ff00ff_00ff00ff
-		eight = (eight | eight>>8) & 0x0000ffff_0000ffff
-		le.PutUint32(digits[at/2:], uint32(eight|eight>>16))
-	}
-	return (count + 1) / 2
-}
-
-// decodeParents fills parents from the start of b, and says how many bytes that took.
-func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
-	// Whether a digit is the last of its gap cannot be predicted, so the loop does not branch
-	// on that. It stores a parent after every digit, and moves on only after a last one.
-	var digits, shift uint
-	below := int64(p) - 1 // less the digits that have been read of the present gap
-	for i := len(parents) - 1; i >= 0; digits++ {
-		if digits/2 >= uint(len(b)) || shift > 8*posBytes {
-			return 0, false
-		}
-		digit := uint(b[digits/2] >> (digits % 2 * 4))
-		below -= int64(digit&7) << (shift & 63)
-		if below < 1 {
-			return 0, false
-		}
-		parents[i] = Pos(below)
-		more := digit >> 3 & 1
-		shift = (shift + 3) & -more
-		below -= int64(1 - more)
-		i -= int(1 - more)
-	}
-	return int(digits+1) / 2, true
+	return spare[:count], decodeParents(spare[:count], s.gaps, s.pos)
 }
 
 // assemble rebuilds the operation, given the ids of positions. It shares no

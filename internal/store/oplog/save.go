@@ -3,8 +3,10 @@ package oplog
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/store/local"
 )
 
@@ -232,12 +234,19 @@ func (l *Log) tailLength() int {
 	return most / usualTailShare
 }
 
-// noteLag takes in the ascending parents of the last operation. If many of them are halfway to
+// noteLag takes in the parents of the last operation. If many of them are halfway to
 // leaving the usual tail, its writer is lagging, and the next one may be further behind.
-func (l *Log) noteLag(parents []Pos) {
+func (l *Log) noteLag(parents bitmap.Sparse[Pos]) {
 	const many = 16
 	halfway := Pos(l.opts.RecentOps / usualTailShare / 2)
-	if len(parents) > many && l.len-parents[many] > halfway {
+	old := 0
+	for _, word := range parents {
+		if l.len-word.Last() <= halfway {
+			break
+		}
+		old += bits.OnesCount64(word.Bits)
+	}
+	if old > many {
 		l.laggingUntil = l.len + Pos(l.opts.RecentOps)
 	}
 }

@@ -1,5 +1,7 @@
 package oplog
 
+import "tidewatch.example/tidewatch/internal/core/bitmap"
+
 // A stamp is what Append checks of each parent: its depth, and a part of its id. The stamp of
 // several operations has the greatest of their depths, and the sum of those parts.
 type stamp struct{ word, depth uint32 }
@@ -14,6 +16,8 @@ type stamps struct {
 	byPos [stampedOps]stamp // modulo the length
 	// Those from first on have been set, and not overwritten. It is zero until one has been.
 	first Pos
+
+	older [64]stamp // scratch space, for a word whose stamps are gone
 }
 
 const stampedOps = 1 << 13
@@ -29,13 +33,10 @@ func (s *stamps) set(p Pos, st stamp) {
 	s.byPos[p%stampedOps] = st
 }
 
-// has takes a position in the log.
-func (s *stamps) has(p Pos) bool { return s.first-1 < p }
-
-// sum takes positions whose stamps it has.
-func (s *stamps) sum(positions []Pos) (all stamp) {
-	for _, p := range positions {
-		all = all.plus(s.byPos[p%stampedOps])
+// of returns the stamps of a word's positions, which must be in the log, or nil if it lacks some.
+func (s *stamps) of(word bitmap.Word[Pos]) *[64]stamp {
+	if s.first == 0 || word.First < s.first {
+		return nil
 	}
-	return all
+	return (*[64]stamp)(s.byPos[word.First%stampedOps:])
 }

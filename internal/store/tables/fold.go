@@ -150,12 +150,12 @@ func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (e
 	}
 	found := i
 	i = 0
-	for p, r := range log.Skim(from, to, new([]Pos)) {
+	for p, r := range log.Skim(from, to) {
 		if p != positions[i] {
 			continue
 		}
 		if ops[i].depth > 0 {
-			if ops[i], err = decode(log, v, p, ops[i].depth, &r); err != nil {
+			if ops[i], err = decode(log, v, p, ops[i].depth, &r.Record); err != nil {
 				return err
 			}
 		}
