@@ -238,7 +238,7 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-// A file that begins with statedMagic has a frame for its writer's statement before its operations.
+// A file that begins with statedMagic has a frame for its writer's statement before its operations, which are in compact form.
 const exportMagic, statedMagic = "tidewatch ops 7\n", "tidewatch ops 8\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -262,6 +262,7 @@ func Import(file []byte) (ops []*Op, err error) {
 		return nil, errors.New("not an export file")
 	}
 	db := r.ID()
+	compact := compactReader{db: db}
 	for isStatement := magic == statedMagic; ; isStatement = false {
 		header := r.U64()
 		payload := r.Take(header & math.MaxUint32)
@@ -276,6 +277,20 @@ func Import(file []byte) (ops []*Op, err error) {
 		}
 		if len(payload) > 0 && payload[0] == 0 && len(r.Rest) == 0 {
 			return ops, checkNotes(payload[1:])
+		}
+		if magic == statedMagic {
+			run := &Reader{Rest: payload}
+			if run.Byte() != 1 || len(run.Rest) == 0 {
+				return nil, errCompact
+			}
+			for len(run.Rest) > 0 {
+				op, err := compact.next(run)
+				if err != nil {
+					return nil, err
+				}
+				ops = append(ops, op)
+			}
+			continue
 		}
 		op, err := Decode(payload)
 		if err != nil {

@@ -20,11 +20,13 @@ func attestation(db op.ID, statement []byte) op.Attestation {
 	return op.Attestation{Purpose: "statement", DB: db, Content: statement}
 }
 
-// NewStatedWriter is NewWriter for a file that begins with its writer's statement.
+// NewStatedWriter is NewWriter for a file that begins with its writer's statement, and has compact forms.
+// Every operation must be of the database db.
 func NewStatedWriter(w io.Writer, db op.ID, writer *op.Signer, s coverage.Statement) *Writer {
 	statement := s.Bounded().Append(nil)
 	key, sig := writer.Key(), writer.Attest(attestation(db, statement))
 	out := newWriter(w, statedMagic, db)
+	out.compactor = newCompactor()
 	out.frame(slices.Concat(key[:], sig[:], statement)) // An error is sticky.
 	return out
 }

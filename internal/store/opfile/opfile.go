@@ -1,5 +1,5 @@
-// Package opfile reads and writes the export file: operations in their full
-// form, parents first. docs/protocol.md is the specification.
+// Package opfile reads and writes the export file: operations in their full or
+// compact form, parents first. docs/protocol.md is the specification.
 //
 // A file proves nothing. What is read from one must be verified and validated
 // like anything from a peer.
@@ -15,11 +15,12 @@ import (
 	"io"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A file that begins with statedMagic has its writer's statement before its operations.
+// A file that begins with statedMagic has its writer's statement before its operations, which are in compact form.
 const (
 	magic       = "tidewatch ops 7\n"
 	statedMagic = "tidewatch ops 8\n"
@@ -35,26 +36,51 @@ var (
 	ErrTruncated = fmt.Errorf("%w: the file is cut short; copy or export it again", ErrMalformed)
 )
 
+// mostFrameBytes leaves room for the largest operation at the end of a run.
+const mostFrameBytes = limit.OpBytes + 4*runBytes
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Writer writes an export file. The file is complete only after Close.
 type Writer struct {
 	w *bufio.Writer // its errors are sticky, so only the last write's is checked
+
+	// compactor is nil in a file of full forms. Run is the frame of compact forms that is being filled.
+	compactor *compactor
+	run       []byte
 }
 
 // NewWriter starts a file of operations of the database db, which says nothing of how complete it is.
+// Each operation is in full form, and so can be read without the others.
 func NewWriter(w io.Writer, db op.ID) *Writer { return newWriter(w, magic, db) }
 
 func newWriter(w io.Writer, magic string, db op.ID) *Writer {
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	buffered.WriteString(magic)
 	buffered.Write(db[:])
-	return &Writer{buffered}
+	return &Writer{w: buffered}
 }
 
 // Write adds an operation. Those of its parents that are in the file at all
 // must have been written already.
-func (w *Writer) Write(o *op.Op) error { return w.frame(o.Encode()) }
+func (w *Writer) Write(o *op.Op) error {
+	if w.compactor == nil {
+		return w.frame(o.Encode())
+	}
+	if len(w.run) == 0 {
+		w.run = append(w.run, runTag)
+	}
+	if w.run = w.compactor.append(w.run, o); len(w.run) < runBytes {
+		return nil
+	}
+	return w.endRun()
+}
+
+func (w *Writer) endRun() error {
+	run := w.run
+	w.run = w.run[:0]
+	return w.frame(run)
+}
 
 func (w *Writer) frame(b []byte) error {
 	head := binary.LittleEndian.AppendUint32(w.w.AvailableBuffer(), uint32(len(b)))
@@ -65,6 +91,9 @@ func (w *Writer) frame(b []byte) error {
 
 // Close writes the end mark and flushes. It leaves the underlying writer open.
 func (w *Writer) Close() error {
+	if len(w.run) > 0 {
+		w.endRun() // An error is sticky.
+	}
 	if err := w.frame([]byte{0}); err != nil {
 		return err
 	}
@@ -85,6 +114,9 @@ type Reader struct {
 	err     error
 	notes   Notes
 	head    *Head
+
+	expander expander
+	run      codec.Reader // what is left of the last frame of compact forms
 
 	salvaging bool // see NewSalvageReader
 	skipped   bool // it has passed over damage
@@ -141,6 +173,9 @@ func (r *Reader) Next() (*op.Op, error) {
 }
 
 func (r *Reader) next() (*op.Op, error) {
+	if r.run.Len() > 0 {
+		return r.expander.read(&r.run, r.db)
+	}
 	b, err := r.frame()
 	switch {
 	case err != nil:
@@ -150,8 +185,13 @@ func (r *Reader) next() (*op.Op, error) {
 			return nil, err
 		}
 		return nil, r.end()
+	case r.head == nil:
+		return op.Parse(b)
+	case len(b) == 0 || b[0] != runTag:
+		return nil, fmt.Errorf("%w: it is in a frame of no known kind", ErrMalformed)
 	}
-	return op.Parse(b)
+	r.run = codec.NewReader(b[1:])
+	return r.expander.read(&r.run, r.db)
 }
 
 // frame reads the payload of the next frame, which is valid until the next read.
@@ -161,8 +201,8 @@ func (r *Reader) frame() ([]byte, error) {
 		return nil, err
 	}
 	size, sum := binary.LittleEndian.Uint32(head), binary.LittleEndian.Uint32(head[4:])
-	if size > limit.OpBytes {
-		return nil, fmt.Errorf("%w: it claims %d bytes, and may have %d", ErrMalformed, size, limit.OpBytes)
+	if size > mostFrameBytes {
+		return nil, fmt.Errorf("%w: it claims %d bytes, and may have %d", ErrMalformed, size, mostFrameBytes)
 	}
 	b, err := r.take(int(size))
 	if err == nil && crc32.Checksum(b, castagnoli) != sum {
