@@ -275,7 +275,6 @@ func (s *seeker) descend(im *replica.Importer, ids []op.ID) (below []op.ID, err 
 		if c.Len() == 0 {
 			continue
 		}
-		c.Wait()
 		if err := n.importChunk(n.life, im, c); err != nil {
 			return nil, err
 		}

@@ -2,18 +2,18 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
-	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -34,17 +34,13 @@ type Refusal struct {
 	Reason string `json:"reason"`
 }
 
-// A Checked is a batch of operations whose signatures other cores are checking.
+// A Checked is a batch of operations whose signatures have been checked.
 type Checked struct {
 	ops      []*op.Op
-	verified func() []op.Verified
+	verified []op.Verified // zero for each operation with a bad signature
 }
 
-func check(ops []*op.Op, verifier *op.Verifier) Checked {
-	return Checked{ops, sync.OnceValue(verifier.Start(ops))}
-}
-
-// CheckAncestors starts checking those of some full forms, children first, to which hashes lead
+// CheckAncestors checks those of some full forms, children first, to which hashes lead
 // from the wanted ids. Whoever sent them can so add nothing of its own.
 func CheckAncestors(wanted []op.ID, fullForms [][]byte) Checked {
 	isWanted := map[op.ID]bool{}
@@ -64,11 +60,8 @@ func CheckAncestors(wanted []op.ID, fullForms [][]byte) Checked {
 		}
 	}
 	slices.Reverse(ops)
-	return check(ops, new(op.Verifier))
+	return Checked{ops, new(op.Verifier).Verify(ops)}
 }
-
-// Wait returns once they have finished, so that Stage need not wait.
-func (c Checked) Wait() { c.verified() }
 
 // Len is the number of operations.
 func (c Checked) Len() int { return len(c.ops) }
@@ -87,7 +80,7 @@ func (c Checked) AddPartitions(set map[string]bool) {
 
 // WellSigned is those of the batch's operations whose signatures verify.
 func (c Checked) WellSigned() (ops []*op.Op) {
-	for _, v := range c.verified() {
+	for _, v := range c.verified {
 		if o := v.Op(); o != nil {
 			ops = append(ops, o)
 		}
@@ -105,16 +98,10 @@ func (c Checked) Founds() op.ID {
 	return op.ID{}
 }
 
-// ReadChecked reads a batch from a file, and starts checking its signatures.
-// It needs no replica. The batch is good even with an error, such as io.EOF.
-func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err error) {
-	for bytes := 0; err == nil && len(c.ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes; {
-		var o *op.Op
-		if o, err = file.Next(); err == nil {
-			c.ops, bytes = append(c.ops, o), bytes+o.Size()
-		}
-	}
-	return check(c.ops, verifier), err
+// ReadChecked takes the next batch. It needs no replica. The batch is good even with an error, such as io.EOF.
+func ReadChecked(ctx context.Context, from *pipeline.Reader) (c Checked, err error) {
+	c.ops, c.verified, err = from.Next(ctx)
+	return c, err
 }
 
 // An Importer stages operations that come in any order. One that comes before a
@@ -197,7 +184,7 @@ func (r *Replica) NewImporter() *Importer {
 // Stage stages what it can of a batch, and what was waiting for that. An error
 // is a failure to read the log. Call Saved once Commit has succeeded.
 func (im *Importer) Stage(c Checked) error {
-	im.batch = c.verified()
+	im.batch = c.verified
 	for i, v := range im.batch {
 		if v.Op() == nil {
 			im.refuse(c.ops[i].ID, op.ErrSignature.Error())

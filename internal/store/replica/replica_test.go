@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
@@ -128,18 +130,17 @@ func (d *device) wantStock(want string) {
 func (d *device) export(except Holdings) (ops []*op.Op) {
 	var file bytes.Buffer
 	must(0, must(d.PlanExport(except)).Write(d.t.Context(), &file))
-	c, err := ReadChecked(opfile.NewReader(&file), new(op.Verifier))
+	c, err := ReadChecked(context.Background(), pipeline.NewReader(opfile.NewReader(&file).Next))
 	if !errors.Is(err, io.EOF) {
 		d.t.Fatal(err)
 	}
-	c.Wait() // the tests change the operations
 	return c.ops
 }
 
 func (d *device) load(ops []*op.Op) ImportReport {
 	im := d.NewImporter()
 	for batch := range slices.Chunk(ops, 3) {
-		must(0, errors.Join(im.Stage(check(batch, new(op.Verifier))), d.commit()))
+		must(0, errors.Join(im.Stage(Checked{batch, new(op.Verifier).Verify(batch)}), d.commit()))
 		im.Saved()
 	}
 	report, _ := im.Finish()

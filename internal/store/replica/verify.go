@@ -3,13 +3,16 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -71,16 +74,21 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 // replay runs four stages at once: reading, checking signatures, judging and folding.
 func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS, meter *Meter, report *VerifyReport) (refusals []Refusal, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	batches, judged := make(chan Checked, 1), make(chan Saved)
-	var stages sync.WaitGroup
-	var readErr, judgeErr error
-	stages.Go(func() {
-		defer close(batches)
-		readErr = s.readAgain(ctx, batches)
+	records, stop := iter.Pull2(s.log.Scan(1, s.Position()))
+	defer stop()
+	ops := pipeline.NewReader(func() (*op.Op, error) {
+		if p, record, found := records(); found {
+			return s.log.Assemble(p, record)
+		}
+		return nil, cmp.Or(s.log.Err(), errEndOfLog)
 	})
+	defer ops.Close()
+	judged := make(chan Saved)
+	var stages sync.WaitGroup
+	var judgeErr error
 	stages.Go(func() {
 		defer close(judged)
-		refusals, judgeErr = judgeAgain(ctx, witness, batches, judged)
+		refusals, judgeErr = judgeAgain(ctx, witness, ops, judged)
 	})
 	report.Recomputed, err = tables.Recompute(ctx, scratch, func(yield func(*oplog.Reader, ledger.View) bool) {
 		for saved := range judged {
@@ -93,38 +101,14 @@ func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS
 	err = cmp.Or(err, ctx.Err())
 	cancel()
 	stages.Wait()
-	return refusals, cmp.Or(readErr, err, judgeErr)
+	return refusals, cmp.Or(s.log.Err(), err, judgeErr)
 }
 
-// readAgain stops without an error if ctx ends.
-func (s *Snapshot) readAgain(ctx context.Context, batches chan<- Checked) error {
-	var (
-		verifier op.Verifier
-		ops      []*op.Op
-		bytes    int
-	)
-	for p, record := range s.log.Scan(1, s.Position()) {
-		o, err := s.log.Assemble(p, record)
-		if err != nil {
-			return err
-		}
-		ops, bytes = append(ops, o), bytes+o.Size()
-		if len(ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes && p < s.Position() {
-			continue
-		}
-		select {
-		case batches <- check(ops, &verifier):
-			ops, bytes = nil, 0
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	return s.log.Err()
-}
+var errEndOfLog = errors.New("the end of the log")
 
 // judgeAgain hands on what the witness has saved, in stretches that suit the tables.
 // It stops at the first batch with a refusal, as the rest descend from it.
-func judgeAgain(ctx context.Context, witness *Replica, batches <-chan Checked, judged chan<- Saved) ([]Refusal, error) {
+func judgeAgain(ctx context.Context, witness *Replica, ops *pipeline.Reader, judged chan<- Saved) ([]Refusal, error) {
 	var handed Pos
 	hand := func() {
 		select {
@@ -134,7 +118,11 @@ func judgeAgain(ctx context.Context, witness *Replica, batches <-chan Checked, j
 		}
 	}
 	im := witness.NewImporter()
-	for batch := range batches {
+	for isLast := false; !isLast; {
+		batch, err := ReadChecked(ctx, ops)
+		if isLast = errors.Is(err, errEndOfLog); err != nil && !isLast {
+			return nil, err
+		}
 		if err := im.Stage(batch); err != nil {
 			return nil, err
 		}

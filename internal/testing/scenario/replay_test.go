@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -82,10 +84,10 @@ func (w *world) importShuffled(rng *rand.Rand) {
 
 	d := newDevice(w.t, w.witness.signer, replica.Options{})
 	defer d.close()
-	in, importer := opfile.NewReader(&file), d.NewImporter()
+	in, importer := pipeline.NewReader(opfile.NewReader(&file).Next), d.NewImporter()
 	for err := error(nil); !errors.Is(err, io.EOF); {
 		var batch replica.Checked
-		batch, err = replica.ReadChecked(in, new(op.Verifier))
+		batch, err = replica.ReadChecked(context.Background(), in)
 		if !errors.Is(err, io.EOF) {
 			check(err)
 		}
