@@ -24,6 +24,10 @@ type conflictWatch struct {
 	source  Source
 	scanned oplog.Pos
 	changes []*watchedChange // oldest first
+	// hasSuspects is false if none of the changes is suspected.
+	hasSuspects bool
+	// concerns counts, for each encoded key, the changes that write the key or whose last answers rest on it.
+	concerns map[string]int
 	// savers has those of the changes that saved a counter back, in the same order.
 	savers       map[watchedRow][]*watchedChange
 	disturbances tables.Disturbances // as of the last question
@@ -47,6 +51,10 @@ type watchedChange struct {
 	last tables.Finding
 }
 
+func newConflictWatch(s Source) *conflictWatch {
+	return &conflictWatch{source: s, concerns: map[string]int{}, savers: map[watchedRow][]*watchedChange{}}
+}
+
 // recall takes in this device's latest operations up to the position at which a stream begins.
 func (w *conflictWatch) recall(s *replica.Snapshot, tips []oplog.Pos, upto oplog.Pos) error {
 	w.scanned = upto
@@ -63,7 +71,26 @@ func (w *conflictWatch) recall(s *replica.Snapshot, tips []oplog.Pos, upto oplog
 
 func (w *conflictWatch) suspectAll() {
 	for _, own := range w.changes {
-		own.isSuspect = true
+		w.suspect(own, true)
+	}
+}
+
+func (w *conflictWatch) suspect(own *watchedChange, hasCause bool) {
+	if hasCause {
+		own.isSuspect, w.hasSuspects = true, true
+	}
+}
+
+// count adds 1 or -1 to the concerns of each of a change's keys.
+func (w *conflictWatch) count(own *watchedChange, n int) {
+	add := func(key string) {
+		if w.concerns[key] += n; w.concerns[key] == 0 {
+			delete(w.concerns, key)
+		}
+	}
+	add(own.row.key)
+	for _, key := range own.last.RestsOn {
+		add(key)
 	}
 }
 
@@ -106,17 +133,19 @@ func (w *conflictWatch) read(s *replica.Snapshot, p oplog.Pos) error {
 	return visitWrites(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
 		row, timeMs := watchedRow{table.ID, string(c.Key)}, at.Time+c.Lift
 		if isOwn && c.Verb != op.Delete {
-			own := &watchedChange{ID: conflict.ID{Op: e.ID, Place: at.Place}, row: row, latestMs: timeMs, isSuspect: isFetched}
+			own := &watchedChange{ID: conflict.ID{Op: e.ID, Place: at.Place}, row: row, latestMs: timeMs}
 			w.remember(own, c)
+			w.suspect(own, isFetched)
 		}
 		for _, saver := range w.savers[row] {
-			saver.isSuspect = saver.isSuspect || !isOwn && timeMs <= saver.latestMs
+			w.suspect(saver, !isOwn && timeMs <= saver.latestMs)
 		}
 	})
 }
 
 func (w *conflictWatch) remember(own *watchedChange, c *op.RawChange) {
 	w.changes = append(w.changes, own)
+	w.count(own, 1)
 	if len(c.Saved) > 0 {
 		for _, anchor := range c.Anchors {
 			own.latestMs = max(own.latestMs, anchor.To)
@@ -128,6 +157,7 @@ func (w *conflictWatch) remember(own *watchedChange, c *op.RawChange) {
 	}
 	oldest := w.changes[0]
 	w.changes = w.changes[1:]
+	w.count(oldest, -1)
 	switch savers := w.savers[oldest.row]; {
 	case len(savers) == 0 || savers[0] != oldest:
 	case len(savers) == 1:
@@ -144,7 +174,7 @@ func (w *conflictWatch) suspectDisturbed(now tables.Disturbances) {
 		w.isUnexamined = false
 		w.suspectAll()
 	}
-	if len(keys) == 0 {
+	if !slices.ContainsFunc(keys, func(key string) bool { return w.concerns[key] > 0 }) {
 		return
 	}
 	disturbed := map[string]bool{}
@@ -153,21 +183,21 @@ func (w *conflictWatch) suspectDisturbed(now tables.Disturbances) {
 	}
 	isDisturbed := func(key string) bool { return disturbed[key] }
 	for _, own := range w.changes {
-		own.isSuspect = own.isSuspect || disturbed[own.row.key] || slices.ContainsFunc(own.last.RestsOn, isDisturbed)
+		w.suspect(own, disturbed[own.row.key] || slices.ContainsFunc(own.last.RestsOn, isDisturbed))
 	}
 }
 
 // examine asks the tables about the changes that are suspected.
 func (w *conflictWatch) examine(ctx context.Context) error {
+	if !w.hasSuspects {
+		return nil
+	}
 	var suspects []*watchedChange
 	var ids []conflict.ID
 	for _, own := range w.changes {
 		if own.isSuspect {
 			suspects, ids = append(suspects, own), append(ids, own.ID)
 		}
-	}
-	if len(suspects) == 0 {
-		return nil
 	}
 	latest, err := w.source.Flushed()
 	if err != nil {
@@ -184,7 +214,10 @@ func (w *conflictWatch) examine(ctx context.Context) error {
 			line.Conflict, line.Kind = own.ID.String(), string(kind)
 			w.due = append(w.due, line)
 		}
+		w.count(own, -1)
 		own.last, own.isSuspect = findings[i], false
+		w.count(own, 1)
 	}
+	w.hasSuspects = false
 	return nil
 }
