@@ -5,6 +5,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,13 +51,15 @@ type csvImport struct {
 	sheet   *sheet
 	report  CSVReport
 	// batches is how many rows go in each operation. The trial finds that.
-	batches []int
+	batches    []int
+	lastBatch  replica.Footprint
+	linesByKey map[string]int // the first line that has each key, if a row may replace another
 }
 
 // ImportCSV saves a file's rows in a table. It first tries every one, and saves
 // none unless all pass. A large file then takes several operations.
 func ImportCSV(ctx context.Context, r Replica, file []byte, o CSVOptions) (CSVReport, error) {
-	job := &csvImport{CSVOptions: o, replica: r}
+	job := &csvImport{CSVOptions: o, replica: r, linesByKey: map[string]int{}}
 	err := r.Trial(ctx, func(ctx context.Context, trial *replica.Trial) error {
 		if err := job.open(file, trial); err != nil {
 			return err
@@ -86,62 +89,96 @@ func (job *csvImport) open(file []byte, trial *replica.Trial) (err error) {
 	return nil
 }
 
+// rowsTriedTogether is how many rows share a transaction of the trial, which takes as long to begin and end as ten rows do to insert.
+const rowsTriedTogether = 250
+
 // try notes each row's problem in the report, and divides the rows into operations.
 func (job *csvImport) try(ctx context.Context, trial *replica.Trial) error {
-	var batch replica.Footprint
-	linesByKey := map[string]int{}
+	var rows []row
 	for r := range job.sheet.rows(job.note) {
-		f, err := job.tryRow(ctx, trial, r, linesByKey)
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if rows = append(rows, r); len(rows) < rowsTriedTogether {
+			continue
 		}
-		if replica.IsDamage(err) {
+		if err := job.tryRows(ctx, trial, rows); err != nil {
 			return err
 		}
-		job.report.Rows++
-		switch {
-		case err != nil:
-			job.report.Failed++
-			job.report.Problems = listed(job.report.Problems, r.line, err.Error())
-		case f.RowsAffected == 0:
-			job.report.Unchanged++
-			if !job.Update {
-				job.note(r.line, "not saved, since the table's ON CONFLICT IGNORE, or a trigger, passes over it")
+		rows = rows[:0]
+	}
+	err := job.tryRows(ctx, trial, rows)
+	slices.SortStableFunc(job.report.Notes, func(a, b LineProblem) int { return a.Line - b.Line })
+	return err
+}
+
+// tryRows tries some rows together. If that fails, it tries each alone, to learn which are at fault.
+func (job *csvImport) tryRows(ctx context.Context, trial *replica.Trial, rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	f, refusal := job.tryTogether(ctx, trial, rows)
+	switch {
+	case ctx.Err() != nil || replica.IsDamage(refusal):
+		return cmp.Or(ctx.Err(), refusal)
+	case refusal != nil && len(rows) > 1:
+		for alone := range slices.Chunk(rows, 1) {
+			if err := job.tryRows(ctx, trial, alone); err != nil {
+				return err
 			}
 		}
-		isFull := batch.Changes+f.Changes > limit.Changes/2 || batch.Bytes+f.Bytes > limit.OpBytes/2
-		isElsewhere := f.Changes > 0 && f.Partition != batch.Partition
-		if len(job.batches) == 0 || isFull || isElsewhere {
-			job.batches, batch = append(job.batches, 0), replica.Footprint{Partition: f.Partition}
-		}
-		job.batches[len(job.batches)-1]++
-		batch.Changes += max(f.Changes, 1)
-		batch.Bytes += f.Bytes
-		job.tell(job.report.Rows, r.fraction)
+		return nil
 	}
+	for i, r := range rows {
+		job.count(r, refusal, refusal == nil && f.Affects[i])
+	}
+	isElsewhere := f.Changes > 0 && f.Partition != job.lastBatch.Partition
+	f.Changes = max(f.Changes, len(rows))
+	if len(job.batches) == 0 || isElsewhere || !job.lastBatch.Fits(f) {
+		job.batches, job.lastBatch = append(job.batches, 0), replica.Footprint{Partition: f.Partition}
+	}
+	job.batches[len(job.batches)-1] += len(rows)
+	job.lastBatch.Changes += f.Changes
+	job.lastBatch.Bytes += f.Bytes
+	job.tell(job.report.Rows, rows[len(rows)-1].fraction)
 	return nil
 }
 
-// tryRow also fails if a row would silently take the place of an earlier one of the file.
-func (job *csvImport) tryRow(ctx context.Context, trial *replica.Trial, r row, linesByKey map[string]int) (replica.Footprint, error) {
-	if r.err != nil {
-		return replica.Footprint{}, r.err
+func (job *csvImport) tryTogether(ctx context.Context, trial *replica.Trial, rows []row) (replica.Footprint, error) {
+	writes := make([][]sandbox.Statement, len(rows))
+	for i, r := range rows {
+		if r.err != nil {
+			return replica.Footprint{}, r.err
+		}
+		writes[i] = job.sheet.statements(r, job.Update)
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 	defer cancel()
-	f, err := trial.Try(ctx, job.sheet.statements(r, job.Update))
+	f, err := trial.Try(ctx, writes)
 	if refusal, ok := errors.AsType[*sandbox.Refusal](err); ok && refusal.Code() == "SQLITE_CONSTRAINT_FOREIGNKEY" {
 		return f, fmt.Errorf("%w; the row that it points at must be saved before it, and rows cannot be imported in a cycle", err)
 	}
-	mayReplace := job.Update || job.sheet.table.HasKeyConflictClause()
-	if key := r.keyIn(job.sheet.table.Key); err == nil && mayReplace && key != "" {
-		if earlier, isSeen := linesByKey[key]; !isSeen {
-			linesByKey[key] = r.line
-		} else if f.RowsAffected > 0 {
-			return f, fmt.Errorf("line %d has the same key, and one of the two would be lost", earlier)
+	return f, err
+}
+
+// count puts a row that has been tried in the report. The row also fails if it would silently take the place of an earlier one of the file.
+func (job *csvImport) count(r row, refusal error, isChanged bool) {
+	if mayReplace := job.Update || job.sheet.table.HasKeyConflictClause(); mayReplace && refusal == nil {
+		key := r.keyIn(job.sheet.table.Key)
+		if earlier, isSeen := job.linesByKey[key]; !isSeen {
+			job.linesByKey[key] = r.line
+		} else if isChanged && key != "" {
+			refusal = fmt.Errorf("line %d has the same key, and one of the two would be lost", earlier)
 		}
 	}
-	return f, err
+	job.report.Rows++
+	switch {
+	case refusal != nil:
+		job.report.Failed++
+		job.report.Problems = listed(job.report.Problems, r.line, refusal.Error())
+	case !isChanged:
+		job.report.Unchanged++
+		if !job.Update {
+			job.note(r.line, "not saved, since the table's ON CONFLICT IGNORE, or a trigger, passes over it")
+		}
+	}
 }
 
 func (job *csvImport) save(ctx context.Context) error {
@@ -154,16 +191,16 @@ func (job *csvImport) save(ctx context.Context) error {
 		if err := job.saveBatch(ctx, batch); err != nil {
 			return err
 		}
-		batch, job.batches = nil, job.batches[1:]
+		batch, job.batches = batch[:0], job.batches[1:]
 		job.tell(job.report.Saved+job.report.Unchanged, 1+r.fraction)
 	}
 	return nil
 }
 
-// saveBatch saves rows as one operation, or in halves if that is too large. Trying them one by one
+// saveBatch saves rows as one operation, or in halves if that is too large. Trying them
 // does not show all that the operation must carry.
 func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
-	var statements []sandbox.Statement
+	statements := make([]sandbox.Statement, 0, len(rows))
 	counts := make([]int, len(rows)) // of each row's statements
 	for i, r := range rows {
 		own := job.sheet.statements(r, job.Update)

@@ -38,7 +38,9 @@ func (r record) isBlank() bool {
 type recordReader struct {
 	rest      []byte
 	separator string
+	fieldEnds string // the separator and lineEnd
 	lineEnd   string // LF, which may follow CRs, or else a lone CR
+	width     int    // how many fields the last record had
 	lines     int    // how many have been read
 }
 
@@ -48,6 +50,7 @@ func newRecordReader(file []byte, separator string) recordReader {
 	if at := bytes.IndexAny(file, "\r\n"); at >= 0 && !bytes.HasPrefix(bytes.TrimLeft(file[at:], "\r"), []byte("\n")) {
 		r.lineEnd = "\r"
 	}
+	r.fieldEnds = separator + r.lineEnd
 	return r
 }
 
@@ -79,7 +82,7 @@ func (r *recordReader) until(characters string) []byte {
 
 // next reads a record. After an error, it goes on at the next line.
 func (r *recordReader) next() record {
-	next := record{line: r.lines + 1}
+	next := record{line: r.lines + 1, fields: make([]field, 0, r.width)}
 	for {
 		f, err := r.field()
 		if err != nil {
@@ -90,6 +93,7 @@ func (r *recordReader) next() record {
 		next.fields = append(next.fields, f)
 		if !r.skip(r.separator) {
 			r.skip(r.lineEnd)
+			r.width = len(next.fields)
 			return next
 		}
 	}
@@ -98,7 +102,7 @@ func (r *recordReader) next() record {
 // field reads up to the next separator or line end. Spaces may stand around a field's quotes.
 func (r *recordReader) field() (field, error) {
 	if !bytes.HasPrefix(bytes.TrimLeft(r.rest, " "), []byte(`"`)) {
-		text := r.until(r.separator + r.lineEnd)
+		text := r.until(r.fieldEnds)
 		if bytes.ContainsRune(text, '"') {
 			return field{}, errBareQuote
 		}
@@ -120,7 +124,7 @@ func (r *recordReader) field() (field, error) {
 		}
 		text = append(text, '"')
 	}
-	if after := r.until(r.separator + r.lineEnd); len(bytes.TrimSpace(after)) > 0 {
+	if after := r.until(r.fieldEnds); len(bytes.TrimSpace(after)) > 0 {
 		return field{}, errBadQuote
 	}
 	return field{string(text), true}, nil

@@ -5,18 +5,17 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A row is the values of a record, or why the record has none.
 type row struct {
-	line int
-	// values has the columns that the record sets, by their numbers. The others keep their defaults, or what they hold.
-	values   map[int]op.Value
+	line   int
+	values []op.Value // by column
+	// unset lists the columns of the file that the record does not set. Those keep their defaults, or what they hold.
+	unset    []int
 	err      error
 	fraction float64 // of the file that ends with this row
 }
@@ -26,11 +25,11 @@ func (s *sheet) rows(note func(line int, why string)) iter.Seq[row] {
 	inFileOrder := func(note func(int, string)) iter.Seq[row] {
 		return func(yield func(row) bool) {
 			for r, fraction := range s.records(note) {
-				values, err := s.valuesOf(r)
+				values, unset, err := s.valuesOf(r)
 				if doubt := s.doubtAbout(r); err == nil && doubt != "" {
 					note(r.line, doubt)
 				}
-				if !yield(row{r.line, values, err, fraction}) {
+				if !yield(row{r.line, values, unset, err, fraction}) {
 					return
 				}
 			}
@@ -48,14 +47,14 @@ func (s *sheet) rows(note func(line int, why string)) iter.Seq[row] {
 }
 
 // valuesOf takes an empty field for NULL. Where NULL is not allowed, the field is empty text, or else sets nothing.
-func (s *sheet) valuesOf(r record) (map[int]op.Value, error) {
+func (s *sheet) valuesOf(r record) (values []op.Value, unset []int, _ error) {
 	if err := s.checkWidth(r); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if r.line == s.totalLine {
-		return nil, errors.New("this last line looks like a total of the others; delete it, or move it up if it is a row")
+		return nil, nil, errors.New("this last line looks like a total of the others; delete it, or move it up if it is a row")
 	}
-	values := map[int]op.Value{}
+	values = make([]op.Value, len(s.table.Columns))
 	for i, number := range s.columns {
 		if number < 0 {
 			continue
@@ -68,16 +67,18 @@ func (s *sheet) valuesOf(r record) (map[int]op.Value, error) {
 		case f.text != "":
 			value, err := valueOf(column, f.text, s.decimalMark)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			values[number] = value
 		case !column.NotNull:
 			values[number] = op.Value{}
 		case column.Type == op.TypeText && column.Cell >= 0:
 			values[number] = op.Text("")
+		default:
+			unset = append(unset, number)
 		}
 	}
-	return values, nil
+	return values, unset, nil
 }
 
 // doubtAbout says why a record, which is saved as it stands, may not be what its author meant. It is "" for most.
@@ -151,54 +152,4 @@ func (s *sheet) parentsFirst(rows iter.Seq[row], pending map[string]bool) iter.S
 			}
 		}
 	}
-}
-
-// statements gives the SQL that saves a row. To update, that sets the row if it exists and differs, and otherwise inserts it.
-func (s *sheet) statements(r row, update bool) []sandbox.Statement {
-	table := sandbox.Quote(s.table.Name)
-	given := slices.DeleteFunc(slices.Clone(s.columns), func(number int) bool {
-		_, isSet := r.values[number]
-		return !isSet
-	})
-	if len(given) == 0 {
-		return []sandbox.Statement{{SQL: "INSERT INTO " + table + " DEFAULT VALUES"}}
-	}
-	each := func(columns []int, format, between string) string {
-		parts := make([]string, len(columns))
-		for i, number := range columns {
-			parts[i] = strings.Replace(format, "NAME", sandbox.Quote(s.table.Columns[number].Name), 1)
-		}
-		return strings.Join(parts, between)
-	}
-	params := func(lists ...[]int) (values []op.Value) {
-		for _, number := range slices.Concat(lists...) {
-			values = append(values, r.values[number])
-		}
-		return values
-	}
-	insert := fmt.Sprintf("INSERT INTO %s (%s)", table, each(given, "NAME", ", "))
-	if !update || r.keyIn(s.table.Key) == "" {
-		return []sandbox.Statement{{SQL: fmt.Sprintf("%s VALUES (%s)", insert, each(given, "?", ", ")), Params: params(given)}}
-	}
-
-	// Each counter has a statement of its own, so that only one which differs is recounted.
-	sets := [][]int{nil}
-	for _, number := range given {
-		if column := s.table.Columns[number]; column.Counter {
-			sets = append(sets, []int{number})
-		} else if column.Cell >= 0 {
-			sets[0] = append(sets[0], number)
-		}
-	}
-	var statements []sandbox.Statement
-	hasKey := each(s.table.Key, "NAME = ?", " AND ")
-	for _, set := range sets {
-		if len(set) > 0 {
-			differs := each(set, "NAME IS NOT ? COLLATE BINARY", " OR ")
-			sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s AND (%s)", table, each(set, "NAME = ?", ", "), hasKey, differs)
-			statements = append(statements, sandbox.Statement{SQL: sql, Params: params(set, s.table.Key, set)})
-		}
-	}
-	sql := fmt.Sprintf("%s SELECT %s WHERE NOT EXISTS (SELECT 1 FROM %s WHERE %s)", insert, each(given, "?", ", "), table, hasKey)
-	return append(statements, sandbox.Statement{SQL: sql, Params: params(given, s.table.Key)})
 }

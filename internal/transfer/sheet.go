@@ -35,6 +35,8 @@ type sheet struct {
 	isPadded    bool // The header has spaces around its names, so those around other unquoted fields are no data either.
 	decimalMark string
 	totalLine   int // of the last record, if that is labelled as a total
+
+	forms map[rowShape][]form // those that have been spelt lately
 }
 
 func badFile(line int, format string, args ...any) error {

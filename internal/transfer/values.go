@@ -51,8 +51,6 @@ var contentsByTypeName = map[string]content{
 var truths = map[string]int64{"true": 1, "t": 1, "yes": 1, "y": 1, "false": 0, "f": 0, "no": 0, "n": 0}
 
 var (
-	integerForm = regexp.MustCompile(`^[+-]?\d+(\.0*)?$`)
-	numberForm  = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
 	// thousandsForm is a number whose mark may be a decimal mark, or may set off thousands.
 	thousandsForm = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
 	// dateForm is what SQLite's date functions read.
@@ -66,18 +64,20 @@ func hasDecimalComma(c *schema.Column, text string) bool {
 		return false
 	}
 	kind := contentOf(c)
-	return (kind == numbers || kind == integers) && numberForm.MatchString(withPoint(text, ","))
+	_, isNumber := decimalOf(withPoint(text, ","))
+	return (kind == numbers || kind == integers) && isNumber
 }
 
 // valueOf reads a field that is not empty. A text that the column could hold, but that is not what the column is for, is refused.
 func valueOf(c *schema.Column, text, decimalMark string) (op.Value, error) {
 	kind, word := contentOf(c), strings.TrimSpace(text)
+	if kind == texts {
+		return op.Text(text), nil
+	}
 	truth, isTruth := truths[strings.ToLower(word)]
 	var value op.Value
 	var err error
 	switch {
-	case kind == texts:
-		value = op.Text(text)
 	case kind == blobs || c.Type == op.TypeNull && blobForm.MatchString(text):
 		value, err = blobOf(word)
 	case isTruth && (kind == booleans || kind == integers && len(word) > len("yes")):
@@ -107,11 +107,17 @@ func valueOf(c *schema.Column, text, decimalMark string) (op.Value, error) {
 // That leaves out 31/01/2027, 20270131, and a spreadsheet's count of days.
 func isDate(word string) bool {
 	const firstJulianDay, lastJulianDay, firstUnixTime = 1_721_059, 5_373_485, 100_000_000
-	n, err := strconv.ParseFloat(word, 64)
-	if err != nil || !numberForm.MatchString(word) {
+	n, isNumber := decimalOf(word)
+	if !isNumber {
 		return dateForm.MatchString(word)
 	}
 	return n <= 0 || n >= firstJulianDay && n <= lastJulianDay || n >= firstUnixTime
+}
+
+// decimalOf reads a number in decimal digits, with any exponent. Go's other spellings, such as Inf and 0x1p4, are none.
+func decimalOf(word string) (_ float64, isNumber bool) {
+	f, err := strconv.ParseFloat(word, 64)
+	return f, err == nil && strings.Trim(word, "0123456789+-.eE") == ""
 }
 
 func blobOf(word string) (op.Value, error) {
@@ -136,9 +142,9 @@ var decimalMarkSwap = strings.NewReplacer(",", ".", ".", ",")
 // integerOf takes no exponent, since a spreadsheet that writes one has dropped digits.
 func integerOf(word, decimalMark string) (op.Value, error) {
 	word = withPoint(word, decimalMark)
-	digits, _, _ := strings.Cut(word, ".")
+	digits, fraction, hasPoint := strings.Cut(word, ".")
 	n, err := strconv.ParseInt(digits, 10, 64)
-	if err != nil || !integerForm.MatchString(word) || thousandsForm.MatchString(word) {
+	if err != nil || strings.Trim(fraction, "0") != "" || hasPoint && thousandsForm.MatchString(word) {
 		return op.Value{}, errors.New("a whole number of up to 64 bits, in plain digits with no mark between thousands")
 	}
 	return op.Int(n), nil
@@ -149,8 +155,8 @@ func numberOf(word, decimalMark string) (op.Value, error) {
 	if n, err := strconv.ParseInt(word, 10, 64); err == nil {
 		return op.Int(n), nil
 	}
-	f, err := strconv.ParseFloat(word, 64)
-	if err != nil || !numberForm.MatchString(word) {
+	f, isNumber := decimalOf(word)
+	if !isNumber {
 		return op.Value{}, fmt.Errorf("a number such as 1234%s5, with no unit and no mark between thousands", decimalMark)
 	}
 	return op.Real(f), nil

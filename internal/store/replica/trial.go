@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -50,26 +51,38 @@ func (s *Snapshot) NewTrial(ctx context.Context, sign func(op.Rows) error) (*Tri
 	return t, err
 }
 
-// A Footprint is about how much of an operation a write takes, and where.
+// A Footprint is about how much of an operation some writes take, and where.
 type Footprint struct {
 	Changes, Bytes int
 	Partition      string
-	RowsAffected   int64 // by the statements themselves
+	Affects        []bool // for each write, whether its own statements changed a row
+}
+
+// Fits reports whether two footprints together take at most half of an operation.
+func (f Footprint) Fits(other Footprint) bool {
+	return f.Changes+other.Changes <= limit.Changes/2 && f.Bytes+other.Bytes <= limit.OpBytes/2
 }
 
 // Catalog is the schema of the trial's tables.
 func (t *Trial) Catalog() *schema.Catalog { return t.draft.base.view.Catalog }
 
-// Try runs some writes as a transaction of their own.
-func (t *Trial) Try(ctx context.Context, statements []sandbox.Statement) (f Footprint, err error) {
+// Try runs some writes as one transaction. Each write is a few statements, and must leave no foreign key broken.
+// Several writes may take only half of an operation.
+func (t *Trial) Try(ctx context.Context, writes [][]sandbox.Statement) (f Footprint, err error) {
 	d := t.draft
 	defer d.next()
-	for _, st := range statements {
-		result, err := d.Run(ctx, st)
-		if err != nil {
+	f.Affects = make([]bool, len(writes))
+	for i, statements := range writes {
+		for _, st := range statements {
+			result, err := d.Run(ctx, st)
+			if err != nil {
+				return f, err
+			}
+			f.Affects[i] = f.Affects[i] || result.RowsAffected > 0
+		}
+		if err := d.CheckDeferred(); err != nil {
 			return f, err
 		}
-		f.RowsAffected += result.RowsAffected
 	}
 	steps, err := d.scratch.Steps()
 	if err != nil {
@@ -83,6 +96,9 @@ func (t *Trial) Try(ctx context.Context, statements []sandbox.Statement) (f Foot
 			}
 			f.add(step.Catalog, change)
 		}
+		if len(writes) > 1 && !f.Fits(Footprint{}) {
+			return f, op.ErrTooLarge
+		}
 		if err := t.checkPlaces(step, f); err != nil {
 			return f, err
 		}
@@ -94,18 +110,25 @@ func (t *Trial) Try(ctx context.Context, statements []sandbox.Statement) (f Foot
 // group exists or is followed, or whether this device's grants can be used there. The
 // ledger also judges every step that may be too large for an operation.
 func (t *Trial) checkPlaces(step sandbox.Step, f Footprint) error {
-	var rows op.Rows
+	type place struct {
+		table     int
+		partition string
+		isNamed   bool
+	}
 	var places []string
-	for _, edit := range step.Edits {
-		partition, isNamed := step.Catalog.TableByNumber(edit.Table).PartitionOf(edit.Key)
-		rows, places = append(rows, edit.Change), append(places, fmt.Sprintf("%d %t %q", edit.Table, isNamed, partition))
+	last := place{table: -1}
+	for i := range step.Edits {
+		next := place{table: step.Edits[i].Table}
+		if next.partition, next.isNamed = step.Catalog.TableByNumber(next.table).PartitionOf(step.Edits[i].Key); next != last {
+			places, last = append(places, fmt.Sprintf("%#v", next)), next
+		}
 	}
 	slices.Sort(places)
 	where := strings.Join(slices.Compact(places), " ")
 	if t.signed[where] && f.Bytes < limit.OpBytes/2 {
 		return nil
 	}
-	err := t.sign(rows)
+	err := t.sign(mapped(step.Edits, func(e merge.Edit) op.Change { return e.Change }))
 	if err == nil {
 		t.signed[where] = true
 	}
@@ -113,7 +136,7 @@ func (t *Trial) checkPlaces(step sandbox.Step, f Footprint) error {
 }
 
 func (f *Footprint) add(c *schema.Catalog, change *op.Change) {
-	var encoded []byte
+	encoded := make([]byte, 0, 512)
 	for _, v := range change.Key {
 		encoded = op.AppendValue(encoded, v)
 	}
