@@ -132,7 +132,7 @@ func (c *conn) QueryContext(ctx context.Context, text string, named []driver.Nam
 	if err != nil {
 		return nil, err
 	}
-	return &rows{result.Columns, result.Types, result.Rows}, nil
+	return &rows{columns: result.Columns, types: result.Types, left: result.Rows}, nil
 }
 
 func arguments(named []driver.NamedValue) []any {

@@ -18,6 +18,7 @@ type rows struct {
 	columns []string
 	types   []string
 	left    [][]tidewatch.Value
+	isTime  []bool // by column, from the first row on
 }
 
 func (r *rows) Columns() []string { return r.columns }
@@ -33,9 +34,12 @@ func (r *rows) Next(dest []driver.Value) error {
 	if len(r.left) == 0 {
 		return io.EOF
 	}
+	for i := len(r.isTime); i < len(r.types); i++ {
+		r.isTime = append(r.isTime, slices.Contains(timeTypes, r.ColumnTypeDatabaseTypeName(i)))
+	}
 	for i, v := range r.left[0] {
 		dest[i] = v.Any()
-		if text, ok := dest[i].(string); ok && slices.Contains(timeTypes, r.ColumnTypeDatabaseTypeName(i)) {
+		if text, ok := dest[i].(string); ok && r.isTime[i] {
 			if t, err := parseTime(text); err == nil {
 				dest[i] = t
 			}

@@ -41,7 +41,7 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
-		if slices.ContainsFunc(statements, changesSchema) {
+		if len(statements) > limit.QuickStatements || slices.ContainsFunc(statements, changesSchema) {
 			return n.writeSlowly(w)
 		}
 		result, err := n.writes.writeQuickly(w)

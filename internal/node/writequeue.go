@@ -186,7 +186,7 @@ func (q *writeQueue) stageGroup(now time.Time, latest *replica.Snapshot) (staged
 	}
 	defer g.Close()
 	start, allowed := time.Now(), max(q.pacer.quickWriteTime(), q.leastTime)
-	for len(staged) < limit.GroupWrites && g.Err() == nil && time.Since(start) < allowed {
+	for len(staged) < limit.GroupWrites && q.len() > 0 && time.Since(start) < allowed && g.Err() == nil {
 		w := q.pop()
 		if w == nil {
 			break

@@ -85,8 +85,10 @@ func (s *Shell) feed(ctx context.Context, line string) error {
 	text := s.pending + line
 	statements, rest := sandbox.Split(text)
 	// A comment that is still open hides the next line, as it would hide this probe.
-	if probed, _ := sandbox.Split(text + "\nx;"); rest == "" && len(probed) == len(statements) {
-		rest = "/*"
+	if rest == "" && strings.Contains(text, "/*") {
+		if probed, _ := sandbox.Split(text + "\nx;"); len(probed) == len(statements) {
+			rest = "/*"
+		}
 	}
 	s.pending = rest
 	for _, sql := range statements {

@@ -33,10 +33,13 @@ func (c *Conn) Watch(ctx context.Context) (end func()) {
 	h := c.file.halter
 	watch := h.watch
 	panicked := debug.SetPanicOnFault(true)
-	stop := context.AfterFunc(ctx, func() {
-		time.Sleep(limit.InterruptGrace)
-		h.halt(watch)
-	})
+	stop := func() bool { return true }
+	if ctx.Done() != nil {
+		stop = context.AfterFunc(ctx, func() {
+			time.Sleep(limit.InterruptGrace)
+			h.halt(watch)
+		})
+	}
 	return func() {
 		stop()
 		h.resume()

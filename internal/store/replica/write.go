@@ -46,6 +46,8 @@ func (r Result) WithResultsFor(statements []sandbox.Statement) Result {
 type Group struct {
 	replica *Replica
 	draft   *Draft
+	// isStaged says that the draft's open transaction has been staged. It is kept only if another follows.
+	isStaged bool
 }
 
 // ErrNeedsNextGroup means that a transaction has staged nothing, and must be run again once the group is committed.
@@ -62,7 +64,7 @@ func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 		return nil, err
 	}
 	r.tables.Forget() // the stamps of a group whose Commit failed
-	return &Group{r, d}, nil
+	return &Group{replica: r, draft: d}, nil
 }
 
 // Stage runs a transaction and stages its operation, unless its request id has
@@ -72,7 +74,9 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 	if result, ok := r.answered(requestID); ok {
 		return result.WithResultsFor(statements), nil
 	}
-	defer d.next()
+	if err := g.Err(); err != nil {
+		return Result{}, err
+	}
 	var steps []sandbox.Step
 	var err error
 	r.Aside(func() {
@@ -84,14 +88,18 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 		return Result{}, err
 	}
 	result, err := r.stageSteps(now, d, steps, requestID)
-	if err == nil {
-		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
-	}
+	g.isStaged = err == nil
 	return result, err
 }
 
-// Err is why no further transaction can join the group, or nil.
-func (g *Group) Err() error { return g.draft.err }
+// Err ends the last transaction, and says why no further one can join the group, or is nil.
+func (g *Group) Err() error {
+	if g.isStaged {
+		g.isStaged, g.draft.err = false, g.draft.scratch.Keep() // Later transactions must see this one, or not run at all.
+	}
+	g.draft.next()
+	return g.draft.err
+}
 
 // Close frees the group. What it staged stays so.
 func (g *Group) Close() { g.draft.Close() }
@@ -278,6 +286,7 @@ func (d *Draft) Run(ctx context.Context, st sandbox.Statement) (sandbox.Result, 
 // RunAll runs statements until one fails, and keeps their results for Stage.
 func (d *Draft) RunAll(ctx context.Context, statements []sandbox.Statement) error {
 	bytes := 0
+	d.results = slices.Grow(d.results, len(statements))
 	for i, st := range statements {
 		if i > 0 {
 			st.Tally = d.results[i-1].Tally

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -16,7 +17,7 @@ type change struct {
 	earlier *change // the one to save before it, or nil
 
 	// Values has, by column, what was written. Where kinds has added or carried, the value
-	// is the sum of the additions. Both are nil in a delete.
+	// is the sum of the additions. Both are empty in a delete.
 	values     []op.Value
 	kinds      []setKind
 	saved      []op.Set    // the counters that were saved back unchanged, with their values before the change
@@ -35,12 +36,9 @@ const (
 	afterDelete                // a statement has deleted a row with its key, or moved that away
 )
 
-func (r *row) newChange(verb op.Verb, earlier *change) *change {
-	c := &change{verb: verb, earlier: earlier, madeAt: r.at, writtenAt: r.at}
-	if verb != op.Delete {
-		c.values, c.kinds = make([]op.Value, len(r.table.Columns)), make([]setKind, len(r.table.Columns))
-	}
-	return c
+// newChange takes over values.
+func (r *row) newChange(verb op.Verb, earlier *change, values []op.Value) *change {
+	return &change{verb: verb, earlier: earlier, values: values, kinds: make([]setKind, len(values)), madeAt: r.at, writtenAt: r.at}
 }
 
 // open gives the change that a write to a row which shows becomes part of.
@@ -50,7 +48,7 @@ func (r *row) open() *change {
 		c.values, c.kinds, c.writtenAt = slices.Clone(c.values), slices.Clone(c.kinds), r.at
 		r.last = &c
 	} else {
-		r.last, r.isOpen = r.newChange(op.Update, r.last), true
+		r.last, r.isOpen = r.newChange(op.Update, r.last, make([]op.Value, len(r.table.Columns))), true
 	}
 	return r.last
 }
@@ -58,7 +56,7 @@ func (r *row) open() *change {
 // enter inserts a row where none shows. Its columns and counters start afresh, so under rules 1 earlier changes are void.
 // Under rules 2 those are of another life. They decide whether a cascade hides that, and what it has if it comes back.
 func (r *row) enter(values []op.Value, hasLives bool) {
-	c := r.newChange(op.Insert, nil)
+	c := r.newChange(op.Insert, nil, values)
 	switch {
 	case r.vacated:
 		c.origin = afterDelete
@@ -72,7 +70,7 @@ func (r *row) enter(values []op.Value, hasLives bool) {
 		}
 	}
 	for n, column := range r.table.Columns {
-		c.values[n], c.kinds[n] = values[n], assigned
+		c.kinds[n] = assigned
 		if column.Counter {
 			c.kinds[n] = added
 		}
@@ -105,7 +103,7 @@ func (r *row) delete() {
 	if r.last != nil && (r.last.earlier != nil || r.last.counts(r.table)) {
 		earlier = r.last
 	}
-	r.last, r.vacated = r.newChange(op.Delete, earlier), true
+	r.last, r.vacated = r.newChange(op.Delete, earlier, nil), true
 }
 
 // set folds in one written column. An addition after a recount is a recount.
@@ -181,7 +179,8 @@ type rowChange struct {
 // their rows were first written, but that a delete, and an insert after a cascade, have the places of their statements.
 // The list of conflicts goes by those to tell what a removal had seen.
 func (cs *changeSet) changes() []rowChange {
-	var past, final []rowChange
+	var past []rowChange
+	final := make([]rowChange, 0, min(len(cs.latest), limit.Changes))
 	for _, first := range cs.history {
 		if !first.isFirstWritten() {
 			continue
@@ -200,7 +199,7 @@ func (cs *changeSet) changes() []rowChange {
 	}
 	slices.SortFunc(past, func(a, b rowChange) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
 	slices.SortStableFunc(final, func(a, b rowChange) int { return cmp.Compare(a.at, b.at) })
-	return append(past, final...)
+	return slices.Insert(final, 0, past...)
 }
 
 // fillsVacancy reports whether a change inserts a row in the place of one that has left.
@@ -228,6 +227,7 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed, spa
 		// There is no reference to end, so a recount does what the delete would, but for leaving out later updates of the old life.
 		edit.Prior, recounts = r.prior(), true
 	}
+	sets := make([]op.Set, 0, 16) // on the stack
 	for n, column := range r.table.Columns {
 		if column.Cell < 0 || !c.writes(n) {
 			continue
@@ -236,8 +236,9 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed, spa
 		if c.kinds[n] != assigned {
 			set.Add, set.Value = !recounts, op.Int(set.Value.Int())
 		}
-		edit.Sets = append(edit.Sets, set)
+		sets = append(sets, set)
 	}
+	edit.Sets = append(edit.Sets, sets...)
 	if c.verb == op.Update {
 		edit.Unchanged = c.unchanged()
 	}

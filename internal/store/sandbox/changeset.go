@@ -33,13 +33,14 @@ func idOf(t *schema.Table, values []op.Value, columns []int) rowID {
 	return rowID(id)
 }
 
-func (id rowID) key() (key []op.Value) {
+func (id rowID) key() []op.Value {
+	key := make([]op.Value, 0, 8) // on the stack
 	r := codec.NewReader([]byte(id))
 	r.AtMost(limit.Tables, "a table's number")
 	for r.Len() > 0 {
 		key = append(key, op.ReadValue(&r))
 	}
-	return key
+	return append([]op.Value(nil), key...)
 }
 
 // A moment counts the changes to rows that a transaction has made. Its beginning is 0.

@@ -143,7 +143,16 @@ func (p *tablePlaces) next(t token) (isTable bool) {
 	return isTable
 }
 
-func containsFold(s, lower string) bool { return strings.Contains(strings.ToLower(s), lower) }
+// containsFold looks for a word of ASCII, in any case.
+func containsFold(s, word string) bool {
+	const caseBit = 0x20
+	for i := range len(s) - len(word) + 1 {
+		if s[i]|caseBit == word[0]|caseBit && strings.EqualFold(s[i:i+len(word)], word) {
+			return true
+		}
+	}
+	return false
+}
 
 // A pragma is a PRAGMA statement's name and argument, in lowercase.
 type pragma struct{ name, argument string }

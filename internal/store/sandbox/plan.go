@@ -252,10 +252,10 @@ func (p *plan) bind(st Statement) error {
 		v, named := p.named(st, i)
 		if !named {
 			positional++
-			if name := p.stmt.BindName(i); positional > len(st.Params) && isNamedParam(name) {
-				return fmt.Errorf("%w: no value was given for the parameter %.80s", ErrSyntax, name)
-			}
 			if positional > len(st.Params) {
+				if name := p.stmt.BindName(i); isNamedParam(name) {
+					return fmt.Errorf("%w: no value was given for the parameter %.80s", ErrSyntax, name)
+				}
 				continue
 			}
 			v = st.Params[positional-1]

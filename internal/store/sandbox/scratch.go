@@ -389,7 +389,9 @@ func (s *Scratch) Steps() ([]Step, error) {
 
 // edits spells out and checks what has changed since the last schema change.
 func (s *Scratch) edits(sparesDeletes bool) (edits []merge.Edit, err error) {
-	for _, c := range s.changes.changes() {
+	changes := s.changes.changes()
+	edits = make([]merge.Edit, 0, min(len(changes), limit.Changes))
+	for _, c := range changes {
 		if err := s.checkParents(c); err != nil {
 			return nil, err
 		}

@@ -76,7 +76,7 @@ func hasWord(sql string, words ...string) bool {
 // body of a trigger end nothing.
 // A comment that hides a line stays with what follows it, so that running that fails.
 func Split(script string) (statements []string, rest string) {
-	var current []token
+	current := make([]token, 0, 64)
 	ended := 0 // the offset after the last semicolon that ended a statement
 	through := func(end int) string {
 		start := end
@@ -149,7 +149,7 @@ type assignment struct {
 
 // parseWrite takes apart a write. It does not check the grammar, which is SQLite's job.
 func parseWrite(sql string) *write {
-	all := slices.Collect(tokens(sql))
+	all := slices.AppendSeq(make([]token, 0, 32), tokens(sql))
 	_, rest := cut(all, 0, "UPDATE", "DELETE", "INSERT", "INTO")
 	w := &write{sql: sql}
 	if len(rest) == 0 {

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -87,7 +86,7 @@ func lex(s string) (n int, blank bool) {
 	case strings.HasPrefix(s, "->") || strings.HasPrefix(s, "||"):
 		return 2, false
 	case isDigit(c):
-		return len(number.FindString(s)), false
+		return lexNumber(s), false
 	case c == '[':
 		return through(1, "]"), false
 	case c == '\'' || c == '"' || c == '`':
@@ -104,7 +103,27 @@ func lex(s string) (n int, blank bool) {
 	return 1, false
 }
 
-var number = regexp.MustCompile(`^(0[xX]\w*|[\d_]+(\.[\d_]*)?([eE][-+]?[\d_]+)?)`)
+// lexNumber measures the number that s starts with.
+func lexNumber(s string) int {
+	const digits = "0123456789_"
+	skip := func(from int, set string) int { return len(s) - len(strings.TrimLeft(s[from:], set)) }
+	isAt := func(i int, set string) bool { return i < len(s) && strings.IndexByte(set, s[i]) >= 0 }
+	if s[0] == '0' && isAt(1, "xX") {
+		return skip(2, digits+"abcdefABCDEF")
+	}
+	n := skip(0, digits)
+	if isAt(n, ".") {
+		n = skip(n+1, digits)
+	}
+	exponent := n + 1
+	if isAt(exponent, "+-") {
+		exponent++
+	}
+	if isAt(n, "eE") && isAt(exponent, digits) {
+		return skip(exponent, digits)
+	}
+	return n
+}
 
 func isDigit(c byte) bool { return c-'0' < 10 }
 
