@@ -25,7 +25,7 @@ const (
 	Queries             = 8         // running at once, and at most as many live queries; others wait
 	QuickLiveQueries    = 2         // of those live queries, the ones that must be new or have been quick
 	Scratches           = 32        // transactions open at once that may go on to write, and as many that only read; others are refused
-	QuickStatements     = 2000      // a write that has more is taken to be slow, without a try
+	QuickStatements     = 250       // a write that has more is taken to be slow, without a try
 	SlowWriteRuns       = 3         // runs of a slow write that other devices' writes keep overtaking; nothing is shown during the last
 	IdleConns           = 2         // connections kept for queries, and as many for writes
 	CachedStatements    = 64        // prepared statements kept by one connection

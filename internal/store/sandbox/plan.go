@@ -66,16 +66,19 @@ func (c *conn) plan(sql string) (*plan, error) {
 	return p, nil
 }
 
-// makeRoom evicts the least recently used plan from a full cache.
+// makeRoom evicts from a full cache the least recently used of a few plans, which the map picks at random.
 func (c *conn) makeRoom() {
 	if len(c.plans) < limit.CachedStatements {
 		return
 	}
 	var victim planKey
-	oldest := c.clock + 1
+	oldest, left := c.clock+1, 8
 	for key, p := range c.plans {
 		if p.used < oldest {
 			victim, oldest = key, p.used
+		}
+		if left--; left == 0 {
+			break
 		}
 	}
 	c.evict(victim)

@@ -204,6 +204,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 			return err
 		}
 	}
+	st = withLiteralsBound(st)
 	before := s.changes.mark()
 	s.changes.began, s.movesCounts = s.changes.now, st.MovesCounts
 	err = s.conn.guarded(ctx, func() (err error) {
