@@ -88,7 +88,7 @@ func BenchmarkWrite(b *testing.B) {
 		s := open(b, dir)
 		commit(b, s, "%s", fillGroups(rows)).Release()
 		save(b, s)
-		writeRows(b, s.Writer(), rows, func(done int) {
+		writeRows(b, s.Writer().Conn, rows, func(done int) {
 			s.Publish().Release()
 			if done%rowsPerCheckpoint == 0 || s.Buffered() > benchDirtyBytes {
 				save(b, s)

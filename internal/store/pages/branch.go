@@ -41,14 +41,14 @@ func (s *Store) Adopt(branch *Conn) error {
 			continue
 		}
 		buf := s.slots.frames.get()
-		f.committed.set(s.slots, n, frame{buf: buf})
+		f.committed.set(s.slots, n, frame{content: content{buf: buf}})
 		if err := origin.read(buf, n, nil); err != nil {
 			latest.Release()
 			return fmt.Errorf("adopt a branch: %w", err)
 		}
 	}
 	_ = s.writer.Close() // it has nothing unpublished
-	s.writer, f.base = branch, latest
+	s.writer, f.base, f.publishes = branch, latest, true
 	adopted := s.Publish()
 	if latest.schema != origin.schema {
 		adopted.schema = schemas.Add(1) // the two may have counted to one cookie by different changes

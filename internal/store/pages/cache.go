@@ -1,7 +1,6 @@
 package pages
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -13,7 +12,7 @@ import (
 // A cache keeps copies of pages by their place. It is set-associative, and is safe
 // for concurrent use.
 //
-// Most of it is kept for the interior pages of SQLite's B-trees. There are fifty times
+// Half of it is kept for the interior pages of SQLite's B-trees. There are fifty times
 // fewer of them than leaves, and each is passed on the way to fifty leaves, but SQLite's own cache
 // lets every leaf push one out.
 type cache struct {
@@ -46,19 +45,6 @@ func (c *cache) unlock(set *cacheSet) {
 	runtime.KeepAlive(c)
 }
 
-// isInterior reads the type in a B-tree page's header. A wrong answer only costs time.
-func isInterior(p *page) bool {
-	const interiorIndex, interiorTable = 2, 5
-	return p[0] == interiorIndex || p[0] == interiorTable
-}
-
-// isOneRecord reports whether a page is a table's leaf that one record fills. Such a page is
-// replaced whole, so a patch would not be short. A wrong answer only costs time.
-func isOneRecord(p *page) bool {
-	const leafTable, cellCount, contentStart = 13, 3, 5
-	return p[0] == leafTable && binary.BigEndian.Uint16(p[cellCount:]) == 1 && binary.BigEndian.Uint16(p[contentStart:]) < Size/8
-}
-
 func (c *cache) get(dst *page, p place) bool {
 	set, pages := c.lock(p.slot)
 	defer c.unlock(set)
@@ -72,14 +58,14 @@ func (c *cache) get(dst *page, p place) bool {
 }
 
 // leafWays is how many of a set's ways a leaf may take, so that a scan pushes out few interior pages.
-const leafWays = 3
+const leafWays = cacheWays / 2
 
 // put replaces another version of the page, or else fills an empty way, or else takes one at random.
 func (c *cache) put(src *page, p place) {
 	set, pages := c.lock(p.slot)
 	defer c.unlock(set)
 	from, to := 0, leafWays
-	if isInterior(src) {
+	if src.IsInterior() {
 		from, to = leafWays, cacheWays
 	}
 	ways := set.places[from:to]
@@ -116,6 +102,9 @@ type baseRing struct {
 	patching bool
 }
 
+// noBases is the ring of a reader that makes no patches, and wants nothing cached. It stays empty.
+var noBases = new(baseRing)
+
 // ringPages covers the leaves that a step reads at the peak rate.
 const ringPages = 192
 
@@ -131,7 +120,7 @@ func (r *baseRing) find(slot uint32) *page {
 }
 
 // wants reports whether a patch may be made against a page that has just been read.
-func (r *baseRing) wants(base *page) bool { return r != nil && r.patching && !isOneRecord(base) }
+func (r *baseRing) wants(base *page) bool { return r != nil && r.patching && !base.IsOneRecord() }
 
 // add returns the buffer that the caller must fill with the content of a slot.
 func (r *baseRing) add(slot uint32) *page {

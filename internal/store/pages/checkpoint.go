@@ -86,7 +86,7 @@ func (s *Store) writePages(snap *Snapshot) error {
 		s.mu.RLock()
 		for i := range placesPerPage {
 			n := uint32(c*placesPerPage + i)
-			if v := s.versions.at(n, snap.epoch); v.buffer != 0 {
+			if v := s.versions.at(n, snap.epoch); v.content != 0 {
 				buffered = append(buffered, pin{n, v.epoch})
 			}
 		}

@@ -13,9 +13,10 @@ import (
 
 // warmth tracks the warm pages. It belongs to the publisher.
 type warmth struct {
-	budget int   // pages, which the cache's interior pages share
-	most   int   // pages
-	queue  []pin // oldest first; some have been replaced or written since
+	budget int      // pages, which the cache's interior pages share
+	most   int      // pages; edits may take as much memory again
+	edited []uint32 // the pages with edits in memory, by the time of their first; some have been written since
+	queue  []pin    // oldest first; some have been replaced or written since
 }
 
 // fit gives the warm pages the memory that the cache does not need. About one page in a
@@ -29,8 +30,8 @@ func (w *warmth) fit(databaseBytes int64) {
 func (w *warmth) span() uint64 { return uint64(w.most / 10) }
 
 // note records a new version in memory, and reports whether it is warm.
-func (w *warmth) note(p pin, was *version) bool {
-	warm := was.buffer != 0 || was.epoch == 0 || was.epoch+w.span() > p.epoch
+func (w *warmth) note(p pin, was *version, versions *table) bool {
+	warm := versions.frameOf(was).buf != nil || was.epoch == 0 || was.epoch+w.span() > p.epoch
 	if warm {
 		w.queue = append(w.queue, p)
 	}
@@ -43,7 +44,7 @@ func (w *warmth) takeCooled(cold []pin, versions *table) []pin {
 	excess := versions.buffered - len(cold) - w.most
 	gone := func(p pin) bool {
 		v := versions.newest(p.page)
-		return v.epoch != p.epoch || v.buffer == 0
+		return v.epoch != p.epoch || v.content == 0
 	}
 	for ; excess > 0 && len(w.queue) > 0; w.queue = w.queue[1:] {
 		if !gone(w.queue[0]) {
@@ -55,6 +56,40 @@ func (w *warmth) takeCooled(cold []pin, versions *table) []pin {
 		w.queue = slices.DeleteFunc(w.queue, gone)
 	}
 	return cold
+}
+
+// takeEdited appends the versions whose edits have waited longest, if edits take too much memory.
+// It takes enough for their patches to fill several slots, and too few to keep anyone waiting.
+func (w *warmth) takeEdited(cold []pin, versions *table) []pin {
+	const mostAtOnce = 512
+	excess := versions.editBytes - w.most*Size
+	if excess <= 0 {
+		return cold
+	}
+	excess += w.most * Size / 64
+	from := len(cold)
+	for ; excess > 0 && len(w.edited) > 0 && len(cold)-from < mostAtOnce; w.edited = w.edited[1:] {
+		v := versions.newest(w.edited[0])
+		if p, fr := (pin{w.edited[0], v.epoch}), versions.frameOf(v); fr.edits != nil && !slices.Contains(cold[from:], p) {
+			cold, excess = append(cold, p), excess-fr.editBytes()
+		}
+	}
+	return cold
+}
+
+// tidy bounds the list of edited pages, where those that a checkpoint has written would otherwise pile up.
+func (w *warmth) tidy(versions *table) {
+	if len(w.edited) <= 2*versions.contents.len()+w.most {
+		return
+	}
+	isListed := map[uint32]bool{}
+	w.edited = slices.DeleteFunc(w.edited, func(n uint32) bool {
+		if isListed[n] || versions.frameOf(versions.newest(n)).edits == nil {
+			return true
+		}
+		isListed[n] = true
+		return false
+	})
 }
 
 // cool writes out the cold versions, and those that are warm no longer. It leaves them
@@ -69,7 +104,9 @@ func (s *Store) cool(cold []pin) {
 	}
 	defer s.evicting.Unlock()
 	s.mu.RLock()
+	s.warmth.tidy(&s.versions)
 	cold = s.warmth.takeCooled(cold, &s.versions)
+	cold = s.warmth.takeEdited(cold, &s.versions)
 	s.mu.RUnlock()
 	if len(cold) <= limit.CooledPageBytes/Size {
 		_ = s.evict(cold, s.writer.file.bases)
@@ -84,7 +121,7 @@ func (s *Store) evict(versions []pin, bases *baseRing) error {
 		frames, pins := s.packer.frames[:0], some[:0] // safe without the lock, since only evict takes their buffers
 		s.mu.RLock()
 		for _, p := range some {
-			if v := s.versions.at(p.page, p.epoch); v.buffer != 0 {
+			if v := s.versions.at(p.page, p.epoch); v.content != 0 {
 				frames, pins = append(frames, s.versions.frameOf(v)), append(pins, p)
 			}
 		}

@@ -26,7 +26,7 @@ func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
 			snap.Release()
 			continue
 		}
-		want, err := text(s.Writer(), digest)
+		want, err := text(s.Writer().Conn, digest)
 		must(t, err)
 		answers[snap] = want
 	}

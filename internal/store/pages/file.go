@@ -28,6 +28,11 @@ type layer struct {
 // set takes over a frame, in place of any that page n had.
 func (l *layer) set(s *slots, n uint32, fr frame) {
 	l.remove(s, n)
+	l.enter(n, fr)
+}
+
+// enter is set for a page that has no frame, or one without a buffer whose references pass to the new frame.
+func (l *layer) enter(n uint32, fr frame) {
 	if l.frames == nil {
 		l.frames = map[uint32]frame{}
 	}
@@ -79,6 +84,11 @@ type file struct {
 	halter    *halter // the connection's
 	unspilled int     // pages that the writer failed to spill, and keeps in memory
 
+	pager     *pager // nil until it is needed
+	publishes bool   // this is the store's writer
+	// isCachedBySQLite says that SQLite has used the file since its cache was last emptied.
+	isCachedBySQLite bool
+
 	reads   []uint32
 	readAll bool
 }
@@ -98,10 +108,10 @@ func (f *file) reset(base *Snapshot) {
 		f.base.Release()
 	}
 	f.base, f.committed.shape, f.pending.shape = base, sh, sh
-	f.reads, f.readAll = f.reads[:0], false
+	f.reads, f.readAll, f.pager = f.reads[:0], false, nil
 }
 
-func (f *file) readPage(dst *page, n uint32) error {
+func (f *file) readPage(dst *page, n uint32, bases *baseRing) error {
 	fr, ok := f.pending.frames[n]
 	if !ok && f.leaving != nil {
 		fr.buf, ok = f.leaving.bufs[n]
@@ -110,7 +120,7 @@ func (f *file) readPage(dst *page, n uint32) error {
 		fr, ok = f.committed.frames[n]
 	}
 	if ok || f.base == nil {
-		return f.slots.readFrame(dst, fr, nil)
+		return f.slots.readFrame(dst, fr, noBases)
 	}
 	// The first page changes with every commit, but holds nothing for a query
 	// except the schema, which a ReadSet follows by other means.
@@ -121,7 +131,7 @@ func (f *file) readPage(dst *page, n uint32) error {
 			f.readAll = true
 		}
 	}
-	return f.base.read(dst, n, f.bases)
+	return f.base.read(dst, n, bases)
 }
 
 func (f *file) fail(err error) error {
@@ -139,10 +149,10 @@ func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 	for done < len(b) {
 		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
 		if rest := b[done:]; at == 0 && len(rest) >= Size {
-			err = f.readPage((*page)(rest), n)
+			err = f.readPage((*page)(rest), n, f.bases)
 		} else {
 			buf := buffers.Get().(*page)
-			err = f.readPage(buf, n)
+			err = f.readPage(buf, n, f.bases)
 			copy(rest, buf[at:])
 			buffers.Put(buf)
 		}
@@ -167,16 +177,17 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 	}
 	for done < len(b) {
 		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
+		f.pager.forget(n)
 		buf := f.pending.frames[n].buf
 		if buf == nil {
 			buf = f.slots.frames.get()
 			if at != 0 || len(b)-done < Size {
-				if err := f.readPage(buf, n); err != nil {
+				if err := f.readPage(buf, n, f.bases); err != nil {
 					f.slots.frames.put(buf)
 					return done, f.fail(err)
 				}
 			}
-			f.pending.set(f.slots, n, frame{buf: buf})
+			f.pending.set(f.slots, n, frame{content: content{buf: buf}})
 		}
 		done += copy(buf[at:], b[done:])
 		if n == 0 {
@@ -217,6 +228,12 @@ func (f *file) CommitPhaseTwo() error {
 	return nil
 }
 
+// Lock begins a transaction, or a part of one.
+func (f *file) Lock(vfs.LockLevel) error {
+	f.isCachedBySQLite = true
+	return nil
+}
+
 // Unlock ends a transaction. What it wrote and did not commit is rolled back.
 func (f *file) Unlock(vfs.LockLevel) error {
 	if !f.temporary {
@@ -234,7 +251,6 @@ func (f *file) Close() error {
 
 func (f *file) Size() (int64, error)           { return f.pending.size, nil }
 func (*file) Sync(vfs.SyncFlag) error          { return nil }
-func (*file) Lock(vfs.LockLevel) error         { return nil }
 func (*file) CheckReservedLock() (bool, error) { return false, nil }
 func (*file) SectorSize() int                  { return 512 }
 func (*file) DeviceCharacteristics() vfs.DeviceCharacteristic {

@@ -16,7 +16,7 @@ import (
 // lists the places of the database's pages, and those above it are the directory.
 // All numbers are little-endian.
 const (
-	magic         = "tidewatch pages2"
+	magic         = "tidewatch pages3"
 	rootBytes     = 4096 // a disk block of its own, so a torn write spares the other
 	placeBytes    = 16
 	placesPerPage = Size / placeBytes
@@ -80,16 +80,17 @@ func putPlaces(b []byte, places []place) {
 	for _, p := range places {
 		b = binary.LittleEndian.AppendUint32(b, p.slot)
 		b = binary.LittleEndian.AppendUint32(b, p.sum)
-		b = binary.LittleEndian.AppendUint32(b, p.patch.slot)
-		b = binary.LittleEndian.AppendUint16(b, p.patch.offset)
-		b = binary.LittleEndian.AppendUint16(b, p.patch.size)
+		b = binary.LittleEndian.AppendUint32(b, p.patchSlot)
+		b = binary.LittleEndian.AppendUint16(b, p.patchBytes)
+		b = append(b, p.patchOffset, byte(p.room))
 	}
 }
 
 func appendPlaces(places []place, b []byte) []place {
 	for ; len(b) >= placeBytes; b = b[placeBytes:] {
 		p := place{slot: binary.LittleEndian.Uint32(b), sum: binary.LittleEndian.Uint32(b[4:])}
-		p.patch = extent{binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint16(b[12:]), binary.LittleEndian.Uint16(b[14:])}
+		p.patchSlot, p.patchBytes = binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint16(b[12:])
+		p.patchOffset, p.room = b[14], room(b[15])
 		places = append(places, p)
 	}
 	return places
@@ -178,7 +179,7 @@ func (l *loader) list(places []place, at place) []place {
 
 func (l *loader) claim(p place) bool {
 	inFile := func(slot uint32) bool { return slot >= firstSlot && int64(slot) < l.slotsInFile }
-	if l.err == nil && (!inFile(p.slot) || p.patch.slot != 0 && !inFile(p.patch.slot)) {
+	if l.err == nil && (!inFile(p.slot) || p.patchSlot != 0 && !inFile(p.patchSlot)) {
 		l.err = fmt.Errorf("%w: the page in slot %d is outside the file", ErrDamaged, p.slot)
 	}
 	if l.err == nil {

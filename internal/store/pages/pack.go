@@ -29,7 +29,10 @@ type packed struct {
 	place      *place
 }
 
-// write puts p.frames, which are in memory, on disk, without syncing. On failure it keeps
+// footprint is the patch's size in a slot, where each begins at a grain.
+func (p packed) footprint() int { return (p.size + grain - 1) / grain * grain }
+
+// write puts p.frames, which have buffers or edits, on disk, without syncing. On failure it keeps
 // none. The result is good until the next call. Bases may be nil.
 func (p *packer) write(bases *baseRing) (_ []place, err error) {
 	p.bytes, p.patches = p.bytes[:0], p.patches[:0]
@@ -37,10 +40,7 @@ func (p *packer) write(bases *baseRing) (_ []place, err error) {
 	frames, places := p.frames, p.places
 	defer clear(frames)
 	for i := 0; i < len(frames) && err == nil; i++ {
-		places[i].sum = crc32.Checksum(frames[i].buf[:], castagnoli)
-		if !p.diff(frames[i], bases, &places[i]) {
-			places[i].slot, err = p.slots.writeSlot(frames[i].buf)
-		}
+		err = p.add(frames[i], bases, &places[i])
 	}
 	slices.SortFunc(p.patches, func(a, b packed) int { return cmp.Compare(a.size, b.size) })
 	for rest := p.patches; len(rest) > 0 && err == nil; {
@@ -51,6 +51,39 @@ func (p *packer) write(bases *baseRing) (_ []place, err error) {
 		return nil, err
 	}
 	return places, nil
+}
+
+// add makes a patch for a frame, or else writes its page whole.
+func (p *packer) add(fr frame, bases *baseRing, to *place) (err error) {
+	if fr.buf == nil && int(fr.patchBytes)+len(fr.edits) <= limit.PagePatchBytes {
+		return p.extend(fr, to)
+	}
+	if fr.buf == nil {
+		if err := p.slots.readFrame(&p.scratch, fr, noBases); err != nil {
+			return err
+		}
+		fr = frame{content: content{buf: &p.scratch}}
+	}
+	*to = placeOf(fr.buf)
+	if !p.diff(fr, bases, to) {
+		to.slot, err = p.slots.writeSlot(fr.buf)
+	}
+	return err
+}
+
+// extend makes a patch of a frame's last one and its edits. It reads neither the page nor checks the
+// old patch: damage to those is still caught by the checksum, which is only carried on.
+func (p *packer) extend(fr frame, to *place) (err error) {
+	from := len(p.bytes)
+	if p.bytes, err = p.slots.appendPatch(p.bytes, fr.place); err != nil {
+		return p.slots.asDamage(fr.place, err)
+	}
+	added := len(p.bytes)
+	p.bytes = appendEdits(p.bytes, fr.edits)
+	*to = place{slot: fr.slot, sum: crc32.Update(fr.sum, castagnoli, p.bytes[added:]), room: roomFor(fr.room.bytes() - int(fr.growth))}
+	p.slots.retain(*to)
+	p.patches = append(p.patches, packed{from, len(p.bytes) - from, to})
+	return nil
 }
 
 // diff reports whether the frame has a base, and a patch against it that is short enough.
@@ -86,10 +119,10 @@ func (p *packer) writeBlock(patches []packed) (rest []packed, err error) {
 	long, short, room := len(patches), 0, Size
 	for long > 0 && patches[long-1].size <= room {
 		long--
-		room -= patches[long].size
+		room -= patches[long].footprint()
 	}
 	for short < long && patches[short].size <= room {
-		room -= patches[short].size
+		room -= patches[short].footprint()
 		short++
 	}
 	chosen := [2][]packed{patches[:short], patches[long:]}
@@ -97,6 +130,7 @@ func (p *packer) writeBlock(patches []packed) (rest []packed, err error) {
 	for _, some := range chosen {
 		for _, patch := range some {
 			block = append(block, p.bytes[patch.from:][:patch.size]...)
+			block = append(block, make([]byte, patch.footprint()-patch.size)...)
 		}
 	}
 	clear(p.scratch[len(block):])
@@ -108,9 +142,9 @@ func (p *packer) writeBlock(patches []packed) (rest []packed, err error) {
 	offset := 0
 	for _, some := range chosen {
 		for _, patch := range some {
-			patch.place.patch = extent{slot, uint16(offset), uint16(patch.size)}
+			patch.place.patchSlot, patch.place.patchBytes, patch.place.patchOffset = slot, uint16(patch.size), uint8(offset/grain)
 			p.slots.retain(place{slot: slot})
-			offset += patch.size
+			offset += patch.footprint()
 		}
 	}
 	return patches[short:long], nil

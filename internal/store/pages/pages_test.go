@@ -84,8 +84,6 @@ func churn(rng *rand.Rand) string {
 		INSERT INTO t (v, pad) VALUES (1, zeroblob(%d))`, 1+rng.IntN(9), rng.IntN(97), rng.IntN(211), rng.IntN(20000))
 }
 
-func (s *slab[T]) len() int { return s.values.Len() - len(s.free) }
-
 // inUse counts the slots in use, and the references to them.
 func (s *slots) inUse() (n int) {
 	for _, word := range s.used {
@@ -104,7 +102,7 @@ func checkNoLeak(t *testing.T, s *Store, fs *disktest.FS) {
 	if got, want := s.slots.inUse(), open(t, fs.Crash(nil)).slots.inUse(); got != want {
 		t.Errorf("%d slots in use, and %d after reopening", got, want)
 	}
-	if s.versions.replaced.len()+s.versions.buffers.len() > 0 {
+	if s.versions.replaced.len()+s.versions.contents.len() > 0 {
 		t.Fatal("a version outlived its readers")
 	}
 	if s.Buffered() != 0 || !s.Saved() {
@@ -134,7 +132,7 @@ func TestSnapshotsNeverChange(t *testing.T) {
 		var all []held
 		for range 150 {
 			snap := commit(t, s, "%s", churn(rng))
-			want, err := text(s.Writer(), digest)
+			want, err := text(s.Writer().Conn, digest)
 			must(t, err)
 			all = append(all, held{snap, want})
 

@@ -13,18 +13,22 @@ const (
 	keep    = iota // the bytes are as in the base
 	literal        // the bytes follow
 	move           // the bytes are elsewhere in the base, at the 16-bit offset that follows
-	kinds   = 4
+	edit           // edits follow, for btree.Page.Apply. Only more of this kind come after them
+	kinds
 )
 
 var errBadPatch = errors.New("a patch does not decode")
 
-// applyPatch makes dst the page that patch describes.
-func applyPatch(dst, base *page, patch []byte) error {
-	*dst = *base
-	for rest := dst[:]; len(patch) > 0; {
+// applyPatch turns a base into the page that a patch describes, but for the instructions with edits, which it returns.
+func applyPatch(dst *page, patch []byte) (edits []byte, _ error) {
+	if len(patch) == 0 || patch[0]%kinds == edit {
+		return patch, nil
+	}
+	base := *dst
+	for rest := dst[:]; len(patch) > 0 && patch[0]%kinds != edit; {
 		head, n := binary.Uvarint(patch)
 		if n <= 0 || head/kinds > uint64(len(rest)) {
-			return errBadPatch
+			return nil, errBadPatch
 		}
 		length := int(head / kinds)
 		patch = patch[n:]
@@ -37,11 +41,25 @@ func applyPatch(dst, base *page, patch []byte) error {
 			copy(rest[:length], base[binary.LittleEndian.Uint16(patch):])
 			patch = patch[2:]
 		default:
-			return errBadPatch
+			return nil, errBadPatch
 		}
 		rest = rest[length:]
 	}
-	return nil
+	return patch, nil
+}
+
+// applyEdits carries out the instructions that applyPatch has left, once their checksum has been found right.
+func applyEdits(dst *page, instructions []byte) (err error) {
+	for len(instructions) > 0 && err == nil {
+		head, n := binary.Uvarint(instructions)
+		end := n + int(head/kinds)
+		err, instructions = dst.Apply(instructions[n:end]), instructions[end:]
+	}
+	return err
+}
+
+func appendEdits(patch, edits []byte) []byte {
+	return append(binary.AppendUvarint(patch, uint64(len(edits)*kinds+edit)), edits...)
 }
 
 const (

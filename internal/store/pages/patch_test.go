@@ -20,8 +20,8 @@ func randomPage(rng *rand.Rand) *page {
 func patchOf(t *testing.T, d *differ, base, want *page) []byte {
 	t.Helper()
 	patch, fits := d.appendPatch(nil, base, want, 2*Size)
-	var got page
-	if err := applyPatch(&got, base, patch); err != nil || !fits || got != *want {
+	got := *base
+	if _, err := applyPatch(&got, patch); err != nil || !fits || got != *want {
 		t.Fatalf("the patch %x does not give the page: %v", patch, err)
 	}
 	return patch
@@ -70,8 +70,8 @@ func FuzzPatch(f *testing.F) {
 	f.Add([]byte{9*kinds + keep, 1*kinds + literal, 7, 20*kinds + move, 0xff, 0x0e})
 	base := randomPage(rand.New(rand.NewPCG(1, 3)))
 	f.Fuzz(func(t *testing.T, patch []byte) {
-		var changed page
-		if applyPatch(&changed, base, patch) == nil {
+		changed := *base
+		if _, err := applyPatch(&changed, patch); err == nil {
 			patchOf(t, new(differ), base, &changed)
 		}
 	})

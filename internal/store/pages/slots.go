@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,15 +18,36 @@ import (
 // A place is where a page is in the file, and its checksum. The checksum travels
 // with the pointer, not with the page, so a lost or misplaced write is caught too.
 type place struct {
-	slot  uint32 // has the page, or the base of its patch; 0 is nowhere
-	sum   uint32 // of the page as it is after patching
-	patch extent // zero if there is none
+	slot uint32 // has the page, or the base of its patch; 0 is nowhere
+	sum  uint32 // of the page as it is after patching, followed by the edits at the end of the patch
+
+	// These are zero if there is no patch.
+	patchSlot   uint32
+	patchBytes  uint16
+	patchOffset uint8 // in grains
+
+	room room
 }
 
-// An extent is a part of a slot.
-type extent struct {
-	slot         uint32
-	offset, size uint16
+// grain is the unit in which one byte can measure a page.
+const grain = Size / 256
+
+// A room says whether a page takes edits unread, and how many grains it has free at the least.
+type room uint8
+
+const noEdits room = 0
+
+func roomFor(bytes int) room { return room(min(1+bytes/grain, 255)) }
+
+func (r room) bytes() int { return (int(r) - 1) * grain }
+
+// placeOf begins the place of a page that is about to be written.
+func placeOf(buf *page) place {
+	p := place{sum: crc32.Checksum(buf[:], castagnoli)}
+	if bytes, takesEdits := buf.Room(); takesEdits {
+		p.room = roomFor(bytes)
+	}
+	return p
 }
 
 const firstSlot = 2 * rootBytes / Size // the roots come first
@@ -87,58 +109,67 @@ func (s *slots) readFrame(dst *page, fr frame, bases *baseRing) error {
 	case fr.slot == 0:
 		clear(dst[:])
 		return nil
-	case s.cache.get(dst, fr.place):
-		return nil
+	case !s.cache.get(dst, fr.place):
+		if err := s.read(dst, fr.place, bases); err != nil {
+			return err
+		}
+		if bases == nil || bases != noBases && dst.IsInterior() {
+			s.cache.put(dst, fr.place)
+		}
 	}
-	err := s.read(dst, fr.place, bases)
-	if err == nil && (bases == nil || isInterior(dst)) {
-		s.cache.put(dst, fr.place)
-	}
-	return err
+	return s.asDamage(fr.place, dst.Apply(fr.edits))
 }
 
-// read reads and checks one page. A page that cannot be read is as lost as one
-// that reads wrongly, so both count as damage.
-func (s *slots) read(dst *page, p place, bases *baseRing) error {
-	err := s.readUnchecked(dst, p, bases)
+// asDamage records a failure to read a page, if there is one. A page that cannot be read is as lost as one that reads wrongly.
+func (s *slots) asDamage(p place, err error) error {
 	switch {
-	case err == nil && crc32.Checksum(dst[:], castagnoli) == p.sum:
+	case err == nil:
 		return nil
 	case s.closed.Load():
 		return fmt.Errorf("the page store: %w", fs.ErrClosed)
-	case err == nil:
-		err = errors.New("wrong checksum")
 	}
 	damage := fmt.Errorf("%w: slot %d: %w", ErrDamaged, p.slot, err)
 	s.damage.CompareAndSwap(nil, &damage)
 	return damage
 }
 
-func (s *slots) readUnchecked(dst *page, p place, bases *baseRing) error {
-	if p.patch.slot == 0 {
-		err := s.readAt(dst[:], p.slot, 0)
-		if err == nil && bases.wants(dst) {
-			*bases.add(p.slot) = *dst
+// read reads and checks one page.
+func (s *slots) read(dst *page, p place, bases *baseRing) error {
+	if err := s.readAt(dst[:], p.slot, 0); err != nil {
+		return s.asDamage(p, err)
+	}
+	if bases.wants(dst) {
+		*bases.add(p.slot) = *dst
+	}
+	var edits []byte
+	if p.patchSlot != 0 {
+		buf := buffers.Get().(*page)
+		defer buffers.Put(buf)
+		patch, err := s.appendPatch(buf[:0], p)
+		if err == nil {
+			edits, err = applyPatch(dst, patch)
 		}
-		return err
+		if err != nil {
+			return s.asDamage(p, err)
+		}
 	}
-	base, room := buffers.Get().(*page), buffers.Get().(*page)
-	defer buffers.Put(base)
-	defer buffers.Put(room)
-	patch := room[:min(p.patch.size, Size)]
-	if err := s.readAt(base[:], p.slot, 0); err != nil {
-		return err
+	if crc32.Update(crc32.Checksum(dst[:], castagnoli), castagnoli, edits) != p.sum {
+		return s.asDamage(p, errors.New("wrong checksum"))
 	}
-	if err := s.readAt(patch, p.patch.slot, p.patch.offset); err != nil {
-		return err
-	}
-	if bases.wants(base) {
-		*bases.add(p.slot) = *base
-	}
-	return applyPatch(dst, base, patch)
+	return s.asDamage(p, applyEdits(dst, edits))
 }
 
-func (s *slots) readAt(b []byte, slot uint32, offset uint16) error {
+// appendPatch appends a page's patch, unchecked, if it has one.
+func (s *slots) appendPatch(b []byte, p place) ([]byte, error) {
+	if p.patchSlot == 0 {
+		return b, nil
+	}
+	from := len(b)
+	b = slices.Grow(b, int(p.patchBytes))[:from+int(p.patchBytes)]
+	return b, s.readAt(b[from:], p.patchSlot, int(p.patchOffset)*grain)
+}
+
+func (s *slots) readAt(b []byte, slot uint32, offset int) error {
 	n, err := s.file.ReadAt(b, int64(slot)*Size+int64(offset))
 	if n == len(b) {
 		return nil
@@ -172,7 +203,8 @@ func (s *slots) writeWhole(bufs []*page) ([]place, error) {
 			s.release(places...)
 			return nil, err
 		}
-		places[i] = place{slot: slot, sum: crc32.Checksum(buf[:], castagnoli)}
+		places[i] = placeOf(buf)
+		places[i].slot = slot
 	}
 	return places, nil
 }
@@ -278,7 +310,7 @@ func (s *slots) release(places ...place) {
 	}
 }
 
-func (p place) slots() [2]uint32 { return [2]uint32{p.slot, p.patch.slot} }
+func (p place) slots() [2]uint32 { return [2]uint32{p.slot, p.patchSlot} }
 
 // discard frees what a frame owns.
 func (s *slots) discard(fr frame) {

@@ -81,6 +81,16 @@ func (s *Snapshot) Release() {
 	}
 }
 
+// frameOf finds the frame of a page. The caller holds the store's lock.
+func (s *Snapshot) frameOf(n uint32) frame {
+	for ; s.parent != nil; s = s.parent {
+		if fr, ok := s.frames[n]; ok {
+			return fr
+		}
+	}
+	return s.store.versions.frameOf(s.store.versions.at(n, s.epoch))
+}
+
 func (s *Snapshot) read(dst *page, n uint32, bases *baseRing) error {
 	for ; s.parent != nil; s = s.parent {
 		if fr, ok := s.frames[n]; ok {

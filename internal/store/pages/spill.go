@@ -51,7 +51,7 @@ func startSpill(s *slots, from *layer) *spill {
 func (sp *spill) land(s *slots, to *layer) error {
 	<-sp.done
 	for i, n := range sp.numbers {
-		fr := frame{buf: sp.bufs[n]}
+		fr := frame{content: content{buf: sp.bufs[n]}}
 		if sp.err == nil {
 			s.frames.put(fr.buf)
 			fr = frame{place: sp.places[i]}

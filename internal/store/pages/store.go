@@ -9,7 +9,8 @@
 //
 // In a large database nearly every row that is written changes a page of its own, and
 // only a few bytes of it. So a page is written as a patch against the last whole copy
-// of itself, and the patches of many pages share a slot: see pack.go.
+// of itself, and the patches of many pages share a slot: see pack.go. Most rows need not even
+// read their page. Package btree leaves an edit beside it, which later joins its patch: see pager.go.
 //
 // A page has a short chain of versions, each stamped with the epoch that
 // published it. A snapshot is only an epoch: it sees the newest version
@@ -24,8 +25,6 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
-
-	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -76,6 +75,7 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 		s.writer, err = s.connect(writerTuning)
 	}
 	if err == nil {
+		s.writer.file.publishes = true
 		err = s.writer.attach(s.latest)
 	}
 	if err != nil {
@@ -92,6 +92,7 @@ func (s *Store) SetWarmBytes(bytes int) { s.warmth.budget = bytes / Size }
 // but the writer may have used the store yet.
 func (s *Store) DivideCaches(parts int) error {
 	s.slots.cache = newCache(limit.PageCacheBytes / parts)
+	s.writer.file.interiorBytes /= parts
 	s.SetWarmBytes(limit.WarmPageBytes / parts)
 	return s.writer.Exec(fmt.Sprint("PRAGMA cache_size=", limit.WriterCacheBytes/parts/Size))
 }
@@ -126,14 +127,14 @@ func (s *Store) Err() error { return s.slots.err() }
 
 // Writer is the one connection whose commits can be published. Like every Conn
 // it has no journal.
-func (s *Store) Writer() *sqlite3.Conn { return s.writer.Conn }
+func (s *Store) Writer() *Conn { return s.writer }
 
 // Buffered is how many bytes of the latest snapshot are only in memory. They are few
 // unless a burst or a full disk has kept them there, and then a checkpoint frees them.
 func (s *Store) Buffered() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.versions.buffered * Size
+	return s.versions.buffered*Size + s.versions.editBytes
 }
 
 // Saved reports whether the last checkpoint is of the latest snapshot.
@@ -163,15 +164,17 @@ func (s *Store) Publish() *Snapshot {
 			old.pins = append(old.pins, pin{n, was.epoch})
 		}
 		switch {
+		case fr.edits != nil && was.content == 0:
+			s.warmth.edited = append(s.warmth.edited, n)
 		case fr.buf == nil:
-		case isOneRecord(fr.buf):
+		case fr.isRewritten || fr.buf.IsOneRecord():
 			cold = append(cold, p)
 		default:
 			if patching {
 				fr.slot = was.slot
 				s.slots.retain(fr.place)
 			}
-			if !s.warmth.note(p, was) {
+			if !s.warmth.note(p, was, &s.versions) {
 				cold = append(cold, p)
 			}
 		}
@@ -201,6 +204,10 @@ func (s *Store) read(dst *page, n uint32, epoch uint64, bases *baseRing) error {
 		s.mu.RUnlock()
 		return nil
 	}
+	if fr.edits != nil { // A checkpoint may give the version another place meanwhile.
+		s.slots.retain(fr.place)
+		defer s.slots.release(fr.place)
+	}
 	s.mu.RUnlock()
 	return s.slots.readFrame(dst, fr, bases)
 }
@@ -226,6 +233,9 @@ func (s *Store) unlink(snap *Snapshot) {
 }
 
 var (
-	writerTuning = tuning{cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes, spillBytes: limit.WriterSpillBytes, writer: true}
-	forkTuning   = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes}
+	writerTuning = tuning{
+		cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes, spillBytes: limit.WriterSpillBytes,
+		interiorBytes: limit.WriterInteriorBytes, writer: true,
+	}
+	forkTuning = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes, interiorBytes: limit.ConnCacheBytes}
 )

@@ -1,28 +1,51 @@
 package pages
 
-import "tidewatch.example/tidewatch/internal/core/flat"
+import (
+	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/store/btree"
+)
 
 // Size is the size of a page in bytes.
-const Size = 4096
+const Size = btree.PageSize
 
-type page [Size]byte
+type page = btree.Page
 
 // A frame is where one page's content is: in memory, or else on disk, or, if
 // neither, all zeros. Whoever holds a frame owns its buffer, and a reference to each
 // slot of its place. In a frame that has a buffer, the place is only the slot of an
 // earlier version, if there is one, against which a patch may be made.
 type frame struct {
-	buf *page
+	content
 	place
+	// isRewritten says, until the frame is published, that no patch against an earlier version would be short.
+	isRewritten bool
+}
+
+// A content is what a frame has in memory: a buffer, or edits, or nothing.
+type content struct {
+	buf *page
+	// edits are to be applied to the page at the frame's place: see btree.Page.Apply. A page's versions
+	// share their bytes, so only the store's writer may append to them in place, and only to the newest.
+	edits  []byte
+	growth int32 // the most bytes of the page's room that they take
+}
+
+// editBytes is about how much memory the edits take.
+func (c *content) editBytes() int {
+	const bookkeeping = 96
+	if c.edits == nil {
+		return 0
+	}
+	return cap(c.edits) + bookkeeping
 }
 
 // A version is a page's content from one epoch until the next version's. It
 // has numbers in place of pointers, so that the garbage collector need not read it.
 type version struct {
 	place
-	epoch  uint64 // 0 for a page that was never written
-	buffer uint32 // in table.buffers, or 0
-	older  uint32 // in table.replaced, or 0
+	epoch   uint64 // 0 for a page that was never written
+	content uint32 // in table.contents, or 0
+	older   uint32 // in table.replaced, or 0
 }
 
 // A chunk holds the newest version of as many pages as one page of the map on
@@ -33,9 +56,9 @@ type chunk [placesPerPage]version
 type table struct {
 	chunks   flat.Array[chunk]
 	replaced slab[version]
-	buffers  slab[*page]
-	// buffered counts the pages whose newest version is in memory.
-	buffered int
+	contents slab[content]
+	// These count, among the pages' newest versions, those that have buffers and the bytes of those that have edits.
+	buffered, editBytes int
 }
 
 // newest is the newest version of page n, which the table must have room for.
@@ -62,19 +85,28 @@ func (t *table) at(n uint32, epoch uint64) *version {
 var unwritten version
 
 func (t *table) frameOf(v *version) frame {
-	if v.buffer == 0 {
+	if v.content == 0 {
 		return frame{place: v.place}
 	}
-	return frame{*t.buffers.at(v.buffer), v.place}
+	return frame{content: *t.contents.at(v.content), place: v.place}
+}
+
+// count adds a version that has become a newest one to the totals, or with a sign of -1 takes it out.
+func (t *table) count(v *version, sign int) {
+	fr := t.frameOf(v)
+	if fr.buf != nil {
+		t.buffered += sign
+	}
+	t.editBytes += sign * fr.editBytes()
 }
 
 // takeFrame hands over a version's frame.
 func (t *table) takeFrame(v *version) frame {
 	fr := t.frameOf(v)
-	if v.buffer != 0 {
-		t.buffers.remove(v.buffer)
+	if v.content != 0 {
+		t.contents.remove(v.content)
 	}
-	v.buffer, v.place = 0, place{}
+	v.content, v.place = 0, place{}
 	return fr
 }
 
@@ -87,14 +119,12 @@ func (t *table) push(n uint32, epoch uint64, fr frame) {
 	if head.epoch != 0 {
 		next.older = t.replaced.add(*head)
 	}
-	if head.buffer != 0 {
-		t.buffered--
+	if fr.buf != nil || fr.edits != nil {
+		next.content = t.contents.add(fr.content)
 	}
-	if fr.buf != nil {
-		next.buffer = t.buffers.add(fr.buf)
-		t.buffered++
-	}
+	t.count(head, -1)
 	*head = next
+	t.count(head, 1)
 }
 
 // drop removes a replaced version and hands over its frame.
@@ -114,7 +144,7 @@ func (t *table) drop(p pin) frame {
 func (t *table) evict(p pin, to place) frame {
 	v := t.at(p.page, p.epoch)
 	if v == t.newest(p.page) {
-		t.buffered--
+		t.count(v, -1)
 	}
 	fr := t.takeFrame(v)
 	v.place = to
@@ -126,6 +156,8 @@ type slab[T any] struct {
 	values flat.Array[T] // for every number that has ever been used
 	free   []uint32
 }
+
+func (s *slab[T]) len() int { return s.values.Len() - len(s.free) }
 
 // at is good until the next add.
 func (s *slab[T]) at(number uint32) *T { return s.values.At(int(number - 1)) }

@@ -65,7 +65,7 @@ func (f *fixture) reshape(c *schema.Catalog) {
 		if f.shapes[table.Name] == nil {
 			f.shapes[table.Name] = new(Shape)
 		}
-		must(f, f.shapes[table.Name].Complete(f.store.Writer(), table, func() {}))
+		must(f, f.shapes[table.Name].Complete(f.store.Writer().Conn, table, func() {}))
 	}
 	f.commit("")
 }

@@ -107,7 +107,7 @@ func (r *run) contents(tables *Tables) map[string][]string {
 	conn := must(s.Snapshot.Store().NewConn())
 	defer conn.Close()
 	check(r.t, conn.Attach(s.Snapshot))
-	all, d := map[string][]string{"the hash": {fmt.Sprint(s.Hash())}}, newDB(conn.Conn)
+	all, d := map[string][]string{"the hash": {fmt.Sprint(s.Hash())}}, newDB(conn)
 	read := func(sql string) []string {
 		all[sql] = nil
 		d.scan(sql, func(row *sqlite3.Stmt) {

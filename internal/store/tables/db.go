@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/pages"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -15,9 +16,15 @@ import (
 // After an error every call does nothing, and every query is empty. That is
 // safe because nothing is committed or published without checking err.
 type db struct {
-	conn       *sqlite3.Conn
+	conn       *pages.Conn
 	statements map[query]*sqlite3.Stmt
 	err        error
+
+	// Between begin and commit, SQLite is given a transaction only once it has work. Most steps leave it none.
+	isBegun, isBegunInSQLite bool
+	// hasWrittenBlocks says that SQLite's transaction has changed _tw_blocks, so only SQLite can read that.
+	hasWrittenBlocks bool
+	blocksRoot       uint32 // 0 until it is needed
 }
 
 // A query is a statement that can be looked up without being spelled.
@@ -28,7 +35,7 @@ type literal string
 
 func (l literal) sql() string { return string(l) }
 
-func newDB(conn *sqlite3.Conn) *db {
+func newDB(conn *pages.Conn) *db {
 	return &db{conn: conn, statements: map[query]*sqlite3.Stmt{}}
 }
 
@@ -40,9 +47,37 @@ func (d *db) ok(err error) bool {
 	return d.err == nil
 }
 
+// begin starts work that commit ends. Nothing rolls that back: after an error, none of it is published.
+func (d *db) begin() { d.isBegun = true }
+
+func (d *db) commit() {
+	d.yield()
+	d.isBegun = false
+}
+
+// yield has SQLite commit what it has done so far, which leaves the pages free for package btree.
+func (d *db) yield() {
+	if d.isBegunInSQLite {
+		d.exec(literal(`COMMIT`))
+	}
+	d.isBegunInSQLite, d.hasWrittenBlocks = false, false
+}
+
+// enter precedes each use of SQLite, and reports whether there has been no error.
+func (d *db) enter() bool {
+	if d.isBegun && !d.isBegunInSQLite {
+		d.isBegunInSQLite = true
+		d.exec(literal(`BEGIN`))
+	}
+	return d.err == nil
+}
+
+// isInterrupted is for work that passes SQLite by, and so must look for the connection's interrupt itself.
+func (d *db) isInterrupted() bool { return !d.ok(d.conn.GetInterrupt().Err()) }
+
 // script runs SQL that is not worth keeping.
 func (d *db) script(sql string) {
-	if d.err == nil {
+	if d.enter() {
 		if err := d.conn.Exec(sql); err != nil {
 			d.err = fmt.Errorf("%.200s: %w", sql, err)
 		}
@@ -51,14 +86,14 @@ func (d *db) script(sql string) {
 
 // do runs work on the connection.
 func (d *db) do(work func(*sqlite3.Conn) error) {
-	if d.err == nil {
-		d.ok(work(d.conn))
+	if d.enter() {
+		d.ok(work(d.conn.Conn))
 	}
 }
 
 // prepare returns a statement that is good until the next call, or nil after an error.
 func (d *db) prepare(q query) *sqlite3.Stmt {
-	if d.err != nil {
+	if !d.enter() {
 		return nil
 	}
 	if s := d.statements[q]; s != nil {
@@ -125,7 +160,7 @@ func (d *db) each(q query, visit func(*sqlite3.Stmt), args ...op.Value) {
 
 // scan is each for a long query, whose visit may use d.
 func (d *db) scan(sql string, visit func(*sqlite3.Stmt), args ...op.Value) {
-	if d.err != nil {
+	if !d.enter() {
 		return
 	}
 	if s, _, err := d.conn.Prepare(sql); d.ok(err) {

@@ -187,7 +187,7 @@ func (e *Estimator) attach() bool {
 		if err != nil {
 			return false
 		}
-		e.conn, e.db = conn, newDB(conn.Conn)
+		e.conn, e.db = conn, newDB(conn)
 	}
 	if !e.attached {
 		e.attached = true

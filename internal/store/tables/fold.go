@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -17,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
 // A fold keeps one SQLite database, the replica's or a fork of it, equal to the
@@ -78,6 +77,7 @@ type fold struct {
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
+	output    output
 	parent    merge.Row
 	standings map[standingKey]merge.Standing // see standingOf
 	args      []op.Value
@@ -85,7 +85,7 @@ type fold struct {
 	workers   workerPool
 }
 
-func newFold(conn *sqlite3.Conn, o Options) *fold {
+func newFold(conn *pages.Conn, o Options) *fold {
 	d := newDB(conn)
 	f := &fold{options: o, db: d, rows: rowCache{db: d}, referenced: new(parentFilter)}
 	f.own, f.disturbances.origin = newMerger(f, d), new(int)

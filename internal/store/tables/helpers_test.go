@@ -167,7 +167,7 @@ func selectRows(t testing.TB, s *State, queries ...string) (results [][]string) 
 		for i := range stmt.ColumnCount() {
 			names = append(names, stmt.ColumnName(i))
 		}
-		lines, d := []string{strings.Join(names, " ")}, newDB(conn.Conn)
+		lines, d := []string{strings.Join(names, " ")}, newDB(conn)
 		d.run(stmt, func(s *sqlite3.Stmt) { lines = append(lines, spell(readColumns(nil, s))) }, nil)
 		check(t, d.err)
 		slices.Sort(lines[1:])

@@ -75,7 +75,7 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 		}
 		slices.SortFunc(suspects, func(a, b lsm.Entry) int { return bytes.Compare(a.Key, b.Key) })
 		former := maps.Clone(f.numbered)
-		f.db.script(`BEGIN`)
+		f.db.begin()
 		f.adopt(next, forwards)
 		for _, suspect := range suspects {
 			t := former[tableNumber(suspect.Key)]

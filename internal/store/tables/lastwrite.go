@@ -26,7 +26,7 @@ func NewWriteFinder(s *State, log *oplog.Reader) (*WriteFinder, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &WriteFinder{conn, newFold(conn.Conn, Options{}.withDefaults())}
+	w := &WriteFinder{conn, newFold(conn, Options{}.withDefaults())}
 	if err = conn.Attach(s.Snapshot); err == nil {
 		err = w.fold.resume(s, log)
 	}

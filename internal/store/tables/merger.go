@@ -135,11 +135,7 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 	}
 	t.null(o.values, row)
 	if o.showed {
-		for _, c := range t.hashOrder {
-			if o.before[c] != o.values[c] {
-				o.changed |= maskOf(c)
-			}
-		}
+		o.changed = t.differences(o.before, o.values)
 	}
 	if !o.showed || o.changed != 0 {
 		o.is = t.element(o.values, &m.buf)

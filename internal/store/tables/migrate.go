@@ -43,8 +43,8 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 	for _, l := range f.layouts { // first, as this may free a name
 		if t := f.numbered[l.Number]; t == nil || m.refilled[l] || m.rejudged[l] {
 			f.drop(l)
-		} else if f.db.err == nil {
-			f.db.ok(l.Shape.Shed(f.db.conn, t.Table))
+		} else {
+			f.db.do(func(conn *sqlite3.Conn) error { return l.Shape.Shed(conn, t.Table) })
 		}
 		l.Columns, l.Constraints = nil, nil
 	}
@@ -68,9 +68,7 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 
 // complete gives SQLite what it lacks of a table, with its rows.
 func (f *fold) complete(t *table) {
-	if f.db.err == nil {
-		f.db.ok(t.layout.Shape.Complete(f.db.conn, t.Table, func() { f.refill(t) }))
-	}
+	f.db.do(func(conn *sqlite3.Conn) error { return t.layout.Shape.Complete(conn, t.Table, func() { f.refill(t) }) })
 }
 
 // createDerived finishes a change of SQLite's schema.
@@ -152,11 +150,7 @@ func constraintIDs(t *schema.Table) (ids [][16]byte) {
 }
 
 // drop removes a table from SQLite.
-func (f *fold) drop(l *layout) {
-	if f.db.err == nil {
-		f.db.ok(l.Shape.Drop(f.db.conn))
-	}
-}
+func (f *fold) drop(l *layout) { f.db.do(l.Shape.Drop) }
 
 // eachStoredRow visits the keys of every row that some tables have ever had, a batch at
 // a time. It reads the keys of all other tables too.

@@ -6,7 +6,7 @@ import (
 )
 
 // A parentFilter is a Bloom filter, with one hash, of the rows that any child has ever
-// pointed at. Most rows that are inserted have had no child, and it spares an Estimator
+// pointed at. Most rows that are inserted have had no child, and it spares the fold and an Estimator
 // the search for those. Bits are only ever set, so it may be read while the fold goes on.
 type parentFilter struct {
 	salt  keySalt
@@ -42,7 +42,7 @@ func (f *parentFilter) encode() []byte {
 	return b
 }
 
-// decode is the inverse of encode. Whatever b lacks stays empty, which only makes estimates low.
+// decode is the inverse of encode. A filter that was never saved is empty.
 func (f *parentFilter) decode(b []byte) {
 	for i := range min(len(f.words), len(b)/8) {
 		f.words[i].Store(binary.LittleEndian.Uint64(b[8*i:]))

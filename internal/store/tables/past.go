@@ -30,7 +30,7 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 	if err := conn.Attach(s.Snapshot); err != nil {
 		return err
 	}
-	f := newFold(conn.Conn, Options{}.withDefaults())
+	f := newFold(conn, Options{}.withDefaults())
 	if err := f.resume(s, log); err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 	f.view = s.view
 	if s.Catalog != nil {
 		f.describe(s.Catalog)
-		return sandbox.FeedFullTexts(f.db.conn, s.Catalog)
+		return sandbox.FeedFullTexts(f.db.conn.Conn, s.Catalog)
 	}
 	return nil
 }
@@ -64,9 +64,9 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 func Past(ctx context.Context, s *State, log *oplog.Reader, v ledger.View) (*State, error) {
 	var past *State
 	err := onFork(ctx, s, log, func(f *fold, conn *pages.Conn) {
-		f.db.script(`BEGIN`)
+		f.db.begin()
 		f.travel(ctx, v)
-		f.db.script(`COMMIT`)
+		f.db.commit()
 		if f.db.ok(log.Err()) {
 			past = f.state(conn.Freeze())
 			past.Position = v.Len

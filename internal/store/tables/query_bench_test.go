@@ -12,6 +12,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/store/pages"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -39,7 +40,7 @@ func plainCopy(b *testing.B, s *State) *sqlite3.Conn {
 	check(b, from.Attach(s.Snapshot))
 	plain := must(sqlite3.Open(filepath.Join(b.TempDir(), "plain.db")))
 	b.Cleanup(func() { plain.Close() })
-	source, target := newDB(from.Conn), newDB(plain)
+	source, target := newDB(from), newDB(&pages.Conn{Conn: plain})
 	target.script(`BEGIN`)
 	for _, st := range s.Catalog.Tables {
 		t := &table{Table: st}
@@ -68,7 +69,7 @@ func BenchmarkQueries(b *testing.B) {
 	box := sandbox.New(f.tables.Store())
 	defer box.Close()
 	version := sandbox.Version{Pages: f.state.Snapshot, Catalog: f.state.Catalog}
-	plain, analyzed := newDB(plainCopy(b, f.state)), newDB(plainCopy(b, f.state))
+	plain, analyzed := newDB(&pages.Conn{Conn: plainCopy(b, f.state)}), newDB(&pages.Conn{Conn: plainCopy(b, f.state)})
 	defer plain.forget()
 	defer analyzed.forget()
 	analyzed.script(`ANALYZE`)

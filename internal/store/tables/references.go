@@ -228,12 +228,15 @@ func (f *fold) parentRow(key string) *merge.Row {
 // notify has the current step look again at the children whose references may start or
 // stop holding, now that their parent has changed.
 func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
+	if len(t.children) == 0 || !f.referenced.mayHave([]byte(o.key)) {
+		return
+	}
 	for _, fk := range t.children {
 		if o.showed && (!row.Shown || o.shift.Lost.For(fk.Plain())) {
 			f.recheckChildren(fk, o.primary)
 		}
 	}
-	if len(t.children) > 0 && o.showed && (!row.Shown || o.shift.Lost != merge.Kinds{}) {
+	if o.showed && (!row.Shown || o.shift.Lost != merge.Kinds{}) {
 		f.recheckResting(o.key)
 	}
 	if !row.Shown || o.showed && !o.shift.Gained {
@@ -258,6 +261,9 @@ func (q selectChildren) sql() string {
 func (f *fold) recheckChildren(fk *foreignKey, parentKey []op.Value) {
 	var values []op.Value
 	var key []byte
+	if fk.child.stratum == fk.parent.stratum { // A later stratum has no output yet.
+		f.writeOutput()
+	}
 	f.db.each(selectChildren{fk}, func(s *sqlite3.Stmt) {
 		values = readColumns(values[:0], s)
 		key = fk.child.layout.appendKey(key[:0], values)

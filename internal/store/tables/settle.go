@@ -135,6 +135,7 @@ func (f *fold) settleTouched() {
 	for _, s := range f.strata {
 		f.settleStratum(s)
 	}
+	f.writeOutput()
 	f.sets = f.sets[:0]
 	if cap(f.sets) > keptSets {
 		f.sets = nil
@@ -256,37 +257,27 @@ func (f *fold) commit(t *table, o *outcome) {
 		}
 		o.state = row.Append(o.state[:0])
 	}
-	switch {
-	case f.hides(t, o.primary):
-	case o.showed && shows:
-		f.update(t, o)
-	case o.showed:
-		f.db.exec(deleteRow{t}, o.primary...)
-		f.hash.note(t.partitionOf(o.primary), o.was, false)
-	case shows:
-		f.insert(t, o.values)
-		f.hash.note(t.partitionOf(o.primary), o.is, true)
+	if (o.showed != shows || shows && o.changed != 0) && !f.hides(t, o.primary) {
+		f.show(t, o, shows)
 	}
 	if !bytes.Equal(o.state, o.stored) {
 		f.rows.put(o.cached, o.state)
 	}
 }
 
-func (f *fold) update(t *table, o *outcome) {
-	if o.changed == 0 {
-		return
+// show passes a change in what a row shows to the hash and to the app's table.
+func (f *fold) show(t *table, o *outcome, shows bool) {
+	partition := t.partitionOf(o.primary)
+	var before, after []op.Value
+	if o.showed {
+		before = o.before
+		f.hash.note(partition, o.was, false)
 	}
-	f.args = f.args[:0]
-	for _, c := range t.hashOrder {
-		if o.changed&maskOf(c) != 0 {
-			f.args = append(f.args, o.values[c])
-		}
+	if shows {
+		after = o.values
+		f.hash.note(partition, o.is, true)
 	}
-	f.args = append(f.args, o.primary...)
-	f.db.exec(updateRow{t, o.changed}, f.args...)
-	if f.wroteNothing(t) { // see evict
-		f.insert(t, o.values)
+	if f.output.add(t, before, after); f.output.isFull() {
+		f.writeOutput()
 	}
-	f.hash.note(t.partitionOf(o.primary), o.was, false)
-	f.hash.note(t.partitionOf(o.primary), o.is, true)
 }

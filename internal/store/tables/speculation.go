@@ -39,7 +39,7 @@ func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 	if err != nil {
 		return nil, fmt.Errorf("begin a speculation: %w", err)
 	}
-	f := newFold(conn.Conn, t.fold.options)
+	f := newFold(conn, t.fold.options)
 	if err := f.resume(s, t.fold.log); err != nil {
 		return nil, fmt.Errorf("begin a speculation: %w", errors.Join(err, conn.Close()))
 	}
@@ -85,10 +85,10 @@ func (r *Speculation) transact(ctx context.Context, work func()) error {
 	f := r.fold
 	defer r.conn.SetInterrupt(r.conn.SetInterrupt(ctx))
 	defer f.workers.stop()
-	f.db.script(`BEGIN`)
+	f.db.begin()
 	f.db.guard(work)
 	f.db.ok(f.log.Err())
-	f.db.script(`COMMIT`)
+	f.db.commit()
 	if f.db.err != nil {
 		return fmt.Errorf("speculate: %w", r.conn.Cause(f.db.err))
 	}

@@ -40,6 +40,16 @@ func (s *keySalt) hash(key []byte) lsm.Hash {
 type stateStorage struct{ db *db }
 
 func (s stateStorage) ReadBlock(id lsm.BlockID, visit func([]byte)) error {
+	d := s.db
+	if d.blocksRoot == 0 {
+		d.blocksRoot = rootOf(d, "_tw_blocks")
+	}
+	if !d.hasWrittenBlocks && !d.isInterrupted() {
+		if block, isFound, err := d.conn.LastField(d.blocksRoot, int64(id)); d.ok(err) && isFound {
+			visit(block)
+			return nil
+		}
+	}
 	found := false
 	s.db.each(getBlock, func(row *sqlite3.Stmt) {
 		found = true
@@ -52,6 +62,7 @@ func (s stateStorage) ReadBlock(id lsm.BlockID, visit func([]byte)) error {
 }
 
 func (s stateStorage) WriteBlock(id lsm.BlockID, block []byte) error {
+	s.db.hasWrittenBlocks = true
 	s.db.execBlobs(putBlock, int64(id), block)
 	return s.db.err
 }

@@ -15,7 +15,7 @@ func TestThePlannerPrefersTheKeyAndStartsFromParents(t *testing.T) {
 	conn := must(r.state.Snapshot.Store().NewConn())
 	defer conn.Close()
 	check(t, conn.Attach(r.state.Snapshot))
-	d := newDB(conn.Conn)
+	d := newDB(conn)
 	wanted := map[string]string{
 		"board": "SEARCH supplies USING PRIMARY KEY",
 		"mine":  "SEARCH assignments USING INDEX assignments_by_volunteer",

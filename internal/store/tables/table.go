@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/btree"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -25,6 +26,10 @@ type table struct {
 	constrained []int // the columns outside the key that its foreign keys, UNIQUE constraints and filters read
 	stratum     *stratum
 	dropped     bool // see fold.droppedTable
+
+	// trees has the B-trees of the table and its indexes, or is nil if only SQLite can write them. See treesOf.
+	trees         []btree.Tree
+	areTreesKnown bool
 
 	touched  []touch        // what the current step has yet to settle
 	index    map[string]int // in touched, by key
@@ -92,6 +97,16 @@ func (t *table) null(values []op.Value, row *merge.Row) {
 type columnMask uint64
 
 func maskOf(column int) columnMask { return 1 << min(column, 63) }
+
+// differences has the columns in which two versions of a row differ.
+func (t *table) differences(before, after []op.Value) (m columnMask) {
+	for _, c := range t.hashOrder {
+		if before[c] != after[c] {
+			m |= maskOf(c)
+		}
+	}
+	return m
+}
 
 func (t *table) masked(m columnMask) []int {
 	return slices.DeleteFunc(slices.Clone(t.hashOrder), func(c int) bool { return m&maskOf(c) == 0 })

@@ -295,7 +295,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 
 func (t *Tables) transact(work func()) {
 	d := t.fold.db
-	d.exec(literal(`BEGIN`))
+	d.begin()
 	if d.err == nil {
 		d.guard(work)
 	}
@@ -306,7 +306,7 @@ func (t *Tables) commit() {
 	f := t.fold
 	// A lookup in a damaged log returns zeros, which must not be taken for answers.
 	f.db.ok(f.log.Err())
-	f.db.exec(literal(`COMMIT`))
+	f.db.commit()
 	if err := t.store.Err(); err != nil {
 		f.db.err = err
 	}
@@ -333,7 +333,7 @@ func (t *Tables) checkpointMidway() {
 		snap.Release()
 	}
 	t.readyWorkers()
-	f.db.exec(literal(`BEGIN`))
+	f.db.begin()
 }
 
 func (t *Tables) publish() (*State, error) {

@@ -73,7 +73,7 @@ func (s *State) Audit(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	d := newDB(conn.Conn)
+	d := newDB(conn)
 	d.ok(conn.Attach(s.Snapshot))
 	conn.SetInterrupt(ctx)
 	var hash rowHash

@@ -116,7 +116,7 @@ func (m *worker) join(f *fold, snapshot *pages.Snapshot) bool {
 	if err != nil {
 		return false
 	}
-	m.conn, m.merger = conn, newMerger(f, newDB(conn.Conn))
+	m.conn, m.merger = conn, newMerger(f, newDB(conn))
 	m.db.ok(conn.Attach(snapshot))
 	m.db.script(`BEGIN`) // or every query would start by checking the file
 	return true

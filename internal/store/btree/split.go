@@ -1,0 +1,128 @@
+package btree
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// split adds a cell to the page at the end of a path, which has no room for it. The last step says where it goes.
+// The first cells move to a new page, and the parent gains a cell for that. Unlike SQLite's
+// balancing, this reads no sibling, and leaves room for many more entries.
+func (e *Editor) split(path []step, p *Page, cell []byte) error {
+	for depth := len(path) - 1; ; depth-- {
+		number, left, err := e.allocate()
+		if err != nil {
+			return err
+		}
+		cell = e.divide(p, left, number, int(path[depth].child), cell)
+		if depth == 0 {
+			return e.deepen(p, cell)
+		}
+		parent := path[depth-1]
+		if p, err = e.Pager.Write(parent.page); err != nil || p.put(int(parent.child), cell, false) {
+			return err
+		}
+	}
+}
+
+// deepen moves what is left of a root to a new page, since a root keeps its number. The root then has just one cell.
+func (e *Editor) deepen(root *Page, cell []byte) error {
+	number, right, err := e.allocate()
+	if err != nil {
+		return err
+	}
+	*right = *root
+	root[0] &^= leafBit
+	root.fill([][]byte{cell})
+	root.setLong(lastChildAt, number)
+	return nil
+}
+
+// divide shares the cells of a page, with one more as number i, between a new page on its left and itself.
+// It returns the cell by which their parent points at the new page.
+func (e *Editor) divide(right, left *Page, leftNumber uint32, i int, cell []byte) (divider []byte) {
+	e.old, e.cells = *right, e.cells[:0]
+	for j := range e.old.count() {
+		e.cells = append(e.cells, e.old.cell(j))
+	}
+	e.cells = slices.Insert(e.cells, i, cell)
+	cut := i // Entries that arrive in order then fill their pages.
+	if i < len(e.cells)-1 {
+		cut = evenCut(e.cells)
+	}
+	left[0] = right[0]
+	right.fill(e.cells[cut:])
+	last := e.cells[cut-1]
+	divider = binary.BigEndian.AppendUint32(nil, leftNumber)
+	if left[0] == tableLeaf {
+		left.fill(e.cells[:cut])
+		rowID, _, _, _ := parseCell(tableLeaf, last)
+		return appendVarint(divider, uint64(rowID))
+	}
+	left.fill(e.cells[:cut-1]) // It keeps a cell, since none of these takes more than a quarter of a page.
+	if left[0] == indexLeaf {
+		return withChild(leftNumber, last)
+	}
+	left.setLong(lastChildAt, binary.BigEndian.Uint32(last))
+	return append(divider, last[pageNumberBytes:]...)
+}
+
+// evenCut is how many of the first cells come nearest to half of all their bytes. It is neither none nor all.
+func evenCut(cells [][]byte) (cut int) {
+	excess := 0 // of the bytes after the cut over those before it
+	for _, cell := range cells {
+		excess += len(cell) + offsetBytes
+	}
+	least := math.MaxInt
+	for i, cell := range cells[:len(cells)-1] {
+		excess -= 2 * (len(cell) + offsetBytes)
+		if difference := max(excess, -excess); difference < least {
+			cut, least = i+1, difference
+		}
+	}
+	return cut
+}
+
+// The database's header is on its first page. It leads to a chain of trunks, each of which lists free pages.
+const (
+	headerPage   = 1
+	pageCountAt  = 28
+	firstTrunkAt = 32
+	freeCountAt  = 36
+
+	nextTrunkAt   = 0
+	listedCountAt = 4 // the list follows
+
+	// lockPage is never used, since some systems lock bytes there.
+	lockPage = 1<<30/PageSize + 1
+)
+
+// allocate takes a free page, or else adds one to the database.
+func (e *Editor) allocate() (number uint32, _ *Page, _ error) {
+	header, err := e.Pager.Write(headerPage)
+	if err != nil {
+		return 0, nil, err
+	}
+	number = header.long(firstTrunkAt)
+	if number == 0 {
+		number = header.long(pageCountAt) + 1
+		if number == lockPage {
+			number++
+		}
+		header.setLong(pageCountAt, number)
+		return number, e.Pager.Blank(number), nil
+	}
+	trunk, err := e.Pager.Write(number)
+	if err != nil {
+		return 0, nil, err
+	}
+	header.setLong(freeCountAt, header.long(freeCountAt)-1)
+	if listed := trunk.long(listedCountAt); listed == 0 {
+		header.setLong(firstTrunkAt, trunk.long(nextTrunkAt))
+	} else {
+		number = trunk.long(listedCountAt + pageNumberBytes*int(listed))
+		trunk.setLong(listedCountAt, listed-1)
+	}
+	return number, e.Pager.Blank(number), nil
+}
