@@ -8,7 +8,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -297,7 +296,7 @@ func (p Proposal) NeedsReview() bool {
 // ForceCosign is [Cosign] without that refusal, for someone who has seen [DB.ReviewProposal] elsewhere.
 // Even so it refuses a proposal that was drafted without a [Succession] which dir has signed or held.
 func ForceCosign(dir string, file []byte) (Proposal, error) {
-	folder, err := disk.Dir(dir)
+	folder, err := openFolder(dir)
 	if err != nil {
 		return Proposal{}, wrap(err)
 	}

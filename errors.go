@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -47,6 +48,12 @@ const (
 const (
 	ErrDiskFull Code = "disk_full"
 	ErrInternal Code = "internal" // anything else, such as an I/O error
+)
+
+// Why an encrypted folder does not open. Neither changes anything in the folder.
+const (
+	ErrNeedsSecret Code = "needs_secret" // this process has not called [Unlock]
+	ErrWrongSecret Code = "wrong_secret" // the passphrase or key is not the folder's
 )
 
 // Why a ticket does not work.
@@ -111,6 +118,10 @@ var codes = []struct {
 	{context.DeadlineExceeded, ErrTimeout},
 	{context.Canceled, ErrTimeout},
 	{disk.ErrLocked, ErrLocked},
+	{crypt.ErrNeedsSecret, ErrNeedsSecret},
+	{crypt.ErrWrongSecret, ErrWrongSecret},
+	{crypt.ErrPlain, ErrBadRequest},
+	{crypt.ErrForeignFile, ErrBadRequest},
 	{sandbox.ErrSyntax, ErrSyntax},
 	{ledger.ErrAllowanceSpent, ErrAllowanceSpent},
 	{ledger.ErrCrossPartition, ErrCrossPartition},

@@ -2,7 +2,6 @@ package tidewatch
 
 import (
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -30,7 +29,7 @@ func (p Proposal) IsSuccession() bool {
 // ForgetSuccession has the folder dir forget a succession that its key has co-signed. Until then, the
 // key signs no proposal that was drafted without it. Call this only if it will never be submitted.
 func ForgetSuccession(dir string, succession ID) error {
-	folder, err := disk.Dir(dir)
+	folder, err := openFolder(dir)
 	if err == nil {
 		err = replica.ForgetSuccession(folder, succession)
 	}

@@ -3,11 +3,14 @@ package tidewatch
 import (
 	"context"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/crypt"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/transfer"
 )
@@ -94,15 +97,19 @@ func (db *DB) ExportSQLite(ctx context.Context, w io.Writer) error {
 		return wrap(err)
 	}
 	defer os.RemoveAll(scratch)
-	path := filepath.Join(scratch, "tables.sqlite")
-	if err := db.node.Load().WriteSQLite(ctx, path); err != nil {
+	plain, err := disk.Dir(scratch)
+	if err != nil {
+		return wrap(err)
+	}
+	folder := crypt.Like(db.folder, plain)
+	if err := db.node.Load().WriteSQLite(ctx, folder); err != nil {
 		return db.wrap(err)
 	}
-	file, err := os.Open(path)
+	file, err := folder.Open(replica.SQLiteFile)
 	if err != nil {
 		return wrap(err)
 	}
 	defer file.Close()
-	_, err = io.Copy(w, file)
+	_, err = io.Copy(w, io.NewSectionReader(file, 0, math.MaxInt64))
 	return wrap(err)
 }

@@ -59,16 +59,15 @@ func ParseKey(s string) (Key, error) {
 // DeviceKey returns the key of the device whose folder is dir, making both if
 // need be.
 func DeviceKey(dir string) (Key, error) {
-	folder, err := disk.Dir(dir)
+	folder, err := openFolder(dir)
 	if err != nil {
 		return Key{}, wrap(err)
 	}
 	signer, err := replica.ReadKey(folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		var lock io.Closer
-		if lock, err = replica.Lock(dir); err == nil {
+		if _, lock, signer, err = claim(dir); err == nil {
 			defer lock.Close()
-			signer, err = replica.EnsureKey(folder)
 			local.MarkOrigin(dir)
 		}
 	}
@@ -106,7 +105,7 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 
 // claim locks a folder, and gives it a key if it has none.
 func claim(dir string) (disk.FS, io.Closer, *op.Signer, error) {
-	folder, err := disk.Dir(dir)
+	folder, err := openFolder(dir)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -117,7 +116,10 @@ func claim(dir string) (disk.FS, io.Closer, *op.Signer, error) {
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	signer, err := replica.EnsureKey(folder)
+	var signer *op.Signer
+	if folder, err = openFolder(dir); err == nil { // The lock's last holder may have encrypted it.
+		signer, err = replica.EnsureKey(folder)
+	}
 	if err != nil {
 		return nil, nil, nil, errors.Join(err, lock.Close())
 	}
@@ -214,6 +216,7 @@ type DB struct {
 	hasWritten atomic.Bool
 
 	dir        string
+	folder     disk.FS
 	life       context.Context
 	end        context.CancelFunc
 	supervised sync.WaitGroup
@@ -242,7 +245,7 @@ func Open(dir string, o Options) (*DB, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	db := &DB{dir: dir}
+	db := &DB{dir: dir, folder: folder}
 	isDetectedCopy := detectCopy(dir, folder, signer.Key())
 	if o.Copied && !isDetectedCopy {
 		local.MarkAsCopy(dir)

@@ -12,7 +12,6 @@ import (
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -92,7 +91,7 @@ func (g *globals) token() (string, error) {
 	if err := g.needKey(); err != nil {
 		return "", err
 	}
-	folder, err := disk.Dir(g.dir)
+	folder, err := g.folder()
 	if err != nil {
 		return "", err
 	}

@@ -36,7 +36,7 @@ type origin struct {
 }
 
 // readOldBackup reads the file at path, if there is one and it is an export.
-func readOldBackup(ctx context.Context, path string, self op.Key) (*oldBackup, error) {
+func readOldBackup(ctx context.Context, path string, self op.Key, keys ageFlags) (*oldBackup, error) {
 	// Whatever is no ordinary file is refused later, and opening a pipe would block.
 	info, err := os.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() {
@@ -48,7 +48,11 @@ func readOldBackup(ctx context.Context, path string, self op.Key) (*oldBackup, e
 		return b, nil
 	}
 	defer f.Close()
-	contents := bufio.NewReader(f)
+	plain, err := keys.decrypted(f)
+	if err != nil {
+		return b, nil
+	}
+	contents := bufio.NewReader(plain)
 	if head, err := contents.Peek(64); (err == nil || err == io.EOF) && !opfile.IsExport(head) {
 		return &oldBackup{path: path, read: info}, nil
 	}

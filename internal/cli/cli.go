@@ -36,6 +36,10 @@ type globals struct {
 	json bool
 	wait time.Duration
 
+	passphraseFile string
+	secret         []byte // the folder's passphrase, or nil if it is not encrypted
+	age            ageFlags
+
 	// Both escape control characters, as anything here may have come from a liar.
 	out, notes io.Writer
 	data       io.Writer // For CSV and SQL, which programs read back. It escapes only if it goes to a terminal.
@@ -92,6 +96,8 @@ and a device by its name.`,
 		Version:       version().String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: g.unlock,
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.dir, "dir", cmp.Or(os.Getenv("TIDEWATCH_DIR"), "tidewatch-data"), "the replica's `folder`; TIDEWATCH_DIR sets the default")
@@ -99,6 +105,7 @@ and a device by its name.`,
 	// The gain was not measured. See journal/command-line.md.
 	flags.BoolVar(&g.json, "json", false, "print JSON")
 	flags.DurationVar(&g.wait, "wait", 15*time.Second, "how long to wait for a replica that is busy or catching up")
+	flags.StringVar(&g.passphraseFile, "passphrase-file", os.Getenv("TIDEWATCH_PASSPHRASE_FILE"), "the `file` with an encrypted folder's passphrase; TIDEWATCH_PASSPHRASE_FILE sets the default")
 	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
 	root.SetFlagErrorFunc(usageError)
 
@@ -115,7 +122,7 @@ and a device by its name.`,
 	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, topUpAction), direct(g, renewAction), acceptCommand(g), direct(g, renameAction), ticketsCommand(g), direct(g, revokeAction), direct(g, recutAction), direct(g, unrevokeAction), replaceCommand(g),
 		foundersCommand(g), proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
-	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g))
+	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g), encryptCommand(g), passphraseCommand(g))
 	root.AddCommand(versionCommand(g))
 	return root
 }

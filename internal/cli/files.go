@@ -88,7 +88,7 @@ func exportCommand(g *globals) *cobra.Command {
 		Use:   "export FILE | --sqlite FILE",
 		Short: "Write operations to a file, or the tables to a SQLite database",
 		Long: `Write every operation to a file, or with --except those that another device lacks, and
-perhaps a few more. The file holds no private key, and is not encrypted. '-' is standard output.
+perhaps a few more. The file holds no private key. It is encrypted only with --encrypt-to. '-' is standard output.
 In a database with groups, --except also leaves out the groups that the other device may not read.
 
 With --sqlite, write the tables as they are now, for any SQLite tool to read. That has no
@@ -116,7 +116,10 @@ history, so it is no backup.`,
 	}
 	cmd.Flags().StringVar(&holdingsFile, "except", "", "leave out what is in this `file`, from the other device's holdings command")
 	cmd.Flags().StringVar(&sqliteFile, "sqlite", "", "write the tables to this `file`, as a SQLite database")
+	cmd.Flags().StringArrayVar(&g.age.recipients, "encrypt-to", nil, "encrypt the file with age, to this `recipient` (age1...); may be repeated")
+	cmd.Flags().StringVar(&g.age.identity, "identity", "", "a `file` with an age key, to compare with the encrypted backup that is replaced")
 	cmd.MarkFlagsMutuallyExclusive("except", "sqlite")
+	cmd.MarkFlagsMutuallyExclusive("encrypt-to", "sqlite")
 	return cmd
 }
 
@@ -148,7 +151,7 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 		if err != nil {
 			return err
 		}
-		if old, err = readOldBackup(ctx, file, status.Key); err != nil {
+		if old, err = readOldBackup(ctx, file, status.Key, g.age); err != nil {
 			return err
 		}
 	}
@@ -157,14 +160,20 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 		return err
 	}
 	defer body.Close()
+	var ops int64
+	fill := g.age.encrypted(func(w io.Writer) (err error) {
+		ops, err = copyOps(w, body, old.compare)
+		return err
+	})
+	if g.secret != nil && len(g.age.recipients) == 0 {
+		printWarning(g.notes, "the folder is encrypted, but the export is not; give --encrypt-to")
+	}
 	if file == standard {
 		g.answered = true
-		_, err := copyOps(os.Stdout, body, func(*op.Op) {})
-		return err
+		return fill(os.Stdout)
 	}
-	var ops int64
-	err = replaceOutput(file, func(w io.Writer) (err error) {
-		if ops, err = copyOps(w, body, old.compare); err != nil {
+	err = replaceOutput(file, func(w io.Writer) error {
+		if err := fill(w); err != nil {
 			return err
 		}
 		return old.giveWay(g.notes)
@@ -223,6 +232,10 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 				return err
 			}
 			defer file.Close()
+			contents, err := g.readExport(file)
+			if err != nil {
+				return err
+			}
 			if _, err := tidewatch.DeviceKey(g.dir); err != nil {
 				return err
 			}
@@ -230,7 +243,7 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 			if err != nil {
 				return err
 			}
-			report, err := runJob[tidewatch.ImportReport](ctx, c, terminal.NewBar("importing"), "/v1/import", file, size)
+			report, err := runJob[tidewatch.ImportReport](ctx, c, terminal.NewBar("importing"), "/v1/import", contents, size)
 			return errors.Join(g.imported(report, err), c.Close())
 		}),
 	}
@@ -240,6 +253,7 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 	cmd.Flags().BoolVar(&rows.update, "update", false, "update the rows whose keys the table has")
 	// tidewatch.CSVOptions.DryRun says what this gains, why it is off and when to turn it on. See journal/apps.md.
 	cmd.Flags().BoolVar(&rows.dryRun, "dry-run", false, "only try the rows")
+	cmd.Flags().StringVar(&g.age.identity, "identity", "", "the `file` with the age key of an encrypted export")
 	cmd.MarkFlagsRequiredTogether("csv", "table")
 	return cmd
 }

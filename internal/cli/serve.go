@@ -18,6 +18,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -178,7 +179,11 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if db.IsCopy() {
 		logger.Warn(copyWarning + "; use only one of the two, and give any other device a key of its own")
 	}
-	folder, err := disk.Dir(g.dir)
+	plain, err := disk.Dir(g.dir)
+	if err != nil {
+		return err
+	}
+	folder, err := crypt.Open(plain)
 	if err != nil {
 		return err
 	}
@@ -191,7 +196,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	}
 
 	addr := server.listener.Addr().String()
-	stopPublishing := publish(logger, func() error { return client.Publish(folder, addr, config.Run) })
+	stopPublishing := publish(logger, func() error { return client.Publish(plain, addr, config.Run) })
 	defer stopPublishing()
 	if err := announce(g, db, f, addr); err != nil {
 		return err

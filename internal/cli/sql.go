@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,8 +12,6 @@ import (
 	"tidewatch.example/tidewatch/internal/cli/shell"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
-
-const historyFile = "sql-history"
 
 func sqlCommand(g *globals) *cobra.Command {
 	s := &shell.Shell{Attach: g.attach, Warn: g.warnOfSelf, Format: shell.Table, Out: g.out, Notes: g.notes, Data: g.data}
@@ -43,7 +40,7 @@ at its first failure. A sole founder may also CREATE, ALTER and DROP; migrate ta
 			case len(args) == 1:
 				return s.Run(cmd.Context(), strings.NewReader(args[0]))
 			case terminal.Is(os.Stdin) && terminal.Is(os.Stdout):
-				return s.Interact(cmd.Context(), filepath.Join(g.dir, historyFile))
+				return s.Interact(cmd.Context(), g.folder)
 			}
 			return s.Run(cmd.Context(), os.Stdin)
 		},

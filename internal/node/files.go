@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -155,7 +156,7 @@ func (n *Node) Verify(ctx context.Context, progress func(replica.Progress)) (rep
 		}
 		latest := n.shown.current()
 		defer latest.Release()
-		report, err = latest.Verify(ctx, scratch, replica.NewMeter(time.Now, progress))
+		report, err = latest.Verify(ctx, crypt.Like(n.folder, scratch), replica.NewMeter(time.Now, progress))
 		if report.Damage != nil {
 			n.fail(report.Damage)
 		}

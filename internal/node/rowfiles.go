@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -24,11 +25,11 @@ func (n *Node) Trial(ctx context.Context, try func(context.Context, *replica.Tri
 	return err
 }
 
-// WriteSQLite makes at a path a plain SQLite database with the tables as they are now.
-func (n *Node) WriteSQLite(ctx context.Context, path string) error {
+// WriteSQLite makes in an empty folder, as replica.SQLiteFile, a plain SQLite database with the tables as they are now.
+func (n *Node) WriteSQLite(ctx context.Context, scratch disk.FS) error {
 	lack := n.coverage().lack() // before the snapshot is taken, so that it holds for it
 	_, err := reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (struct{}, error) {
-		return struct{}{}, s.WriteSQLite(ctx, path, lack)
+		return struct{}{}, s.WriteSQLite(ctx, scratch, lack)
 	})
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -120,8 +121,10 @@ func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{Net: "pipe"} }
 
 // PrepareToServe writes the files that a later serve needs, since the disk may be full by then. That reports any failure itself.
 func PrepareToServe(dir string) {
-	if folder, err := disk.Dir(dir); err == nil {
-		keepSpare(folder)
-		_, _ = replica.EnsureToken(folder)
+	if plain, err := disk.Dir(dir); err == nil {
+		keepSpare(plain)
+		if folder, err := crypt.Open(plain); err == nil {
+			_, _ = replica.EnsureToken(folder)
+		}
 	}
 }

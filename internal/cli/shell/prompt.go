@@ -3,6 +3,7 @@ package shell
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,22 +12,31 @@ import (
 	"strings"
 
 	"github.com/peterh/liner"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
+
+// historyFile has what was typed, in the replica's folder.
+const historyFile = "sql-history"
 
 // Interact runs what a person types at the terminal, until they leave. A failure
 // is shown, and ends only its statement.
-func (s *Shell) Interact(ctx context.Context, historyFile string) error {
+func (s *Shell) Interact(ctx context.Context, openFolder func() (disk.FS, error)) error {
 	if err := s.attach(ctx); err != nil {
 		return err
+	}
+	folder, err := openFolder()
+	if err != nil {
+		return errors.Join(err, s.detach())
 	}
 	editor := liner.NewLiner()
 	defer editor.Close()
 	editor.SetCtrlCAborts(true)
 	editor.SetMultiLineMode(true)
-	if history, err := os.ReadFile(historyFile); err == nil {
+	if history, err := disk.ReadFile(folder, historyFile); err == nil {
 		editor.ReadHistory(bytes.NewReader(history))
 	}
-	defer s.saveHistory(editor, historyFile)
+	defer s.saveHistory(editor, folder)
 
 	fmt.Fprintln(s.Notes, "End a statement with a semicolon. Type .help for more, and Ctrl-D to leave.")
 	var entry []string // the lines of one statement, which are recalled together
@@ -91,10 +101,12 @@ func (s *Shell) prompt() string {
 	return "tidewatch> "
 }
 
-func (s *Shell) saveHistory(editor *liner.State, file string) {
-	var history bytes.Buffer
-	editor.WriteHistory(&history)
-	if err := os.WriteFile(file, history.Bytes(), 0o600); err != nil {
+func (s *Shell) saveHistory(editor *liner.State, folder disk.FS) {
+	fill := func(w io.Writer) error {
+		_, err := editor.WriteHistory(w)
+		return err
+	}
+	if err := disk.ReplaceThrough(folder, historyFile, historyFile+"."+rand.Text(), fill); err != nil {
 		fmt.Fprintln(s.Notes, "cannot save the history:", err)
 	}
 }

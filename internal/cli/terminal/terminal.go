@@ -93,6 +93,20 @@ func Prompt(ctx context.Context, question string) string {
 	}
 }
 
+// PromptUnseen puts a question, and returns the line that was typed without showing it.
+func PromptUnseen(question string) ([]byte, error) {
+	state, err := term.MakeRaw(int(os.Stdin.Fd())) // Ctrl-C then ends the line, and cannot leave the echo off.
+	if err != nil {
+		return nil, err
+	}
+	defer term.Restore(int(os.Stdin.Fd()), state)
+	line, err := term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{os.Stdin, os.Stderr}, "").ReadPassword(question + " ")
+	return []byte(line), err
+}
+
 // Count spells a number of things: "1 row", "12,000 rows".
 func Count[N int | int64](n N, thing string) string {
 	if n != 1 {

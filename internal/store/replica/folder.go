@@ -48,7 +48,8 @@ func ReadKey(folder disk.FS) (*op.Signer, error) {
 	}
 	seed, err := hex.DecodeString(string(bytes.TrimSpace(text)))
 	if err != nil || len(seed) != 32 {
-		return nil, fmt.Errorf("the file %q does not hold 64 hex digits; restore it from a backup, or move it away to get a new key", keyFile)
+		return nil, fmt.Errorf("the file %q does not hold 64 hex digits; restore it from a backup, or move it away to get a new key. "+
+			"If the folder was encrypted, restore its file \"encryption\" instead", keyFile)
 	}
 	return op.NewSigner([32]byte(seed)), nil
 }

@@ -13,16 +13,17 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // OmittedGroups names the row of tidewatch_omitted that says which groups an export may lack.
 const OmittedGroups = "tidewatch_groups"
 
-// WriteSQLite makes at a path a plain SQLite database with the tables that s shows.
-// The path's folder is for the export alone. It does not sync the file. If some groups' rows may be missing, lack says which.
-func (s *Snapshot) WriteSQLite(ctx context.Context, path, lack string) (err error) {
-	db, release, err := createSQLite(path)
+// WriteSQLite makes in scratch, as SQLiteFile, a plain SQLite database with the tables that s shows.
+// That folder is for the export alone. It does not sync the file. If some groups' rows may be missing, lack says which.
+func (s *Snapshot) WriteSQLite(ctx context.Context, scratch disk.FS, lack string) (err error) {
+	db, release, err := createSQLite(scratch)
 	if err != nil {
 		return err
 	}

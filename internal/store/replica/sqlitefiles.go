@@ -2,8 +2,6 @@ package replica
 
 import (
 	"crypto/rand"
-	"os"
-	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -11,12 +9,15 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// createSQLite makes a database at a path in a private folder, which the caller removes. SQLite's temporary files,
+// SQLiteFile is the database that WriteSQLite makes.
+const SQLiteFile = "tables.sqlite"
+
+// createSQLite makes a database in a private folder, which the caller removes. SQLite's temporary files,
 // in which it sorts large indexes, go in that folder too, since a container or a phone may have no other for them.
 // The caller calls release once it has closed the database.
-func createSQLite(path string) (db *sqlite3.Conn, release func(), err error) {
+func createSQLite(scratch disk.FS) (db *sqlite3.Conn, release func(), err error) {
 	name := "export-" + rand.Text()
-	vfs.Register(name, exportFiles{path})
+	vfs.Register(name, exportFiles{scratch})
 	release = func() { vfs.Unregister(name) }
 	if db, err = sqlite3.Open("file:main?vfs=" + name); err != nil {
 		release()
@@ -25,14 +26,14 @@ func createSQLite(path string) (db *sqlite3.Conn, release func(), err error) {
 }
 
 // exportFiles is the file system of one connection. Nothing else uses its files, so they need no locks.
-type exportFiles struct{ path string }
+type exportFiles struct{ scratch disk.FS }
 
 func (e exportFiles) Open(_ string, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
-	if flags&vfs.OPEN_MAIN_DB != 0 {
-		file, err := os.Create(e.path)
-		return exportFile{file}, flags, err
+	name := SQLiteFile
+	if flags&vfs.OPEN_MAIN_DB == 0 {
+		name = "sorting-" + rand.Text()
 	}
-	file, err := os.CreateTemp(filepath.Dir(e.path), "sorting-")
+	file, err := e.scratch.Open(name)
 	return exportFile{file}, flags, err
 }
 
@@ -40,15 +41,7 @@ func (exportFiles) Delete(string, bool) error                   { return nil }
 func (exportFiles) Access(string, vfs.AccessFlag) (bool, error) { return false, nil }
 func (exportFiles) FullPathname(name string) (string, error)    { return name, nil }
 
-type exportFile struct{ *os.File }
-
-func (f exportFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
+type exportFile struct{ disk.File }
 
 func (f exportFile) WriteAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(b, offset)

@@ -12,9 +12,11 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -44,6 +46,7 @@ type Call struct {
 
 // An FS is a folder in memory.
 type FS struct {
+	files   disk.FS // what Open goes through
 	mu      sync.Mutex
 	names   map[string]*inode
 	durable map[string]*inode // names as of the last Sync
@@ -62,7 +65,21 @@ type rename struct {
 var _ disk.FS = (*FS)(nil)
 
 // New returns an empty folder.
-func New() *FS { return &FS{names: map[string]*inode{}, durable: map[string]*inode{}} }
+func New() *FS {
+	f := &FS{names: map[string]*inode{}, durable: map[string]*inode{}}
+	f.files = stored{f}
+	if isEncrypted {
+		f.files = crypt.Wrap(f.files, crypt.Key{1})
+	}
+	return f
+}
+
+// isEncrypted puts package crypt between every FS and its users, so that any test of faults can be run on an encrypted
+// folder. Crashes, failures, flips and limits then act on the stored bytes.
+var isEncrypted = os.Getenv("DISKTEST_ENCRYPTED") != ""
+
+// stored opens an FS's files as they are on its disk.
+type stored struct{ *FS }
 
 // SetHook has hook run before every call, which fails with what it returns. A
 // failed Write writes half. The hook may use the FS, to Crash it for instance.
@@ -136,7 +153,10 @@ func (f *FS) enter(kind Kind, name string) (err error) {
 }
 
 // Open implements disk.FS.
-func (f *FS) Open(name string) (disk.File, error) {
+func (f *FS) Open(name string) (disk.File, error) { return f.files.Open(name) }
+
+func (s stored) Open(name string) (disk.File, error) {
+	f := s.FS
 	err := f.enter(Open, name)
 	defer f.mu.Unlock()
 	if err != nil {

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"filippo.io/age"
+
+	"tidewatch.example/tidewatch/internal/store/crypt"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+)
+
+// ageFlags say how export files are encrypted and decrypted, in the format of age-encryption.org.
+type ageFlags struct {
+	recipients []string
+	identity   string // a file's name
+}
+
+// encrypted returns fill, changed to encrypt what it writes if there are recipients.
+func (f ageFlags) encrypted(fill func(io.Writer) error) func(io.Writer) error {
+	if len(f.recipients) == 0 {
+		return fill
+	}
+	return func(w io.Writer) error {
+		recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(f.recipients, "\n")))
+		if err != nil {
+			return fmt.Errorf("--encrypt-to: %w", err)
+		}
+		plain, err := age.Encrypt(w, recipients...)
+		if err != nil {
+			return err
+		}
+		if err := fill(plain); err != nil {
+			return err
+		}
+		return plain.Close()
+	}
+}
+
+// decrypted returns the contents of a file, whether or not age has encrypted it.
+func (f ageFlags) decrypted(file io.Reader) (io.Reader, error) {
+	const magic = "age-encryption.org/"
+	contents := bufio.NewReader(file)
+	if head, _ := contents.Peek(len(magic)); string(head) != magic {
+		return contents, nil
+	}
+	if f.identity == "" {
+		return nil, fmt.Errorf("the file is encrypted; name the file with its key in --identity")
+	}
+	text, err := os.ReadFile(f.identity)
+	if err != nil {
+		return nil, err
+	}
+	identities, err := age.ParseIdentities(bytes.NewReader(text))
+	if err != nil {
+		return nil, fmt.Errorf("--identity: %w", err)
+	}
+	return age.Decrypt(contents, identities...)
+}
+
+// readExport is decrypted, but also reads the export files that a repair or a drop leaves in an encrypted folder.
+func (g *globals) readExport(file *os.File) (io.Reader, error) {
+	name := filepath.Base(file.Name())
+	given, _ := file.Stat()
+	own, _ := os.Stat(filepath.Join(g.dir, name))
+	if folder, err := g.folder(); err == nil && g.secret != nil && os.SameFile(given, own) && crypt.IsOwnFile(name) {
+		if contents, err := disk.ReadFile(folder, name); err == nil && opfile.IsExport(contents) {
+			return bytes.NewReader(contents), nil
+		}
+	}
+	return g.age.decrypted(file)
+}

@@ -1,0 +1,4 @@
+package crypt
+
+// The searches unlock thousands of folders.
+func init() { stretchKiB = 32 }
