@@ -68,7 +68,7 @@ func (n *Node) step() *transport.Mesh {
 		next = now
 	}
 	if n.mesh != nil {
-		n.mesh.Hold(heard)
+		n.mesh.Hold(!due.IsZero() && !due.After(next))
 	}
 	n.inbox.schedule(start, next, due)
 	return n.mesh

@@ -20,7 +20,9 @@ func (m *Mesh) Hold(soon bool) {
 	now := time.Now()
 	clear(m.held)
 	m.held = m.held[:0]
-	for _, l := range m.allLinks() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.links {
 		if l.pipe.socket == nil {
 			continue
 		}

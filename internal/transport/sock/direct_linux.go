@@ -26,6 +26,7 @@ type direct struct {
 	collecting bool                    // Collect is running the reader
 	collected  int                     // the bytes that it has had read
 	drained    bool                    // the reader should stop before it reads again
+	awaited    []byte                  // what the reader has stopped to have filled
 }
 
 // heldBytes is how much must arrive to wake the reader of a held connection.
@@ -34,10 +35,11 @@ const heldBytes = 16 << 10
 // A call holds the arguments and results of one system call, so that the
 // function that makes it is allocated only once.
 type call struct {
-	buf   []byte
-	n     int
-	errno unix.Errno
-	try   func(fd uintptr)
+	buf    []byte
+	n      int
+	errno  unix.Errno
+	closed error // set if the call was not made
+	try    func(fd uintptr)
 }
 
 func (c *call) prepare(trap uintptr) {
@@ -54,11 +56,10 @@ func (c *Conn) prepare() {
 	c.writing.prepare(unix.SYS_WRITE)
 }
 
-func (c *Conn) do(call *call, b []byte) error {
+func (c *Conn) do(call *call, b []byte) {
 	call.buf = b
-	err := c.raw.Control(call.try)
+	call.closed = c.raw.Control(call.try)
 	call.buf = nil
-	return err
 }
 
 // Hold says whether small amounts of data should leave the reader asleep.
@@ -91,22 +92,25 @@ func (c *Conn) Serve(read func()) {
 	})
 	defer stop()
 	c.resume = resume
-	for c.run() {
+	for c.run(); c.resume != nil; c.poll() {
 		c.turn.Unlock()
 		c.awaitData()
 		c.turn.Lock()
 	}
 }
 
-// run resumes the reader, and reports whether it will read more.
-func (c *Conn) run() (more bool) {
-	if c.resume != nil {
-		_, more = c.resume()
+// poll reads for the reader, and resumes it only if there was something to read.
+func (c *Conn) poll() {
+	if c.resume != nil && c.tryRead(c.awaited) {
+		c.run()
 	}
-	if !more {
+}
+
+// run resumes the reader, until it stops or ends.
+func (c *Conn) run() {
+	if _, more := c.resume(); !more {
 		c.resume = nil
 	}
-	return more
 }
 
 // awaitData returns when a read may not block.
@@ -130,7 +134,7 @@ func (c *Conn) Collect() {
 	}
 	defer c.turn.Unlock()
 	c.collecting, c.collected = true, 0
-	c.run()
+	c.poll()
 	c.collecting = false
 }
 
@@ -141,31 +145,37 @@ func (c *Conn) read(b []byte) (int, error) {
 	if c.suspend == nil {
 		return c.TCPConn.Read(b)
 	}
-	for r := &c.reading; ; {
-		if c.drained || c.collecting && c.collected >= heldBytes {
-			c.suspend(struct{}{})
-		}
-		if err := c.do(r, b); err != nil {
-			return 0, err
-		}
-		c.drained = r.errno == unix.EAGAIN || r.n < len(b)
-		switch {
-		case r.errno == unix.EAGAIN:
-		case r.errno != 0:
-			return 0, os.NewSyscallError("read", r.errno)
-		case r.n == 0 && len(b) > 0:
-			return 0, io.EOF
-		default:
-			c.collected += r.n
-			return r.n, nil
-		}
+	hasHadItsTurn := c.collecting && c.collected >= heldBytes
+	if c.drained || hasHadItsTurn || !c.tryRead(b) {
+		c.awaited = b
+		c.suspend(struct{}{}) // until poll has read
+		c.awaited, c.drained = nil, false
 	}
+	switch r := &c.reading; {
+	case r.closed != nil:
+		return 0, r.closed
+	case r.errno != 0:
+		return 0, os.NewSyscallError("read", r.errno)
+	case r.n == 0 && len(b) > 0:
+		return 0, io.EOF
+	default:
+		c.drained = r.n < len(b)
+		c.collected += r.n
+		return r.n, nil
+	}
+}
+
+// tryRead reports whether c.reading has an outcome for the reader: some bytes, the end or an error.
+func (c *Conn) tryRead(b []byte) bool {
+	c.do(&c.reading, b)
+	return c.reading.closed != nil || c.reading.errno != unix.EAGAIN
 }
 
 // tryWrite returns how much of b the kernel took. After an error that is
 // nothing, and Flush fails in its turn.
 func (c *Conn) tryWrite(b []byte) int {
-	if c.do(&c.writing, b) != nil || c.writing.errno != 0 {
+	c.do(&c.writing, b)
+	if c.writing.closed != nil || c.writing.errno != 0 {
 		return 0
 	}
 	return c.writing.n
