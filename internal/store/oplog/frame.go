@@ -130,12 +130,13 @@ func (f frame) record(p Pos) []byte {
 }
 
 // A frameReader reads checked frames from the file, further ahead the longer
-// it is used. What it returns stays valid, unless it was given a buffer.
+// it is used. What it returns stays valid, unless it was given a buffer or reuses its own.
 type frameReader struct {
 	file   io.ReaderAt
 	end    int64  // of the part of the file that may be read
 	until  int64  // the last frame that will be wanted, if known; it only limits reading ahead
 	spare  []byte // a buffer for the first read, if any
+	reuses bool   // each read may overwrite what was returned before
 	window []byte
 	at     int64 // of window
 }
@@ -174,6 +175,9 @@ func (r *frameReader) peek(offset, size int64) ([]byte, error) {
 			ahead = min(r.until-offset+frameBytes, maxReadAhead)
 		}
 		want := int(min(max(size, ahead), r.end-offset))
+		if r.reuses {
+			r.spare, r.window = r.window[:0], nil
+		}
 		b := slices.Grow(r.spare, want)[:want]
 		n, err := r.file.ReadAt(b, offset)
 		if err != nil && !errors.Is(err, io.EOF) {

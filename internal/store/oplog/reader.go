@@ -377,7 +377,7 @@ func (r *Reader) Scrub(from Pos, budget int) (next Pos, err error) {
 	if err != nil {
 		return from, err
 	}
-	file := frameReader{file: r.log, end: r.end}
+	file := frameReader{file: r.log, end: r.end, reuses: true}
 	for next = from; next <= to; {
 		f, err := file.frame(offset)
 		if err != nil {
