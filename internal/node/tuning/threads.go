@@ -25,15 +25,13 @@ const (
 
 const (
 	// These are in cores, averaged over the time between two looks.
-	twoAbove = 0.2
-	oneBelow = 0.12
-	// A width is outgrown when its threads are this busy.
-	oneFullAbove = 0.7
+	twoAbove     = 0.2
+	oneBelow     = 0.12
 	twoFullAbove = 1.25
 	twoBelow     = 0.9
 
-	lookGap      = 100 * time.Millisecond
-	lightLookGap = 500 * time.Millisecond
+	// lookGap is how much processor time the process uses between two looks.
+	lookGap = 50 * time.Millisecond
 	// narrowAfter is how long the use must stay low before threads are given up.
 	narrowAfter = time.Second
 )
@@ -45,30 +43,22 @@ type governor struct {
 }
 
 // look takes in that the process has used so much processor time in the time elapsed since
-// the last look. It returns when to look again.
-func (g *governor) look(used, elapsed time.Duration) time.Duration {
+// the last look.
+func (g *governor) look(used, elapsed time.Duration) {
 	needed := g.needed(float64(used) / float64(elapsed))
 	g.calm += elapsed
 	if needed >= g.width || g.calm >= narrowAfter {
 		g.width, g.calm = needed, 0
 	}
-	if g.width == oneThread {
-		return lightLookGap
-	}
-	return lookGap
 }
 
 // needed is the width that suits a use of so many cores, at the present width.
 func (g *governor) needed(cores float64) width {
 	switch {
-	case g.width == oneThread && cores > oneFullAbove:
-		return everyCore
-	case g.width == oneThread && cores <= twoAbove:
+	case cores < oneBelow, g.width == oneThread && cores <= twoAbove:
 		return oneThread
 	case g.width == twoThreads && cores > twoFullAbove:
 		return everyCore
-	case g.width == twoThreads && cores < oneBelow:
-		return oneThread
 	case g.width == everyCore && cores >= twoBelow:
 		return everyCore
 	}
@@ -82,12 +72,12 @@ func governThreads() {
 	if !known {
 		return
 	}
-	g := governor{width: everyCore}
-	for looked, gap := time.Now(), lookGap; ; {
-		time.Sleep(gap)
+	g, looked := governor{width: twoThreads}, time.Now()
+	runtime.GOMAXPROCS(int(g.width))
+	for range looks() {
 		now, was := time.Now(), g.width
 		usedNow, _ := processorTime()
-		gap = g.look(usedNow-used, now.Sub(looked))
+		g.look(usedNow-used, now.Sub(looked))
 		looked, used = now, usedNow
 		switch {
 		case g.width == was:

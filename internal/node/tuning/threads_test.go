@@ -23,7 +23,8 @@ func TestGovernorTakesEveryCoreOnlyUnderLoad(t *testing.T) {
 		{"the peak", 0.3, lookGap, twoThreads},
 		{"a lull in it", 0.05, narrowAfter / 2, twoThreads},
 		{"idle", 0, 2 * time.Second, oneThread},
-		{"a rebuild", 1, lookGap, everyCore},
+		{"the start of a rebuild", 1, lookGap, twoThreads},
+		{"a rebuild", 2, lookGap, everyCore},
 	} {
 		for range phase.length / lookGap {
 			g.look(time.Duration(phase.cores*float64(lookGap)), lookGap)
