@@ -118,7 +118,7 @@ type Table struct {
 
 // NewTable makes an empty table.
 func NewTable() *Table {
-	const recentNames = 8192 // four seconds' worth at the peak rate
+	const recentNames = 4096 // two seconds' worth at the peak rate
 	return &Table{Held: names.NewCache(recentNames), byName: map[key]*Op{}, byID: map[op.ID]*Op{}}
 }
 
