@@ -215,7 +215,7 @@ var mechanisms = []mechanism{
 	{"only what is saved is acknowledged", "engine", "TestOnlyWhatIsSavedIsAcknowledged",
 		"fetch/credit.go", "l.marks.Front().length <= history.Saved()", "true"},
 	{"nothing is listed beyond an unsaved revocation", "engine", "TestNothingIsListedBeyondARevocationThatIsNotSaved",
-		"engine/engine.go", "e.feeds.Horizon = e.history.Horizon()", "e.feeds.Horizon = e.observed"},
+		"engine/engine.go", "e.feeds.Observe(e.history.Horizon())", "e.feeds.Observe(e.observed)"},
 	{"a refused newcomer shows its grants", "engine", "TestNewcomersWhoHaveNotHeardOfEachOtherShowCredentials",
 		"engine/reading.go", "\tl.showCredentials()\n", ""},
 }

@@ -60,7 +60,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	}
 	e.traffic.endStep(now, e.feeds.Served)
 	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
-	if canAdmit || e.pool.Waiting() || e.feeds.Horizon < e.observed {
+	if canAdmit || e.pool.Waiting() || e.feeds.Horizon() < e.observed {
 		e.wakeBy(now.Add(tick))
 	}
 	return e.outputs

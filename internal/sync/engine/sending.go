@@ -115,9 +115,9 @@ func (l *link) view() *names.View {
 // readable is the last operation that the peer may have now.
 func (l *link) readable() dag.Index {
 	if l.permit.until != 0 {
-		return min(l.permit.until, l.engine.feeds.Horizon)
+		return min(l.permit.until, l.engine.feeds.Horizon())
 	}
-	return l.engine.feeds.Horizon
+	return l.engine.feeds.Horizon()
 }
 
 func (l *link) senderSampler() reconcile.Sampler {

@@ -37,7 +37,7 @@ func start(from dag.Index, ops ...op.Verified) fixture {
 // list returns the operations that the feed announces now, with a zero for Level.
 func (f fixture) list(manner feed.Manner) (listed []dag.Index) {
 	f.view.Update()
-	f.source.Horizon = f.history.Len()
+	f.source.Observe(f.history.Len())
 	for f.Scan(now, 1<<20, 1<<20, manner); f.Waiting(); f.Scan(now, 1<<20, 1<<20, manner) {
 		for m := range new(wire.Decoder).Messages(f.AppendBatch(nil)) {
 			switch m := m.(type) {

@@ -88,7 +88,7 @@ func (f *Feed) appendForm(frame []byte, next pull) ([]byte, error) {
 		}
 		return (&wire.Full{Op: o.Encode()}).Append(frame), nil
 	}
-	record, catalog, err := f.encode(next.First)
+	record, catalog, err := f.record(next.First)
 	if err != nil {
 		return frame, err
 	}

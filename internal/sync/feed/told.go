@@ -67,6 +67,9 @@ func (r *run) entryOf(i dag.Index) uint64 { return r.entry + uint64(i-r.index) }
 
 // lastRun is the last run that starts early enough, or nil.
 func lastRun(runs *ring.Ring[run], early func(*run) bool) *run {
+	if runs.Len() > 0 && early(runs.Back()) {
+		return runs.Back()
+	}
 	first := runs.First()
 	count := sort.Search(runs.Len(), func(n int) bool { return !early(runs.At(first + uint64(n))) })
 	if count == 0 {
