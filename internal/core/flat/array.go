@@ -56,6 +56,12 @@ func (a *Array[T]) Set(i int, item T) {
 // it may be used only until the array next grows or shrinks, and while the array is reachable.
 func (a *Array[T]) At(i int) *T { return &a.items[i] }
 
+// Clear zeroes the items from one up to another.
+func (a *Array[T]) Clear(from, to int) {
+	clear(a.items[from:to])
+	runtime.KeepAlive(a.mapping)
+}
+
 // Append adds an item at the end.
 func (a *Array[T]) Append(item T) {
 	if len(a.items) == cap(a.items) {

@@ -30,6 +30,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.outputs = append(e.outputs[:0], e.refusals...)
 	e.refusals = nil
 	e.observe(now)
+	e.promptAfter = e.young.LastBefore(now.Add(-limit.ListDelay))
 	e.chokeLists(now)
 	for _, l := range e.links {
 		l.review(now)

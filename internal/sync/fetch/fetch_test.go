@@ -23,7 +23,7 @@ type fixture struct {
 
 func newFixture(links int) *fixture {
 	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
-	ignore := func(dag.Index, missing.Link) {}
+	ignore := func([]dag.Index, missing.Link) {}
 	f := &fixture{now: time.Unix(1e9, 0), salt: wire.Salt{1, 2, 3, 4}}
 	f.Reader = fetch.Reader{History: h, Table: missing.NewTable(), OnListed: ignore, OnChecked: ignore}
 	for link := range missing.Link(links) {

@@ -38,7 +38,7 @@ func newFixture(held, listed []op.Verified) *fixture {
 	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
 	h.Add(held...)
 	f := &fixture{history: h, now: time.Unix(1e9, 0), listed: listed}
-	ignore := func(dag.Index, missing.Link) {}
+	ignore := func([]dag.Index, missing.Link) {}
 	f.reader = fetch.Reader{History: h, Table: missing.NewTable(), OnListed: ignore, OnChecked: ignore}
 	directory := names.NewDirectory(h)
 	f.Pool = pending.NewPool(pending.Config{

@@ -49,13 +49,20 @@ func (r *Ring[T]) Back() *T { return r.At(r.end - 1) }
 
 // Push adds an item.
 func (r *Ring[T]) Push(item T) {
-	if r.Len() == r.items.Len() {
-		r.resize(r.Len() + r.growth())
-	}
-	r.end++
+	r.Extend(1)
 	*r.Back() = item
+}
+
+// Extend adds that many zero items.
+func (r *Ring[T]) Extend(count int) {
+	if r.Len()+count > r.items.Len() {
+		r.resize(max(r.items.Len()+r.growth(), r.Len()+count))
+	}
+	lapEnd := r.origin + uint64(r.items.Len())
+	endsLap := r.end < lapEnd && r.end+uint64(count) >= lapEnd
+	r.end += uint64(count)
 	r.peak = max(r.peak, r.Len())
-	if r.end-r.origin == uint64(r.items.Len()) {
+	if endsLap {
 		r.endLap()
 	}
 }
@@ -64,7 +71,7 @@ func (r *Ring[T]) Push(item T) {
 // of its room, which therefore is all resident.
 func (r *Ring[T]) growth() int {
 	const doublesUpTo = 1 << 14
-	return max(min(r.Len(), doublesUpTo), r.Len()/4, leastCapacity)
+	return max(min(r.items.Len(), doublesUpTo), r.items.Len()/4, leastCapacity)
 }
 
 // endLap gives up room that a whole lap has not needed. Going round more memory costs cache misses.
@@ -84,12 +91,14 @@ func (r *Ring[T]) Pop() T {
 
 // DropBefore removes the items numbered below n.
 func (r *Ring[T]) DropBefore(n uint64) {
-	var zero T
-	for ; r.first < min(n, r.end); r.first++ {
-		*r.Front() = zero
-	}
-	if r.first-r.origin >= uint64(r.items.Len()) {
-		r.origin += uint64(r.items.Len())
+	for n = min(n, r.end); r.first < n; {
+		lapEnd := r.origin + uint64(r.items.Len())
+		next := min(n, lapEnd)
+		r.items.Clear(int(r.first-r.origin), int(next-r.origin))
+		r.first = next
+		if next == lapEnd {
+			r.origin = lapEnd
+		}
 	}
 	if r.items.Len() > keptCapacity && r.Len() < r.items.Len()/16 {
 		r.resize(r.items.Len() / 4)
