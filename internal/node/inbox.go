@@ -72,7 +72,7 @@ func (in *inbox) put(e event) {
 		for in.byLink[e.link] >= limit.InboxLinkBytes && !in.closed {
 			in.room.Wait()
 		}
-		cost := len(e.frame) + limit.InboxFrameOverhead
+		cost := cap(e.frame) + limit.InboxFrameOverhead
 		in.byLink[e.link] += cost
 		in.bytes += cost
 	}

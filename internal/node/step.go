@@ -134,6 +134,7 @@ func (n *Node) receive(now time.Time) (heard bool) {
 				n.engine.Receive(now, id, e.frame)
 				heard = true
 			}
+			transport.Recycle(e.frame)
 		case disconnected:
 			n.forget(now, id)
 		}

@@ -39,7 +39,7 @@ func readFrame(r *bufio.Reader, most int) ([]byte, error) {
 	}
 	size := int(claimed)
 	if size <= pieceBytes {
-		frame := make([]byte, size)
+		frame := pool.Get(size)
 		return frame, fill(r, frame)
 	}
 	// Growing one buffer would leave garbage, and reserve more than has come.
@@ -56,6 +56,13 @@ func readFrame(r *bufio.Reader, most int) ([]byte, error) {
 		}
 	}
 	return bytes.Join(pieces, nil), nil
+}
+
+// Recycle lets the memory of a frame that was received be used for another.
+func Recycle(frame []byte) {
+	if len(frame) <= pieceBytes {
+		pool.Put(frame)
+	}
 }
 
 func fill(r io.Reader, b []byte) error {

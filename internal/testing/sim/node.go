@@ -249,7 +249,9 @@ func (n *node) step() {
 	n.began, n.usual, n.due = now, now.Add(n.engine.Cadence().Step), now
 	for _, d := range n.inbox {
 		if n.open[d.link] != nil {
-			n.engine.Receive(now, d.link, d.frame)
+			frame := bytes.Clone(d.frame)
+			n.engine.Receive(now, d.link, frame)
+			clear(frame) // A real node uses that memory again.
 		}
 	}
 	if n.afterReceiving != nil {
