@@ -116,3 +116,31 @@ func TestALeafLeavesOutWhatItsReaderHasListed(t *testing.T) {
 		t.Errorf("it listed %v", got)
 	}
 }
+
+func TestARecordIsTheSameWhicheverListsHaveSentItBefore(t *testing.T) {
+	f := start(1, syncnet.Weave(syncnet.Authors("a", 4), 40)...)
+	answers := func(from dag.Index) (frame []byte) {
+		list := feed.New(f.source, 0, wire.Salt{})
+		list.Start(feed.Terms{View: f.view, From: from})
+		list.Scan(now, 1<<20, 1<<20, feed.Manner{})
+		count := uint64(list.Gathered())
+		list.AppendBatch(nil)
+		list.OnPull(wire.Run{Count: count}, false)
+		for range count {
+			frame, _ = list.AppendAnswer(frame)
+		}
+		return frame
+	}
+	starts := []dag.Index{1, 2, 10, 11, 30}
+	for _, from := range starts {
+		f.source.Observe(f.history.Len())
+		alone := answers(from)
+		for _, other := range starts {
+			f.source.Observe(f.history.Len())
+			answers(other)
+			if !slices.Equal(answers(from), alone) {
+				t.Errorf("the list from %d has other records after the list from %d", from, other)
+			}
+		}
+	}
+}
