@@ -65,14 +65,19 @@ func (f ageFlags) decrypted(file io.Reader) (io.Reader, error) {
 }
 
 // readExport is decrypted, but also reads the export files that a repair or a drop leaves in an encrypted folder.
-func (g *globals) readExport(file *os.File) (io.Reader, error) {
+// It returns the size of the contents, given that of the file. Either is 0 if it is unknown.
+func (g *globals) readExport(file *os.File, size int64) (io.Reader, int64, error) {
 	name := filepath.Base(file.Name())
 	given, _ := file.Stat()
 	own, _ := os.Stat(filepath.Join(g.dir, name))
 	if folder, err := g.folder(); err == nil && g.secret != nil && os.SameFile(given, own) && crypt.IsOwnFile(name) {
 		if contents, err := disk.ReadFile(folder, name); err == nil && opfile.IsExport(contents) {
-			return bytes.NewReader(contents), nil
+			return bytes.NewReader(contents), int64(len(contents)), nil
 		}
 	}
-	return g.age.decrypted(file)
+	contents, err := g.age.decrypted(file)
+	if _, isPlain := contents.(*bufio.Reader); !isPlain {
+		size = 0
+	}
+	return contents, size, err
 }

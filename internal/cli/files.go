@@ -232,7 +232,7 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 				return err
 			}
 			defer file.Close()
-			contents, err := g.readExport(file)
+			contents, size, err := g.readExport(file, size)
 			if err != nil {
 				return err
 			}
