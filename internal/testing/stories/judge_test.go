@@ -56,6 +56,7 @@ type truth struct {
 
 	isDamaged   bool // Its log has decayed, and has not had all that it had shown since.
 	knowsPeers  bool
+	wasHub      bool // It has answered as a hub, since it was last old or damaged.
 	wasAccepted bool
 	epoch       int // how often its device had been given another disk when the folder was last in use
 }
@@ -440,7 +441,7 @@ func (w *world) noteFile(d *device, f *file, isSurelyHeard bool) {
 func (w *world) notePutBack(d *device, isNoticed bool) (holders set) {
 	t := &d.truth
 	if isNoticed {
-		t.unanswered, t.unconsulted = everything, everything
+		t.unanswered, t.unconsulted, t.wasHub = everything, everything, false
 	}
 	for holder, n := range w.notes[d.id] {
 		if n.holder != nil && n.holder == w.devices[holder].run && n.epoch == t.epoch && n.length > t.shown.count() {
@@ -457,7 +458,7 @@ func (w *world) noteCleanStop(d *device) {
 	d.truth.knowsPeers = d.truth.knowsPeers || d.facts.hasBeenSynced && d.hasRoom()
 }
 
-func (w *world) noteDamage(d *device) { d.truth.isDamaged = true }
+func (w *world) noteDamage(d *device) { d.truth.isDamaged, d.truth.wasHub = true, false }
 
 func (w *world) noteLostJournal(d *device) {
 	t := &d.truth
@@ -499,8 +500,9 @@ func (w *world) noteDrop(d *device, p int, had set) {
 }
 
 // needed is the partitions that can keep a device from answering. A hub only names the groups whose members are away.
+// Once it has answered, to narrow it does not stop its answers, but it must then say what it lacks.
 func (d *device) needed() set {
-	if d.isHub() {
+	if d.isHub() || d.truth.wasHub && d.view.reason != "" {
 		return 1 << root
 	}
 	return d.wants()
@@ -524,7 +526,7 @@ func (w *world) checkAnswers(d *device) {
 			w.find(goesBack, d, p)
 		}
 	}
-	t.unanswered &^= d.narrowing
+	t.unanswered, t.wasHub = t.unanswered&^d.narrowing, t.wasHub || d.isHub()
 }
 
 func (w *world) checkSynced(d *device) {
