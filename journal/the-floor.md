@@ -20,7 +20,7 @@ docs/protocol.md has the rules, under "Statements". `internal/coverage` is those
 
 ## The search
 
-The tests of `internal/coverage` play seeded stories among seven devices, one of which lies, over the real package and its encodings. The judge sees every disk, and asks the floor only what a user could. The node, the engine and the log are stood in for, so their timers and torn writes are left to the tests with real replicas.
+The tests of `internal/coverage` play seeded stories among seven devices, one of which lies, over the real package and its encodings. The judge sees every disk, and asks the floor only what a user could. The node, the engine and the log are stood in for, so their timers and torn writes are left to [the search over real nodes](stories-of-real-nodes.md).
 `go test ./internal/coverage -stories N` plays 500 to 800 stories a second. At db5110f2, 500,000 stories broke no promise. About 4% of them met one of four known limits, which the judge counts apart.
 
 The rules had passed 2,000,000 stories as a model. In porting them I made five changes that looked harmless, and the search refused each:
@@ -78,7 +78,7 @@ A note does not catch a rollback of under five seconds' progress, nor one after 
 - The doubt keeps an old folder from taking the word of a peer that may itself have missed the device's later writes. Take two runs from one copy, with the same peer linked. In one, an absent hub has a later write and a later note. In the other it has neither. The copy is handed the same notes in both.
 - The rounds keep a replica from taking the word of a peer that has just started too. When a phone and its relay are rolled back together, the relay's notes are rolled back with it.
 
-I tried it all the same, with notes in place and both waits switched off. Eight of the 24 tests in catchup_test.go then failed, each the test of a fixed bug, such as a copy that answers without its own acknowledged write, and a ticket that works twice. So both stay, and only put off the floor's steps. The rounds can no longer delay a start beyond its 4.5 s.
+I tried it all the same, with notes in place and both waits switched off. Eight of the 24 tests in catchup_test.go then failed, each the test of a fixed bug, such as a copy that answers without its own acknowledged write, and a ticket that works twice. So the question stays, and only puts off the floor's steps. One [roll call](roll-call.md) now answers it, and cannot delay a start beyond its 4.5 s.
 
 ## What a replica that cannot save says
 
@@ -109,4 +109,6 @@ To mark the row unfilled instead looked simpler. But a file from a member that l
 
 A filled partition that has operations is deaf, so that no peer's word can stop a working replica. A working hub therefore passes on a damaged member's part as whole. That is a stated limit: see [working-hub-passes-on-part](bugs/working-hub-passes-on-part.md).
 Hearsay in a partition that has never been filled keeps that partition unsynced, until a whole follower is met. A member can cause that in a group that has none.
-[absent-peer-outweighed](bugs/absent-peer-outweighed.md), [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) and [acked-by-outlasts-drop](bugs/acked-by-outlasts-drop.md) stay open. The search counts each as a limit.
+[absent-peer-outweighed](bugs/absent-peer-outweighed.md), [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) and [acked-by-outlasts-drop](bugs/acked-by-outlasts-drop.md) are stated limits, and the search counts each apart.
+
+The file `new-key` stays. The design had `id` write a floor in its place. But 4376b9f1's manual tells owners to write that file for keys that they make elsewhere, so it must be read in any case, and a floor would be a second way to say the same.

@@ -11,6 +11,8 @@ up on the hub, the phone said `synced` and took writes, without its own acknowle
 
 No replica can know of a peer that it first met after its copy was made, or tell a peer that is away from one that has gone for good. So a later write that only an absent peer has is still missed if that peer is new to the copy, if two other members vouch, or if the copy's one peer has been synced without it, with two members or for ten minutes. A replica that does not know itself to be a copy waits as before.
 
+**Since then** one [roll call](../roll-call.md) has replaced the doubt and the rounds.
+
 **Test.** `TestAPeerThatHasGivenUpDoesNotVouchForACopy` in catchup_test.go is the first reproduction, with the hub coming back at the end. It and `TestACopyWaitsForEveryPeerThatItRemembers` fail without the fix with "the copy takes writes without its own acknowledged one". The rules are tested alone in internal/node/rollcall_test.go.
 
 **Cost.** Protocol: a field in `Standing`. Availability: a copy waits while a peer that it remembers is away, or one that a restarted peer remembers, for ten seconds or, with fewer than two other members, until its owner gives `--accept-old-disk`. It takes no `stale` write before it is sure.
