@@ -38,8 +38,9 @@ type catchUp struct {
 	carriersBy time.Time
 
 	// These are as of the last review.
-	revision  uint64
-	couldSave bool
+	revision   uint64
+	couldSave  bool
+	wasExcused bool // It answered though the floor was not open.
 }
 
 type acceptance uint8
@@ -258,8 +259,8 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 
 // answers reports whether the floor, the start and a repair all let the replica answer.
 func (c *catchUp) answers(peers []engine.PeerStatus) bool {
-	n, k := c.node, c.floor
-	switch {
+	n, k, wasExcused := c.node, c.floor, c.wasExcused
+	switch c.wasExcused = false; {
 	case n.history.Logged() == 0 || c.roll.isStarting() && !c.isToldRevoked(peers):
 		return false
 	case !c.seeker.hasTriedSalvage() && !c.seeker.awaitsRoom() || c.acceptance == toBeAccepted:
@@ -270,7 +271,9 @@ func (c *catchUp) answers(peers []engine.PeerStatus) bool {
 		return n.readiness.get().waited || n.mesh == nil || c.isToldRevoked(peers)
 	}
 	isExcusedWait := k.IsOld() && slices.Contains(k.excused, coverage.Old) || k.IsCut() && slices.Contains(k.excused, coverage.Cut)
-	return isExcusedWait && k.ToOpening(k.excused...).Cause == coverage.None && !c.waitsAsCopy()
+	// The floor may open a while after the last missing operation has come. To lack less must not stop the answers.
+	c.wasExcused = (isExcusedWait || wasExcused) && k.ToOpening(k.excused...).Cause == coverage.None && !c.waitsAsCopy()
+	return c.wasExcused
 }
 
 // isToldRevoked reports whether a folder that is not open has read a peer's list up to the device's revocation.

@@ -304,3 +304,23 @@ func TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved(t *testing.T) {
 		return must(locked(phone.Node, func() (bool, error) { return isBack(), nil }))
 	})
 }
+
+// The floor opens only once no peer is delivering, and a liar can put that off for a minute.
+func TestACutLogThatHasAnsweredAloneGoesOnWhenTheRestIsBack(t *testing.T) {
+	_, phone := hubAndPhone(t)
+	s := playStart(phone)
+	s.floor.excused = []coverage.Cause{coverage.Cut}
+	s.floor.NoteCut([]coverage.Had{{Partition: "north", ID: op.ID{9}}})
+	if !s.review(5).waited {
+		t.Fatal("it does not answer, though it knows of no peer")
+	}
+	s.floor.GiveUp() // That leaves the floor as the operation's arrival would.
+	for second := 6; second < 30; second++ {
+		if !s.review(second, delivering(second, 1, 1000)).waited {
+			t.Fatalf("it has stopped answering after %d s", second)
+		}
+	}
+	if s.floor.MarkCopied(); s.answersDuring(30, 100) {
+		t.Error("it answers, though it has turned out to be old")
+	}
+}
