@@ -6,6 +6,7 @@
 //	groups   who follows and reads which group
 //	members  tickets, renewals and the founders' proposals
 //	catchup  first downloads, restores, repairs, drops and files
+//	cost     what an operation allocates
 package acceptance
 
 func must[T any](v T, err error) T {
