@@ -1,6 +1,6 @@
 # hasty-liars-take-processor: members who feed valid writes quickly keep a replica behind that is short of processor time
 
-**Status:** open.
+**Status:** a stated limit. Honest links now get their equal part of the processor, which they did not.
 
 **Found by.** The outside check, with the tactic `own haste` of its `eclipses`, on a loaded machine.
 
@@ -16,7 +16,23 @@ The honest backlog then never stood still, but came at only 500 to 750 operation
 **Why no fix is possible** for a slow enough replica. Let thirteen members each offer 41,000 valid operations that no other has. In each of thirteen histories another of them is the honest one, and the replica sees the same in all.
 To be right in each it must take 533,000 operations in 30 s, which is 17,800 a second. Where several honest peers list the same backlog, a replica could prefer that, but liars can list each other's writes as well. That was not built.
 
-**Test.** `TestBugLiarsWhoWriteQuicklyKeepASlowReplicaBehind` in internal/sync/engine/bug_hasty_liars_take_processor_test.go is expected to fail. It passes without the liars.
+**Test.** `TestLiarsWhoWriteQuicklyGetOnlyTheirOwnTurns` in internal/sync/engine/turns_test.go, which failed until the changes below and is otherwise as it was.
 
 **Attempts to break it.** An independent check found, by arithmetic, that the argument does not cover the test. It shows only that honest links cannot be given more than their equal part of the processor. In the test that is 2 of 14 links, or 1,430 operations a second, and 29 s. With ten honest peers it is 4,500 a second, where 500 to 750 were measured.
-So the bug stays open. The fix to try is to give each member's link an equal turn at the processor, whatever its list brings, and to spread one backlog over all the links that list it.
+
+**How honest links got their part.** The table has how much of the honest 41,000 had come after 30 simulated seconds, or when all had. Each row after the second adds to the one before.
+
+| | two honest peers | ten |
+| --- | --- | --- |
+| before | 36,778 | 34,799 |
+| not kept: spare a list that itself brings one in eight of its entries | 29,576 | 29,742 |
+| spare a list unless half of what is admitted is on it, and let an idle link lend its turn to one that has brought what it lists | 36,706 | 22.5 s |
+| **assemble a record that is woken, or comes late, before the later ones** | 25.5 s | 13.5 s |
+
+The first guess was wrong because honest links do not split a backlog evenly. One earns a large window and brings thousands, and the other then brings nothing and is choked. So the turn is now lent, and a list is judged by what it lists.
+That also answers liars who list each other's writes. The last row was found by printing the queues: a record that came before its parent spent a turn on being parked, and when woken went behind a thousand of its own descendants, which were then parked too.
+
+**What is left.** With one honest peer among twelve liars, the arithmetic above gives 53 s. Lists are spared only where the line has room. On a narrow or full line they are still ranked by what they bring.
+The outside check's `own haste` has not been run again, and nobody but its author has tried to break the change.
+
+**What it showed elsewhere.** `TestAShortOutageMakesNoLeaf` then failed on one seed. A receipt that was late just before an outage made the outage pass for a narrow line. A second without receipts now ends such a run of late receipts.

@@ -14,11 +14,16 @@ import (
 // lists contend. Those that bring most get credit, and the rest are choked. A slow liar looks just
 // like a slow downlink until another peer is tried, so the choked are tried in turn, as by
 // BitTorrent's optimistic unchoke.
+//
+// The best lists stand in for a choked one only if they bring what it lists. So where the line has
+// room, a list is spared unless half of what the replica admits is on it. Liars who write quickly
+// could otherwise outrank every list that has the honest backlog.
 
 // choking is a List's part in that. It outlasts Start, since an unchoked list is opened afresh.
 type choking struct {
 	long     bool          // its sender last claimed a long backlog
 	choked   bool          // it gets no credit, and is asked for nothing
+	spared   bool          // it was outranked at the last review, but by lists that bring other operations
 	brought  int           // the bytes admitted from it since the last review
 	trialAt  time.Time     // when it may next be tried
 	patience time.Duration // how long it waited last time
@@ -99,7 +104,11 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 	}
 
 	ration := rationFor(line, active)
-	due, crowded := !now.Before(r.reviewAt), len(active) > ration.most+ration.trials
+	due := !now.Before(r.reviewAt)
+	if !due {
+		active = slices.DeleteFunc(active, func(l *List) bool { return l.spared })
+	}
+	crowded := len(active) > ration.most+ration.trials
 	keep, wanted, slowed := len(active), ration.least, false
 	if due || crowded {
 		slices.SortStableFunc(active, func(a, b *List) int { return cmp.Compare(b.brought, a.brought) })
@@ -110,8 +119,12 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 		wanted = max(keep, ration.least) + ration.trials
 		slowed = r.endPeriod(now, active)
 	}
+	maySpare := due && !line.Narrow && !line.Congested
 	for _, l := range active[keep:] {
-		l.choke(now, due)
+		l.spared = maySpare && 2*l.rate.entries < r.total.ops
+		if !l.spared {
+			l.choke(now, due)
+		}
 	}
 
 	slices.SortStableFunc(choked, func(a, b *List) int { return a.trialAt.Compare(b.trialAt) })
@@ -149,7 +162,7 @@ func (r *Reader) endPeriod(now time.Time, active []*List) (slowed bool) {
 	brought := 0
 	for _, l := range active {
 		brought += l.brought
-		l.brought = 0
+		l.brought, l.spared = 0, false
 	}
 	r.reviewAt = now.Add(limit.TrialTime)
 	r.bestBrought = max(r.bestBrought, brought)

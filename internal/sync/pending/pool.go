@@ -253,13 +253,13 @@ func (p *Pool) round(now time.Time) (found bool) {
 	const turn = 64
 	for idle := 0; idle < len(p.sources) && p.mayAssemble(); {
 		p.first = (p.first + 1) % len(p.sources)
-		s := p.sources[p.first]
-		if s.queue.Len() == 0 {
+		s := p.takerOfTurn(p.sources[p.first])
+		if s == nil {
 			idle++
 			continue
 		}
 		idle, found = 0, true
-		for ends := p.work + turn; p.work < ends && s.queue.Len() > 0; {
+		for ends := p.work + turn; p.work < ends && s.queue.len() > 0; {
 			p.work++
 			if a := s.dequeue(); p.assemble(now, a) {
 				p.work += a.bulk()
@@ -268,6 +268,20 @@ func (p *Pool) round(now time.Time) (found bool) {
 		}
 	}
 	return found
+}
+
+// takerOfTurn is the source whose arrivals are assembled in a link's turn, or nil. A link that has
+// none lends its turn to one that has brought what it lists. So a backlog has the turns of all who list it.
+func (p *Pool) takerOfTurn(s *Source) *Source {
+	if s.queue.len() > 0 {
+		return s
+	}
+	for _, other := range p.sources {
+		if other.queue.len() > 0 && other.queue.front().Op.Listed.Has(s.list.Link()) {
+			return other
+		}
+	}
+	return nil
 }
 
 func (p *Pool) verifyNow(ops []*op.Op) []op.Verified {
@@ -345,7 +359,7 @@ func (p *Pool) Ready() int {
 		count += len(b.arrivals)
 	}
 	for _, s := range p.sources {
-		count += s.queue.Len()
+		count += s.queue.len()
 	}
 	return count
 }

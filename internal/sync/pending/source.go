@@ -42,7 +42,7 @@ type Source struct {
 	catalog *[32]byte // for the records that come next
 
 	arrivals int // all that are charged to it
-	queue    ring.Ring[*arrival]
+	queue    queue
 	parked   map[uint64]*arrival // by entry
 	head     uint64              // the list's head when last looked at
 	headAt   time.Time           // since when it has been there
@@ -96,7 +96,7 @@ func (p *Pool) Remove(s *Source) {
 
 // Void drops the arrivals that depend on the link's list, which is about to end.
 func (s *Source) Void() {
-	for s.queue.Len() > 0 {
+	for s.queue.len() > 0 {
 		s.pool.release(s.dequeue())
 	}
 	for _, a := range s.parked {
@@ -191,7 +191,7 @@ func (s *Source) blame(lie error) {
 
 func (s *Source) enqueue(a *arrival) {
 	a.Op.Queued++
-	s.queue.Push(a)
+	s.queue.push(a)
 }
 
 // requeue has an arrival assembled afresh, unless its list has ended.
@@ -205,7 +205,7 @@ func (s *Source) requeue(a *arrival) {
 }
 
 func (s *Source) dequeue() *arrival {
-	a := s.queue.Pop()
+	a := s.queue.pop()
 	a.Op.Queued--
 	return a
 }
