@@ -38,7 +38,9 @@ func (s *Signer) Seed() [32]byte { return [32]byte(s.private[:32]) }
 
 // message is what gets signed. The prefix keeps these signatures apart from
 // those that the same key makes to authenticate links.
-func message(id ID) []byte { return append([]byte("tidewatch op\x00"), id[:]...) }
+func message(id ID) []byte {
+	return append(append(make([]byte, 0, 64), "tidewatch op\x00"...), id[:]...)
+}
 
 func (s *Signer) sign(id ID) Signature { return Signature(ed25519.Sign(s.private, message(id))) }
 

@@ -145,7 +145,7 @@ func (p *Pool) admitAncestor(now time.Time, wanted *arrival, next *backfill.Ance
 			return err
 		}
 	}
-	a := &arrival{source: s, hops: push.Pulled, verified: next.Verified, parents: parents, sake: wanted.Op}
+	a := &arrival{source: s, hops: push.Pulled, verified: next.Verified, parentage: parentage{parents: parents}, sake: wanted.Op}
 	if next.WasAside {
 		kept := p.aside.copies[p.Table.FindID(next.Op.ID)]
 		if kept == nil || kept.verified != next.Verified { // It has been dropped, and its link is not known.

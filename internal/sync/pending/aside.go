@@ -36,7 +36,8 @@ func (p *Pool) setAside(now time.Time, a *arrival) {
 	s := a.source
 	s.list.Hold(-a.bytes)
 	s.arrivals--
-	a.parents = slices.Clone(a.parents) // the spare one may be far larger
+	// The spare slices may be far larger.
+	a.parentage = parentage{slices.Clone(a.parents), slices.Clone(a.unheld), slices.Clone(a.assumed)}
 	p.Table.SetAside(a.Op)
 	p.aside.copies[a.Op] = a
 

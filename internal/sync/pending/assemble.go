@@ -89,7 +89,7 @@ func (p *Pool) findParents(a *arrival) {
 	if a.record != nil || a.parents != nil {
 		return
 	}
-	a.parents = p.newParents(1 + len(a.form.Parents))
+	a.parentage = p.newParentage(1 + len(a.form.Parents))
 	for _, id := range a.form.Parents {
 		if i := p.History.Find(id); i != 0 {
 			a.parents = append(a.parents, i)
@@ -107,7 +107,7 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		p.release(a)
 		return false
 	}
-	a.parents = p.newParents(1 + len(r.Far) + len(r.Near))
+	a.parentage = p.newParentage(1 + len(r.Far) + len(r.Near))
 	found := search{arrival: a, pool: p, end: p.History.Len()}
 	found.author, found.partition = r.Author, r.Partition
 	found.all(r)

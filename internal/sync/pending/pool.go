@@ -95,10 +95,11 @@ type Pool struct {
 	db *op.ID
 
 	// The rest is scratch space.
-	record       wire.Record
-	builder      builder
-	spareIDs     []op.ID
-	spareParents [][]dag.Index
+	record        wire.Record
+	builder       builder
+	spareIDs      []op.ID
+	spareParents  spares[parentage]
+	spareArrivals spares[*arrival]
 }
 
 // An arrival is one link's copy of an operation.
@@ -116,13 +117,9 @@ type arrival struct {
 	waits  reason
 	parent *missing.Op // the one that it waits for
 
-	// These are set once it is assembled. Its parents are those that are held and those that are not.
-	copy    *missing.Copy
-	parents []dag.Index
-	unheld  []*missing.Op
-	// assumed has the copies of the parents that were still being checked when the record was assembled.
-	// Each may yet be withdrawn, and its name then come to stand for another branch.
-	assumed []*missing.Copy
+	// These are set once it is assembled.
+	copy *missing.Copy
+	parentage
 
 	// These are what a builder needs of an assembled record. Rest is nil once it has been built.
 	rest    []byte
@@ -143,6 +140,15 @@ type arrival struct {
 	paced     bool // it is or has been in the pool's list of that name
 	carried   bool // cancelled ancestors have been taken in for its sake
 	overdrawn bool // and its link may have no more taken in
+}
+
+// A parentage is the parents of an assembled arrival: those that are held, and those that are not.
+type parentage struct {
+	parents []dag.Index
+	unheld  []*missing.Op
+	// assumed has the copies of the parents that were still being checked when the record was assembled.
+	// Each may yet be withdrawn, and its name then come to stand for another branch.
+	assumed []*missing.Copy
 }
 
 // NewPool makes an empty pool.
@@ -314,33 +320,54 @@ func (p *Pool) stopWaiting(a *arrival) {
 	a.parent = nil
 }
 
-// release gives back the memory of an arrival that is finished with.
+// release gives back the memory of an arrival that is finished with. The next to come may take its place.
 func (p *Pool) release(a *arrival) {
 	a.source.list.Hold(-a.bytes)
 	a.source.arrivals--
 	p.disassemble(a)
+	a.record, a.form, a.verified = nil, nil, op.Verified{}
+	p.spareArrivals.put(a)
 }
-
-// mostSpare bounds the lists of parents that are kept for use again, at a few kilobytes each.
-const mostSpare = 256
 
 // disassemble takes an arrival back to the state in which it came.
 func (p *Pool) disassemble(a *arrival) {
-	if a.parents != nil && len(p.spareParents) < mostSpare {
-		p.spareParents = append(p.spareParents, a.parents[:0])
+	if a.parents != nil {
+		clear(a.unheld)
+		clear(a.assumed)
+		p.spareParents.put(parentage{a.parents[:0], a.unheld[:0], a.assumed[:0]})
 	}
-	a.copy, a.parents, a.unheld, a.assumed, a.walk = nil, nil, nil, nil, nil
+	a.copy, a.parentage, a.walk = nil, parentage{}, nil
 	if a.record != nil {
 		a.form, a.verified = nil, op.Verified{}
 	}
 }
 
-func (p *Pool) newParents(count int) []dag.Index {
-	var spare []dag.Index
-	if last := len(p.spareParents) - 1; last >= 0 {
-		spare, p.spareParents = p.spareParents[last], p.spareParents[:last]
+// newParentage is empty, and has room for so many parents that are held.
+func (p *Pool) newParentage(count int) parentage {
+	spare := p.spareParents.take()
+	if cap(spare.parents) < count {
+		spare.parents = make([]dag.Index, 0, count+count/4)
 	}
-	return slices.Grow(spare, count)
+	return spare
+}
+
+// spares keeps a few things for use again. Garbage costs a microsecond a kilobyte.
+type spares[T any] []T
+
+func (s *spares[T]) put(spare T) {
+	const most = 256
+	if len(*s) < most {
+		*s = append(*s, spare)
+	}
+}
+
+// take returns the zero T if there is no spare.
+func (s *spares[T]) take() (spare T) {
+	if last := len(*s) - 1; last >= 0 {
+		spare = (*s)[last]
+		*s = slices.Delete(*s, last, last+1)
+	}
+	return spare
 }
 
 // Len is the number of operations that are in memory and not admitted.

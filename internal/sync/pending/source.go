@@ -135,7 +135,7 @@ func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
 		s.list.WantAgain(d.Number)
 		s.Waste += wasteOf(len(record))
 	default:
-		s.take(&arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog}, len(record))
+		s.take(arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog}, len(record))
 	}
 	return nil
 }
@@ -166,12 +166,17 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 		s.list.WantFull(d.Number)
 		s.Waste += wasteOf(len(encoded))
 	default:
-		s.take(&arrival{Delivery: d, hops: push.Pulled, form: o, verified: verified}, len(encoded))
+		s.take(arrival{Delivery: d, hops: push.Pulled, form: o, verified: verified}, len(encoded))
 	}
 	return nil
 }
 
-func (s *Source) take(a *arrival, size int) {
+func (s *Source) take(come arrival, size int) {
+	a := s.pool.spareArrivals.take()
+	if a == nil {
+		a = new(arrival)
+	}
+	*a = come
 	a.source, a.bytes = s, size+arrivalBytes
 	s.list.Hold(a.bytes)
 	s.arrivals++
