@@ -35,4 +35,4 @@ That also answers liars who list each other's writes. The last row was found by 
 **What is left.** With one honest peer among twelve liars, the arithmetic above gives 53 s. Lists are spared only where the line has room. On a narrow or full line they are still ranked by what they bring.
 The outside check's `own haste` has not been run again, and nobody but its author has tried to break the change.
 
-**What it showed elsewhere.** `TestAShortOutageMakesNoLeaf` then failed on one seed. A receipt that was late just before an outage made the outage pass for a narrow line. A second without receipts now ends such a run of late receipts.
+**What it showed elsewhere.** `TestAShortOutageMakesNoLeaf` then failed on one seed. A receipt that was late just before an outage made the outage pass for a narrow line. Two seconds without receipts now end such a run of late receipts. One second was tried first, and slowed a phone that takes a backlog, whose receipts do come that far apart.

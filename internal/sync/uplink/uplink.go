@@ -251,7 +251,7 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	took := max(now.Sub(answered.at), time.Millisecond)
 	l.quickest = min(cmp.Or(l.quickest, took), took)
 	// On a narrow line receipts trickle in. A gap is an outage, and what was late before it counts no more.
-	followsOutage := now.Sub(u.delivered.at) > time.Second
+	followsOutage := now.Sub(u.delivered.at) > 2*time.Second
 	if took < l.quickest+limit.UplinkQueue {
 		u.timelyAt, u.lateSince = now, time.Time{}
 	} else if u.lateSince.IsZero() || followsOutage {
