@@ -76,6 +76,9 @@ const (
 	largestSizeClass   = 13
 )
 
+// everyPush ends a Credit that asks for every young operation to be pushed.
+const everyPush = 128<<8 | 128
+
 // layouts has the fields of each message, a letter for each. Brackets hold the fields of a list's items.
 //
 //	1 byte   4 u32   8 u64   u uint or int   b bytes   i id   n name or entry   s scope
@@ -88,7 +91,7 @@ var layouts = map[byte]string{
 	tagOpen:          "u",
 	tagTips:          "1[n4u]",
 	tagCredentials:   "[b]",
-	tagCredit:        "uuuu",
+	tagCredit:        "uuuuu",
 	tagPull:          "[uu]",
 	tagPullFull:      "u",
 	tagIdentify:      "uu",

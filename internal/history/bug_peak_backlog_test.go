@@ -24,8 +24,7 @@ func TestBugALongSurgeShowsMoreHeadsThanAWriteCanName(t *testing.T) {
 	f.Settle()
 	for round := range rounds {
 		for _, author := range authors {
-			i, _ := f.offer(author.Next(op.Merge{}), Arrival{Lag: time.Minute})
-			f.Widespread(i)
+			_, _ = f.offer(author.Next(op.Merge{}), Arrival{Lag: time.Minute})
 		}
 		f.wantSaved(5*time.Second/4, true)
 		if heads := len(f.replica.Heads()); heads > limit.Parents {

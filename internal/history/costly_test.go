@@ -77,7 +77,7 @@ func TestACostlyOperationIsListedAndHoldsUpOnlyItsDescendants(t *testing.T) {
 	if f.Horizon() != after-1 {
 		t.Error("peers may be told of what follows a revocation that is not saved")
 	}
-	f.wantSaved(limit.ShowAfter, true, kept, after)
+	f.wantSaved(limit.LongestRest, true, kept, after)
 	if f.Horizon() != after {
 		t.Error("peers may not be told of what follows a revocation that is saved")
 	}

@@ -4,12 +4,10 @@
 //
 // # Admitting and showing
 //
-// A write names every head that its replica shows. If a replica showed each operation as it
-// arrived, its writes would name operations that are still spreading, and would wait for
-// them at every hop. So an operation from a peer is admitted as soon as it is found valid,
-// and can be relayed from then on, but waits in the window until it is due (see due.go).
-// Only then is it appended to the log, saved, and shown in the tables. A busy replica holds
-// it back longer if it would make more heads than one write can name (see frontier.go).
+// An operation from a peer is admitted as soon as it is found valid, and can be relayed from
+// then on, so relaying never waits for the disk. The operation waits in the window for the next
+// save (see due.go), which appends it to the log and shows it in the tables. A write names every
+// head that its replica shows, so a busy replica holds back what would make too many (see frontier.go).
 //
 // The log is thus in the order of showing, which differs a little from that of admitting.
 // An Index is a place in the second order, and a Pos a place in the first. The two agree

@@ -31,18 +31,25 @@ func newCrowd(t *testing.T, own op.Key) crowd {
 	c.Settle()
 	c.keepBusy(0)
 	for _, v := range c.writes {
-		c.Widespread(c.admit(v))
+		c.admit(v)
 	}
 	c.wantSaved(limit.ShowEvery, true)
 	return c
 }
 
-// keepBusy lets time pass, and then admits a second's worth of one author's writes.
+// keepBusy lets time pass, and then has the replica count as busy.
 func (c crowd) keepBusy(after time.Duration) {
 	c.now = c.now.Add(after)
-	for range limit.BusyRate {
-		c.Widespread(c.admit(c.others[0].Next(report())))
+	for range limit.PaceOps {
+		c.pace.observe(c.now)
 	}
+}
+
+// wantSaved keeps the replica busy while the time passes.
+func (c crowd) wantSaved(after time.Duration, want bool, ops ...Index) {
+	c.t.Helper()
+	c.keepBusy(after)
+	c.fixture.wantSaved(0, want, ops...)
 }
 
 // split returns the writes that are shown, and those that are held back.
@@ -73,7 +80,6 @@ func TestABusyReplicaShowsNoMoreHeadsThanAWriteCanName(t *testing.T) {
 
 		// A write that names the heads brings its other parents into view, and makes room for more.
 		cover := c.admit(c.others[1].Next(report(), append(shown, held[:10]...)...))
-		c.Widespread(cover)
 		c.wantSaved(2*limit.ShowEvery, true, cover)
 		c.wantHeads(fewHeads)
 		nowShown, _ := c.split()
@@ -104,7 +110,7 @@ func TestWhatCannotWaitIsShownWithItsAncestorsAlone(t *testing.T) {
 
 func TestNothingIsHeldBackForLong(t *testing.T) {
 	quiet := newCrowd(t, op.Key{})
-	quiet.wantSaved(2*time.Second, true)
+	quiet.fixture.wantSaved(2*time.Second, true)
 	if _, held := quiet.split(); len(held) > 0 || !quiet.NextStage(quiet.now).IsZero() {
 		t.Errorf("%d writes are held back, though no more have come", len(held))
 	}
@@ -124,7 +130,7 @@ func TestWhatIsHeldBackIsBounded(t *testing.T) {
 	c := newCrowd(t, op.Key{})
 	heavy := slices.Repeat(report(), 1000)
 	for c.window.holding {
-		c.Widespread(c.admit(c.others[1].Next(heavy)))
+		c.admit(c.others[1].Next(heavy))
 		if _, bytes := c.Waiting(); bytes > limit.HoldingFactor*limit.WindowBytes/2+1<<20 {
 			t.Fatalf("%d bytes are waiting", bytes)
 		}
@@ -152,7 +158,6 @@ func (f *fixture) admitRounds(rounds, width int, lag time.Duration) (indexes [][
 		for _, author := range authors {
 			write := author.Next(report(), previous...)
 			i, _ := f.offer(write, Arrival{Lag: lag})
-			f.Widespread(i)
 			writes, indexes[round] = append(writes, write), append(indexes[round], i)
 		}
 		previous = writes
@@ -164,18 +169,42 @@ func (f *fixture) admitRounds(rounds, width int, lag time.Duration) (indexes [][
 func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
 	const rounds = 24
 	f := newFixture(t)
-	indexes := f.admitRounds(rounds, 4*limit.BehindHeads, time.Minute)
-	if heads := len(f.replica.Heads()); heads > limit.BehindHeads {
-		t.Errorf("it shows %d heads, want at most %d", heads, limit.BehindHeads)
+	indexes := f.admitRounds(rounds, 2*limit.ShownHeads, time.Minute)
+	if heads := len(f.replica.Heads()); heads > limit.ShownHeads {
+		t.Errorf("it shows %d heads, want at most %d", heads, limit.ShownHeads)
 	}
 	f.wantSaved(0, true, indexes[rounds-5]...)             // it keeps up nonetheless
 	f.wantSaved(2*time.Second, true, indexes[rounds-1]...) // the backlog has ended
 }
 
-func TestAReplicaThatIsALittleLateHoldsNothingBack(t *testing.T) {
+func TestTheFrontierIsWiderWhileFewOperationsCome(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	c.fixture.wantSaved(3*limit.PaceOps*time.Millisecond/2, true)
+	if heads := len(c.replica.Heads()); heads != 3*fewHeads {
+		t.Errorf("at a third of the peak rate it shows %d heads, want %d", heads, 3*fewHeads)
+	}
+}
+
+// A thief has as many keys as there is room for heads, and only ever extends its own, at the peak rate.
+func TestChainsThatKeepEveryPlaceDoNotHoldOthersBack(t *testing.T) {
 	f := newFixture(t)
-	for _, round := range f.admitRounds(12, 4*limit.BehindHeads, 3*limit.BehindAfter/2) {
-		f.wantSaved(0, true, round...)
+	var stolen []*ledgertest.Author
+	for i := range limit.ShownHeads {
+		author, grant := f.founder.Enrol(ledgertest.Signer("stolen", i), "volunteer", "g")
+		f.replica.Add(grant)
+		stolen = append(stolen, author)
+	}
+	f.Settle()
+	extendAll := func() {
+		for _, author := range stolen {
+			f.admit(author.Next(report()))
+		}
+	}
+	extendAll()
+	f.wantSaved(0, true, f.Len())
+	for _, honest := range f.others {
+		extendAll()
+		f.wantSaved(2*limit.ShowEvery, true, f.admit(honest.Next(report())))
 	}
 }
 
@@ -199,8 +228,7 @@ func TestALargeChoiceIsStagedInSlices(t *testing.T) {
 	const slice = 4
 	c := newCrowd(t, op.Key{})
 	cover := c.admit(c.others[1].Next(report(), c.writes...))
-	c.Widespread(cover)
-	c.now = c.now.Add(2 * limit.ShowEvery)
+	c.keepBusy(2 * limit.ShowEvery)
 	for more := true; more; {
 		before := c.Logged()
 		var err error
@@ -226,7 +254,7 @@ func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {
 	const round = time.Second / 4
 	f := newFixture(t)
 	var stolen []*ledgertest.Author
-	for i := range limit.BehindHeads {
+	for i := range limit.ShownHeads {
 		author, grant := f.founder.Enrol(ledgertest.Signer("stolen", i), "volunteer", "g")
 		f.replica.Add(grant)
 		stolen = append(stolen, author)
@@ -235,10 +263,9 @@ func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {
 	var aHead op.Verified
 	attack := func(length time.Duration) {
 		for range length / round {
-			for _, author := range slices.Repeat(stolen, 3) {
+			for _, author := range stolen {
 				aHead = author.Next(report())
-				i, _ := f.offer(aHead, Arrival{Lag: time.Minute})
-				f.Widespread(i)
+				_, _ = f.offer(aHead, Arrival{Lag: time.Minute})
 			}
 			f.wantSaved(round, true)
 		}
@@ -247,10 +274,10 @@ func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {
 
 	apart := f.admit(f.others[0].Next(report()))
 	inTouch := f.admit(f.others[1].Next(report(), aHead))
-	attack(2 * limit.ShowAfter)
+	attack(2 * limit.LongestRest)
 	f.wantSaved(0, true, inTouch)
 	f.wantSaved(0, false, apart) // or the attack has no effect, and proves nothing
 
-	attack(limit.HoldTime + limit.ShowAfter)
+	attack(limit.HoldTime + limit.LongestRest)
 	f.wantSaved(0, true, apart)
 }

@@ -78,7 +78,7 @@ func TestAShallowParentMayBreakTheParentRule(t *testing.T) {
 		between := f.others[1].Next(report())
 		f.mustAdmit(between)
 		if saved {
-			f.wantSaved(limit.ShowAfter, true, f.Len())
+			f.wantSaved(limit.LongestRest, true, f.Len())
 		}
 		err := f.admitAny(f.others[3].Next(report(), branches[0], between, deep))
 		if !errors.Is(err, ledger.ErrInvalid) {

@@ -24,8 +24,8 @@ func (c crowd) holdBack(count int) (writes []op.Verified) {
 		author := c.others[1+n%2]
 		writes = append(writes, author.Next(report(), last))
 		last = writes[n]
-		c.Widespread(c.admit(last))
-		if n%limit.BusyRate == 0 {
+		c.admit(last)
+		if n%limit.PaceOps == 0 {
 			c.wantSaved(50*time.Millisecond, true)
 		}
 	}
@@ -79,7 +79,7 @@ func TestWhatIsPagedOutIsServedAndShownAsBefore(t *testing.T) {
 	c.replica.Abort()
 	c.Settle()
 	c.replica.FS.SetHook(nil)
-	c.wantSaved(2*time.Second, true, first, c.Len())
+	c.fixture.wantSaved(2*time.Second, true, first, c.Len())
 	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged != 0 || c.pager.end != 0 {
 		t.Errorf("%d operations of %d bytes are left, and %d bytes in the file", ops, bytes, c.pager.end)
 	}
@@ -90,7 +90,7 @@ func TestAChainGoesOnFromWhatIsPagedOut(t *testing.T) {
 	c := newCrowd(t, op.Key{})
 	_, held := c.split()
 	early := c.others[3].Next(report(), held[0])
-	c.Widespread(c.admit(early))
+	c.admit(early)
 	c.holdBack(pagedCount)
 	if !c.window.at(c.Find(early.Op().ID)).isPagedOut() {
 		t.Fatal("it is not paged out")
@@ -126,7 +126,7 @@ func TestHeldOperationsStayInMemoryIfTheyCannotBePagedOut(t *testing.T) {
 		return nil
 	})
 	c.holdBack(pagedCount)
-	c.wantSaved(2*time.Second, true, c.Len())
+	c.fixture.wantSaved(2*time.Second, true, c.Len())
 }
 
 func TestADamagedPageIsAnErrorAndIsNotShown(t *testing.T) {
@@ -145,8 +145,8 @@ func TestADamagedPageIsAnErrorAndIsNotShown(t *testing.T) {
 // The lag of a backlog says nothing once that has ended.
 func TestTheFrontierWidensSoonAfterABacklog(t *testing.T) {
 	f := newFixture(t)
-	indexes := f.admitRounds(8, 4*limit.BehindHeads, time.Minute)
-	f.wantSaved(2*limit.ShowAfter, true, indexes[len(indexes)-1]...)
+	indexes := f.admitRounds(8, 2*limit.ShownHeads, time.Minute)
+	f.wantSaved(2*limit.LongestRest, true, indexes[len(indexes)-1]...)
 }
 
 // The log needs less room for the held operations than their pages take.
@@ -185,7 +185,7 @@ func TestAStartRemovesThePagesThatACrashLeft(t *testing.T) {
 func TestAChildOfAnUnreadablePageIsNotInvalid(t *testing.T) {
 	c := newCrowd(t, op.Key{})
 	_, held := c.split()
-	c.Widespread(c.admit(c.others[3].Next(report(), held[0])))
+	c.admit(c.others[3].Next(report(), held[0]))
 	c.holdBack(pagedCount)
 	c.replica.FS.SetHook(func(call disktest.Call) error {
 		if call.Name == heldFile {

@@ -25,11 +25,11 @@ type waiting struct {
 	// paging is set once it is paged out. It then has no parents here, and no op until it is staged: see paging.go.
 	paging paging
 
-	due time.Time // when it may be shown, if its parents are
-	pos Pos       // where it is staged in the log, or zero
+	admitted time.Time
+	pos      Pos // where it is staged in the log, or zero
 
-	chosen        bool // the next Stage appends it, due or not, as it does all its ancestors
-	held          bool // it came due when the frontier had no room for it
+	chosen        bool // the next Stage appends it, as it does all its ancestors
+	held          bool // the frontier had no room for it
 	hasHeldChild  bool // so it will be shown along with that child
 	hasPagedChild bool // so it is no head
 }

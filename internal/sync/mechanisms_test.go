@@ -26,10 +26,22 @@ type mechanism struct {
 
 var mechanisms = []mechanism{
 	// Spreading.
-	{"an author pushes its writes", "engine", "TestARelayPushesOnlyWhatSeldomComesSoFewHops",
-		"push/push.go", "\tif o.hops == 0 {", "\tif o.hops == 0 {\n\t\treturn 0"},
-	{"a relay pushes what came few hops", "engine", "TestARelayPushesOnlyWhatSeldomComesSoFewHops",
-		"push/push.go", "case room <= 0:", "case true:"},
+	{"an author pushes its writes", "push", "TestNothingIsPushedThatIsOldOrListed",
+		"push/push.go", "case o.hops == 0:", "case o.hops == 0:\n\t\treturn 0"},
+	{"a relay pushes what came few hops", "push", "TestARelayPushesOnlyWhatItsReaderWants",
+		"push/push.go", "case wish.Young &&", "case false &&"},
+	{"and what is in a reader's stripe", "engine", "TestAWriteCrossesEachLinkInOneTrip",
+		"push/push.go", "if wish.InStripe ||", "if"},
+	{"a reader waits for its stripes before it pulls", "engine", "TestStripesCoverEveryOperationThoughSomeLinksNeverPush",
+		"fetch/stripes.go", "if !l.awaitsPushes() {", "if true {"},
+	{"and counts only those of links that push", "engine", "TestStripesCoverEveryOperationThoughSomeLinksNeverPush",
+		"fetch/stripes.go", "return !l.idle &&", "return"},
+	{"a leaf asks for no stripes", "engine", "TestALeafGetsOneCopy",
+		"fetch/stripes.go", "|| r.line.Narrow ||", "||"},
+	{"nor does a replica that is linked to every author", "engine", "TestASmallNetworkSendsOneCopy",
+		"fetch/stripes.go", " || r.HearsAuthors {", " {"},
+	{"a full line does without second copies", "engine", "TestALineWithRoomForOneCopyKeepsUp",
+		"uplink/uplink.go", "\tu.beThrifty(now)\n", ""},
 	{"a hub pushes the root", "engine", "TestAHubPushesTheRootToAFollowerWhileItIsQuiet",
 		"engine/engine.go", "\t\te.young.HandDown(now)\n", ""},
 	{"but only while that is quiet", "engine", "TestAHubPushesTheRootToAFollowerWhileItIsQuiet",
@@ -38,10 +50,6 @@ var mechanisms = []mechanism{
 		"engine/reading.go", "if hops == 1 && !l.isPeers(d.Name) {", "if false {"},
 	{"entries are gathered", "engine", "TestEntriesAreGatheredAtALowRate",
 		"engine/serve.go", "return l.out.sentAt.Add(limit.ListDelay)", "return now"},
-	{"enough links make an operation widespread", "engine", "TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksHaveListedIt",
-		"push/push.go", "if o.quorum == 0 ||", "if true ||"},
-	{"only prompt links count for that", "engine", "TestALinkThatListsNothingDoesNotHoldUpShowing",
-		"push/promptness.go", "prompt: 2*d.listed >= d.expected", "prompt: true"},
 
 	// Pulling.
 	{"a link may owe more as it delivers", "engine", "TestARejoinFillsALossyLinkBothWays",

@@ -163,6 +163,7 @@ func TestAHubPushesTheRootToAFollowerWhileItIsQuiet(t *testing.T) {
 	access := history.Access{Member: true, Groups: []string{"north"}}
 	hub.Allow(phone.Author.Key(), access)
 	phone.Allow(phone.Author.Key(), access)
+	phone.Tamper, otherHub.Tamper = askNoPushes, askNoPushes
 	line(net, author, relay, hub, phone)
 	line(net, hub, otherHub)
 	pushes := func(ops ...op.Verified) int {

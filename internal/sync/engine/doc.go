@@ -13,13 +13,12 @@
 //  2. A peer finds the parents, which are given as distances back in the list. It works out the
 //     id, checks the signature in a batch with others, and has the history validate the
 //     operation (package pending). The operation then joins the peer's own list.
-//  3. The peer announces it on its own links. It pushes the bytes too only in a large network, and
-//     only for the few operations that have come the fewest hops. Those that lack it pull it from
+//  3. The peer announces it on its own links. It pushes the bytes too if the operation has come few
+//     hops, or is in the stripe that a reader has asked for. Those that still lack it pull it from
 //     whichever link answers soonest, and ask another if that one is late (packages missing and
 //     fetch). So it spreads, with no routes and no trees.
-//  4. Once two thirds of a replica's prompt links have listed the operation, or after
-//     limit.ShowAfter, it is saved and shown (package history). The replica's next Credit message
-//     acknowledges it.
+//  4. A replica's next save shows the operation, unless that would make too many heads (package
+//     history). The replica's next Credit message acknowledges it.
 //
 // A backlog is only a longer list. When a link opens, the two ends find where the list should
 // start (package reconcile), and from then on there is one mode.

@@ -8,7 +8,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
-	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
@@ -109,21 +108,6 @@ func atMost[T int | float64 | time.Duration](t *testing.T, what string, got, mos
 // unchanged is a Tamper that only marks a replica as one that may be blamed.
 func unchanged(_ *replica, m wire.Message) []wire.Message { return []wire.Message{m} }
 
-func TestARelayPushesOnlyWhatSeldomComesSoFewHops(t *testing.T) {
-	net := syncnet.New(t, syncnet.Lossless)
-	author, relay, reader, far := net.Add(), net.Add(), net.Add(), net.Add()
-	line(net, author, relay, reader)
-	v := author.Write()
-	atMost(t, "a push", net.Spread(time.Second, v, relay), roundTrip/2+syncnet.Step)
-	atMost(t, "a pull", net.Spread(time.Second, v, reader), 3*roundTrip/2+3*syncnet.Step)
-
-	// In a large network, most of what a relay has was pulled.
-	far.Import(weave("far", 10, 2*limit.PushShare)...)
-	line(net, far, relay)
-	net.Run(time.Second)
-	atMost(t, "two pushes", net.Spread(time.Second, author.Write(), reader), roundTrip+2*syncnet.Step)
-}
-
 func TestOnlyWhatIsSavedIsAcknowledged(t *testing.T) {
 	net := syncnet.New(t, syncnet.Lossless)
 	a, b := net.Add(), net.Add()
@@ -138,32 +122,6 @@ func TestOnlyWhatIsSavedIsAcknowledged(t *testing.T) {
 	}
 	b.Unsaved = 0
 	net.Until(time.Second, "the second is acknowledged", func() bool { return len(a.Engine.AckedBy(second)) == 1 })
-}
-
-func TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksHaveListedIt(t *testing.T) {
-	net := syncnet.New(t, syncnet.Lossless)
-	hub, peers := net.Add(), add(net, 6)
-	net.Link(hub, peers...)
-	net.Run(time.Second)
-	for _, v := range chainOf(syncnet.NewAuthor("first"), 4) { // Every link proves prompt.
-		for _, peer := range peers {
-			peer.Import(v)
-		}
-		net.Run(time.Second)
-	}
-	for _, peer := range peers[1:] {
-		peer.Later = true
-	}
-	var widespread []dag.Index
-	hub.OnWidespread = func(i dag.Index) { widespread = append(widespread, i) }
-	peers[0].Write()
-	for listers, peer := range peers[1:5] {
-		net.Run(time.Second)
-		if want := (listers + 1) / 4; len(widespread) != want {
-			t.Fatalf("with %d of 6 links, it was reported %d times", listers+1, len(widespread))
-		}
-		peer.Later = false
-	}
 }
 
 func TestIdleLinksCostNothing(t *testing.T) {
@@ -183,13 +141,23 @@ func TestIdleLinksCostNothing(t *testing.T) {
 }
 
 func TestEntriesAreGatheredAtALowRate(t *testing.T) {
-	net := syncnet.New(t, simnet.FieldPath)
-	r := add(net, 60)
-	mesh(net, r, 8)
-	before := r[0].BytesIn
-	delays := load(net, 100, 10*time.Second, r, r)
-	atMost(t, "p99", p99(delays), 700*time.Millisecond)
-	atMost(t, "bytes an operation", (r[0].BytesIn-before)/int(r[0].Len()), 750)
+	t.Parallel()
+	run := func(tamper func(*replica, wire.Message) []wire.Message) (delay time.Duration, bytes int) {
+		net := syncnet.New(t, simnet.FieldPath)
+		r := add(net, 60)
+		for _, replica := range r {
+			replica.Tamper = tamper
+		}
+		mesh(net, r, 8)
+		before := r[0].BytesIn
+		delays := load(net, 100, 10*time.Second, r, r)
+		return p99(delays), (r[0].BytesIn - before) / int(r[0].Len())
+	}
+	delay, bytes := run(nil)
+	atMost(t, "p99", delay, 450*time.Millisecond)
+	atMost(t, "bytes an operation", bytes, 1000)
+	_, bytes = run(askNoPushes)
+	atMost(t, "bytes an operation, with no second copies", bytes, 500)
 }
 
 func TestARejoinCostsWhatDiffers(t *testing.T) {

@@ -38,6 +38,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		l.share.Suspect = l.share.Wants && l.isSuspect()
 	}
 	e.uplink.Review(now)
+	e.reader.HearsAuthors = e.young.IsSmallNetwork()
 	e.reader.Pull(now)
 	if e.written != 0 && e.isLeaf(now) {
 		e.chooseLeafPushes(e.written)

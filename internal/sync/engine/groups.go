@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/feed"
@@ -68,9 +69,17 @@ func (l *link) showGrants(terms feed.Terms) {
 		}
 		if ops := l.engine.history.Granted(l.peer.Key, group, terms.From); canShow(ops) {
 			l.grantsShown = append(l.grantsShown, group)
-			l.out.add(&wire.Granted{Ops: ops})
+			if slices.ContainsFunc(ops, l.hasNotShown) {
+				l.out.add(&wire.Granted{Ops: ops})
+			}
 		}
 	}
+}
+
+// hasNotShown reports whether an operation, in its full form, is missing from the peer's credentials.
+func (l *link) hasNotShown(fullForm []byte) bool {
+	o, err := op.Skim(fullForm)
+	return err != nil || !slices.ContainsFunc(l.credentials, func(shown op.Verified) bool { return shown.Op().ID == o.ID })
 }
 
 func (l *link) onGranted(m *wire.Granted) error {

@@ -10,9 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
-	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/engine"
-	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -107,37 +105,6 @@ func TestOnlyANarrowLineMakesALeaf(t *testing.T) {
 		if r.Metric("leaf") != 0 {
 			t.Errorf("%s made it a leaf", name)
 		}
-	}
-}
-
-// A link that lists late would have every operation wait for it before it is shown.
-func TestALinkThatListsNothingDoesNotHoldUpShowing(t *testing.T) {
-	net := syncnet.New(t, syncnet.Lossless)
-	hub, writer, silent := net.Add(), net.Add(), add(net, 4)
-	net.Link(hub, append(silent, writer)...)
-	net.Run(time.Second)
-	for _, peer := range silent {
-		peer.Tamper = withhold[*wire.Entries]
-	}
-	widespread := 0
-	hub.OnWidespread = func(dag.Index) { widespread++ }
-	load(net, 20, 5*time.Second, []*replica{writer}, []*replica{hub})
-	atMost(t, "operations that waited", int(hub.Len())-widespread, 40)
-}
-
-func TestANewLinkDoesNotHoldUpShowing(t *testing.T) {
-	net := syncnet.New(t, syncnet.Lossless)
-	hub, writer, silent := net.Add(), net.Add(), add(net, 4)
-	for _, peer := range silent {
-		peer.Tamper = withhold[*wire.Entries]
-	}
-	net.Link(hub, append(silent, writer)...)
-	net.Run(time.Second)
-	widespread := 0
-	hub.OnWidespread = func(dag.Index) { widespread++ }
-	net.Spread(time.Second, writer.Write(), hub)
-	if widespread != 1 {
-		t.Error("a write waited for links that have never listed anything")
 	}
 }
 

@@ -351,6 +351,12 @@ func TestARelayCannotPassForTheAuthor(t *testing.T) {
 	first := chainOf(member, 1)
 	net := syncnet.New(t, syncnet.Lossless)
 	liar, relay, reader, far := net.Add(first...), net.Add(first...), net.Add(first...), net.Add(weave("far", 10, 4*limit.PushShare)...)
+	reader.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		if credit, ok := m.(*wire.Credit); ok {
+			credit.Pushes = wire.Pushes{Young: true}
+		}
+		return []wire.Message{m}
+	}
 	line(net, liar, relay, reader)
 	line(net, far, relay)
 	net.Run(time.Second)

@@ -106,7 +106,7 @@ func TestALeafLeavesOutWhatItsReaderHasListed(t *testing.T) {
 	f.list(feed.Manner{})
 	f.history.Add(syncnet.Weave(syncnet.Authors("a", 1), 4)...)
 	for i := dag.Index(2); i <= 5; i++ {
-		f.source.Young.Add(now, i, push.Pulled, missing.Links{}, 1)
+		f.source.Young.Add(now, i, push.Pulled, missing.Links{})
 		f.source.Young.Listed(i, 0)
 		if i != 3 { // its name may have meant another operation
 			f.source.Young.Confirm(i, 0)

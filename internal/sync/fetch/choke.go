@@ -51,6 +51,8 @@ type Line struct {
 	// Congested is set if every link is queueing, so that the device's own line is the limit. More
 	// senders would then bring nothing more, and each trial takes its bytes from the backlog.
 	Congested bool
+	// Thrifty is set if it has no room for second copies of operations.
+	Thrifty bool
 	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog. Once
 	// writes slow down it reads them all again, so no peer's operations are kept out for long.
 	Narrow bool

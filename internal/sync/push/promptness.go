@@ -2,9 +2,8 @@ package push
 
 import "time"
 
-// A Promptness says whether a link lists most operations about as soon as they are admitted here. Only such links
-// count towards an operation's being widespread. The others are leaves, are behind, or lie, and
-// would have every operation wait as long as it may. The zero Promptness is that of a new link, which does not count.
+// A Promptness says whether a link lists most operations about as soon as they are admitted here. The others
+// are leaves, are behind, or lie, so a leaf does not choose them for its writes. The zero Promptness is that of a new link.
 type Promptness struct {
 	prompt bool // in the last period
 	// These describe the period that is being counted.
@@ -16,8 +15,7 @@ type Promptness struct {
 const leastExpected = 4
 
 // Expect counts an operation that has just been admitted, which the link may have listed already.
-// It reports whether the link counts.
-func (d *Promptness) Expect(now time.Time, listed bool) bool {
+func (d *Promptness) Expect(now time.Time, listed bool) {
 	if d.expected >= leastExpected && now.Sub(d.began) >= time.Second {
 		*d = Promptness{prompt: 2*d.listed >= d.expected}
 	}
@@ -28,10 +26,9 @@ func (d *Promptness) Expect(now time.Time, listed bool) bool {
 	if listed {
 		d.listed++
 	}
-	return d.prompt
 }
 
-// Prompt reports whether the link counted in the last period.
+// Prompt reports whether the link was prompt in the last period.
 func (d *Promptness) Prompt() bool { return d.prompt }
 
 // Listed counts an entry for a young operation that was held already.

@@ -15,12 +15,12 @@ var now = time.Unix(1e9, 0)
 // A replica with 16 links gets about 16 writers' operations in one hop, and 16 times as many in each further one.
 func TestTheLargerTheNetworkTheFurtherARelayPushes(t *testing.T) {
 	// These are the percentages of its links on which it pushes what has come 0, 1, 2 and 3 hops.
-	for writers, want := range map[int][4]int{100: {100}, 300: {100, 58}, 1000: {100, 100, 6}, 40_000: {100, 100, 100, 26}} {
+	for writers, want := range map[int][4]int{100: {100, 78}, 300: {100, 100, 9}, 1000: {100, 100, 45}, 40_000: {100, 100, 100, 100}} {
 		var tracker Tracker
 		var i dag.Index
 		add := func(hops uint8) {
 			i++
-			tracker.Add(now, i, hops, missing.Links{}, 16)
+			tracker.Add(now, i, hops, missing.Links{})
 		}
 		for n := range 80_000 {
 			hops := uint8(1)
@@ -35,7 +35,7 @@ func TestTheLargerTheNetworkTheFurtherARelayPushes(t *testing.T) {
 			for range ops {
 				add(hops)
 				for link := range missing.Link(links) {
-					switch next := tracker.Decide(now, i, link); {
+					switch next := tracker.Decide(now, i, link, Wish{Young: true}); {
 					case next == 0:
 					case next == hops+1 && want[hops] == 100, next == lastHop && want[hops] < 100:
 						pushes++
@@ -52,14 +52,14 @@ func TestTheLargerTheNetworkTheFurtherARelayPushes(t *testing.T) {
 
 func TestNothingIsPushedThatIsOldOrListed(t *testing.T) {
 	var tracker Tracker
-	tracker.Add(now, 1, 0, missing.Links{}, 16)
+	tracker.Add(now, 1, 0, missing.Links{})
 	tracker.Listed(1, 5)
-	if tracker.Decide(now, 1, 4) != 1 || tracker.Decide(now, 1, 5) != 0 || tracker.Decide(now.Add(2*limit.PushAge), 1, 4) != 0 {
+	if tracker.Decide(now, 1, 4, Wish{Young: true}) != 1 || tracker.Decide(now, 1, 5, Wish{Young: true}) != 0 || tracker.Decide(now.Add(2*limit.PushAge), 1, 4, Wish{Young: true}) != 0 {
 		t.Error("a wrong decision")
 	}
 	tracker.Confirm(1, 5)
 	tracker.Forget(5)
-	if tracker.Decide(now, 1, 5) != 1 || tracker.IsConfirmed(1, 5) {
+	if tracker.Decide(now, 1, 5, Wish{Young: true}) != 1 || tracker.IsConfirmed(1, 5) {
 		t.Error("a new link is taken for the last that had its number")
 	}
 }
@@ -80,14 +80,16 @@ func TestALinkCountsOnlyWhileItListsMostOperations(t *testing.T) {
 	}
 }
 
-func TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksListIt(t *testing.T) {
-	for links, want := range map[int]int{1: 1, 2: 1, 3: 2, 8: 5, 30: 20} {
-		var tracker Tracker
-		tracker.Add(now, 1, Pulled, missing.Links{}, links)
-		for link := range links {
-			if widespread := tracker.Listed(1, missing.Link(link)); widespread != (link+1 == want) {
-				t.Errorf("when %d of %d links have listed it, it becomes widespread: %t", link+1, links, widespread)
-			}
+func TestARelayPushesOnlyWhatItsReaderWants(t *testing.T) {
+	var tracker Tracker
+	for i := range dag.Index(100) {
+		tracker.Add(now, i+1, Pulled, missing.Links{})
+	}
+	const pulled, young = 100, 101
+	tracker.Add(now, young, 1, missing.Links{})
+	for wish, want := range map[Wish][2]uint8{{}: {0, 0}, {Young: true}: {0, 2}, {InStripe: true}: {lastHop, lastHop}} {
+		if got := [2]uint8{tracker.Decide(now, pulled, 0, wish), tracker.Decide(now, young, 0, wish)}; got != want {
+			t.Errorf("%+v gets the hop counts %v, want %v", wish, got, want)
 		}
 	}
 }

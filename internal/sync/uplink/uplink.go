@@ -47,6 +47,7 @@ type Uplink struct {
 	fullAt      time.Time // when it last found a queue
 	narrowTill  time.Time
 
+	thrift
 	turns
 	backlog
 }
@@ -196,7 +197,11 @@ func (u *Uplink) watchQueue(now time.Time) {
 	// An outage makes pings late too, but only those that were sent before receipts came again.
 	isStillLate := !u.lateSince.IsZero() && u.lateAgainAt.After(u.lateSince)
 	trickling := isStillLate && now.Sub(u.lateSince) >= 2*limit.UplinkQueue
-	if trickling && !u.isBroad(now) {
+	if !trickling {
+		return
+	}
+	u.beThrifty(now)
+	if now.Sub(u.thriftySince) >= drainTime && !u.isBroad(now) {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
 }

@@ -78,7 +78,7 @@ func TestWritesSpreadPastLiarsWithinASecond(t *testing.T) {
 		Replicas: 40, Writers: 40, Liars: 0.1, Rate: 200, Warmup: time.Second, Length: 3 * time.Second,
 		Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: LaptopCosts,
 	})
-	if err != nil || d.Missing > 0 || d.P99 > time.Second || d.DuplicateShare > 0.2 {
+	if err != nil || d.Missing > 0 || d.P99 > 600*time.Millisecond || d.BytesPerOp > 1000 {
 		t.Errorf("%+v, %v", d, err)
 	}
 }

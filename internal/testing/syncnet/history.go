@@ -32,9 +32,8 @@ type History struct {
 	Shown [][]byte
 	// Loans is what its replica's engine has given to be saved.
 	Loans []byte
-	// OnAdmit, if set, is told of each operation that Admit takes, and OnWidespread of each that is widespread.
-	OnAdmit      func(o *op.Op, how history.Arrival)
-	OnWidespread func(i dag.Index)
+	// OnAdmit, if set, is told of each operation that Admit takes.
+	OnAdmit func(o *op.Op, how history.Arrival)
 
 	db      op.ID
 	entries []entry
@@ -289,12 +288,6 @@ func (h *History) Ancestor(i dag.Index, seq uint32) dag.Index {
 		return 0
 	}
 	return i
-}
-
-func (h *History) Widespread(i dag.Index) {
-	if h.OnWidespread != nil {
-		h.OnWidespread(i)
-	}
 }
 
 // Access takes any credentials at all as proof of membership.

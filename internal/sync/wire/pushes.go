@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"math"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Pushes says which of the young operations that a sender relays its reader wants pushed. The zero value asks for none.
+type Pushes struct {
+	Stripe Stripe
+	Young  bool // also those outside the stripe that have come few hops
+}
+
+// Circle is the number of places on the circle of ids. An id's place is its last byte, modulo Circle.
+const Circle = 128
+
+// A Stripe is the ids at Width places of the circle, counting round from First.
+type Stripe struct{ First, Width uint8 }
+
+// NthStripe is the nth of count stripes that together cover the circle so many times, or count times if that is fewer.
+func NthStripe(n, count, copies int) Stripe {
+	first, end := Circle*n/count, Circle*(n+min(copies, count))/count
+	return Stripe{First: uint8(first % Circle), Width: uint8(end - first)}
+}
+
+// Has reports whether an id is in the stripe.
+func (s Stripe) Has(id *op.ID) bool { return (id[len(id)-1]-s.First)%Circle < s.Width }
+
+// youngBit is where Young is encoded, between the stripe's First and its Width.
+const youngBit = Circle
+
+func (p Pushes) append(b []byte) []byte {
+	n := uint64(p.Stripe.Width)<<8 | uint64(p.Stripe.First)
+	if p.Young {
+		n |= youngBit
+	}
+	return codec.AppendInt(b, n)
+}
+
+func (p *Pushes) read(r *codec.Reader) {
+	n := r.AtMost(math.MaxUint16, "the pushes that are asked for")
+	*p = Pushes{Stripe: Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}, Young: n&youngBit != 0}
+}
