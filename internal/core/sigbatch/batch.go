@@ -1,0 +1,174 @@
+// Package sigbatch checks many Ed25519 signatures with one equation, as in Bernstein and others,
+// "High-speed high-security signatures". With a secret random weight z for each signature (R, S) by a
+// key A, and the hash k of a single check,
+//
+//	[8] ( Σ [z]R + Σ [z·k]A − [Σ z·S]B )
+//
+// is the identity if all are good, and otherwise with a chance below 2^-128. Good means valid under
+// ZIP-215, by a key that is canonical and not of small order.
+//
+// The arithmetic of the field and of scalars is libraries'. That of points is here, since no library
+// lets its caller cache a key in 32 bytes, or sum without allocating: see journal/intake.md. Nothing here
+// runs in constant time, so it must never be given a private key.
+package sigbatch
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"math/bits"
+	mathrand "math/rand/v2"
+
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// A Batch gathers signatures, and keeps its memory from one use to the next. The zero Batch is empty.
+type Batch struct {
+	signatures []signature
+	signers    []signer
+	places     map[[32]byte]int // of each key in signers
+	isSpoilt   bool             // some S is not reduced
+
+	// The rest is scratch space.
+	unsolved []*compressed
+	sum      sum
+	random   mathrand.ChaCha8
+}
+
+type signature struct {
+	nonce               compressed    // R
+	response, challenge scalar.Scalar // S and k
+	signer              int
+}
+
+// A signer is a key, and the weight that all its signatures give it.
+type signer struct {
+	key      compressed
+	isCached bool
+	weight   scalar.Scalar
+}
+
+// Add takes in a signature. It keeps none of its arguments.
+func (b *Batch) Add(key *[32]byte, sig *[64]byte, message []byte) {
+	b.signatures = append(b.signatures, signature{signer: b.placeOf(key)})
+	s := &b.signatures[len(b.signatures)-1]
+	s.nonce.set((*[32]byte)(sig[:32]))
+	b.isSpoilt = b.isSpoilt || !scalar.ScMinimalVartime(sig[32:])
+
+	hashed := append(make([]byte, 0, 128), sig[:32]...)
+	challenge := sha512.Sum512(append(append(hashed, key[:]...), message...))
+	// Neither call can fail, since the lengths are right.
+	_, _ = s.response.SetBits(sig[32:])
+	_, _ = s.challenge.SetBytesModOrderWide(challenge[:])
+}
+
+func (b *Batch) placeOf(key *[32]byte) int {
+	place, isKnown := b.places[*key]
+	if isKnown {
+		return place
+	}
+	if b.places == nil {
+		b.places = map[[32]byte]int{}
+	}
+	place = len(b.signers)
+	b.signers, b.places[*key] = append(b.signers, signer{}), place
+	b.signers[place].key.set(key)
+	return place
+}
+
+// base is the point B.
+var base = func() point {
+	var c compressed
+	c.set((*[32]byte)(&baseY))
+	decompress([]*compressed{&c})
+	return affine(&c.x, &c.y)
+}()
+
+// Verify reports whether every signature is good, and empties the Batch.
+func (b *Batch) Verify() bool {
+	defer b.reset()
+	if b.isSpoilt || !b.findPoints() {
+		return false
+	}
+	var seed [32]byte
+	rand.Read(seed[:])
+	b.random.Seed(seed)
+
+	var baseWeight, product scalar.Scalar
+	for i := range b.signatures {
+		s := &b.signatures[i]
+		weight, keyWeight := b.addRandomMultiple(affine(&s.nonce.x, &s.nonce.y)), &b.signers[s.signer].weight
+		keyWeight.Add(keyWeight, product.Mul(&weight, &s.challenge))
+		baseWeight.Add(&baseWeight, product.Mul(&weight, &s.response))
+	}
+	for i := range b.signers {
+		s := &b.signers[i]
+		b.sum.addMultiple(affine(&s.key.x, &s.key.y), &s.weight)
+	}
+	b.sum.addMultiple(base, baseWeight.Neg(&baseWeight))
+	return b.sum.total().hasSmallOrder()
+}
+
+func (b *Batch) reset() {
+	b.signatures, b.signers, b.unsolved, b.isSpoilt = b.signatures[:0], b.signers[:0], b.unsolved[:0], false
+	clear(b.places)
+	b.sum.reset()
+}
+
+// findPoints decompresses every R and every key. It reports whether all are points, and the keys usable.
+func (b *Batch) findPoints() bool {
+	for i := range b.signatures {
+		b.unsolved = append(b.unsolved, &b.signatures[i].nonce)
+	}
+	for i := range b.signers {
+		s := &b.signers[i]
+		if !s.key.isReduced() {
+			return false
+		}
+		if s.isCached = keyRoots.find(&s.key); !s.isCached {
+			b.unsolved = append(b.unsolved, &s.key)
+		}
+	}
+	if !decompress(b.unsolved) {
+		return false
+	}
+	for i := range b.signers {
+		if s := &b.signers[i]; !s.isCached {
+			if affine(&s.key.x, &s.key.y).hasSmallOrder() {
+				return false
+			}
+			keyRoots.add(&s.key)
+		}
+	}
+	return true
+}
+
+// A random weight is a sum of weightDigits powers of two, each with a sign, of which no two are
+// neighbours. No two such sums are equal, and all lie within ±2^251, so they also differ modulo the
+// group's order. There are 2^24 · C(228, 24) of them, which is 2^131. A plain number of 128 bits would
+// need a table of multiples, and half as much work again.
+const weightDigits, weightPlaces = 24, 228
+
+// addRandomMultiple adds a random multiple of p to the sum, and returns its weight.
+func (b *Batch) addRandomMultiple(p point) (weight scalar.Scalar) {
+	var places [4]uint64 // a set, with each choice of weightDigits places as likely as any other
+	for count := 0; count < weightDigits; {
+		if place := uint8(b.random.Uint64()); place < weightPlaces {
+			count += int(^places[place/64] >> (place % 64) & 1)
+			places[place/64] |= 1 << (place % 64)
+		}
+	}
+	var bySign [2][scalar.ScalarSize]byte
+	addend, signs, gaps := b.sum.keep(&p), b.random.Uint64(), 0
+	for i, word := range places {
+		for ; word != 0; word &= word - 1 {
+			power, sign := 64*i+bits.TrailingZeros64(word)+gaps, sign(signs>>gaps&1)
+			b.sum.addDigit(addend, power, sign)
+			bySign[sign][power/8] |= 1 << (power % 8)
+			gaps++
+		}
+	}
+	var negative scalar.Scalar
+	_, _ = weight.SetBits(bySign[0][:])
+	_, _ = negative.SetBits(bySign[1][:])
+	return *weight.Sub(&weight, &negative)
+}
