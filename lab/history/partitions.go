@@ -152,7 +152,7 @@ func (h *History) makeFollower(partition string, ops []*op.Op) error {
 
 // add saves and shows operations whose parents are here or among them.
 func (s *store) add(ops []*op.Op) error {
-	for _, v := range new(op.Verifier).Verify(ops) {
+	for _, v := range op.VerifyAll(ops) {
 		if _, err := s.ledger.Submit(v); err != nil {
 			return err
 		}

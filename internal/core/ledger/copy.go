@@ -21,7 +21,6 @@ type original struct {
 // operation is verified and judged again, and keeps its memo and the time when it was received.
 func (l *Ledger) CopyWithout(group string, to *Ledger) error {
 	var (
-		verifier  op.Verifier
 		ops       []*op.Op
 		originals []original
 		bytes     int
@@ -39,7 +38,7 @@ func (l *Ledger) CopyWithout(group string, to *Ledger) error {
 		if len(ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes {
 			continue
 		}
-		if err := to.saveCopies(verifier.Verify(ops), originals); err != nil {
+		if err := to.saveCopies(op.VerifyAll(ops), originals); err != nil {
 			return err
 		}
 		ops, originals, bytes = nil, nil, 0
@@ -47,7 +46,7 @@ func (l *Ledger) CopyWithout(group string, to *Ledger) error {
 	if err := l.failure(); err != nil {
 		return err
 	}
-	return to.saveCopies(verifier.Verify(ops), originals)
+	return to.saveCopies(op.VerifyAll(ops), originals)
 }
 
 func (l *Ledger) originalOf(p Pos, record oplog.Record) original {

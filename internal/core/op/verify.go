@@ -10,6 +10,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewatch.example/tidewatch/internal/core/sigbatch"
 )
 
 // ErrSignature marks an operation with a signature that does not verify.
@@ -55,37 +57,26 @@ func Verify(o *Op) (Verified, error) {
 	return Verified{o}, nil
 }
 
-// batchSize is where the cost of a signature stops falling by much. Fewer than leastShare are
-// not worth a core of their own.
-const batchSize, leastShare = 1024, 256
+// batchSize is where the cost of a signature stops falling, while one bad signature still spoils little.
+const batchSize = 128
 
-// A Verifier checks signatures in batches, with the same answers as Verify.
-// The zero Verifier is ready, and it is safe for concurrent use.
-type Verifier struct {
-	keys keyCache
-}
-
-// Verify checks ops, on every core if there are many. The result has the zero
-// Verified in the place of each that fails.
-func (v *Verifier) Verify(ops []*Op) []Verified { return v.verify(ops, runtime.GOMAXPROCS(0)) }
-
-func (v *Verifier) verify(ops []*Op, cores int) []Verified {
+// VerifyAll checks ops in batches, on every core if there are many, with the same answers as Verify.
+// The result has the zero Verified in the place of each that fails.
+func VerifyAll(ops []*Op) []Verified {
 	out := make([]Verified, len(ops))
-	cores = max(min(cores, len(ops)/leastShare), 1)
-	size := min((len(ops)+cores-1)/cores, batchSize)
 	var next atomic.Int64
 	work := func() {
 		for {
-			from := int(next.Add(int64(size))) - size
+			from := int(next.Add(batchSize)) - batchSize
 			if from >= len(ops) {
 				return
 			}
-			to := min(from+size, len(ops))
-			v.verifyBatch(ops[from:to], out[from:to])
+			to := min(from+batchSize, len(ops))
+			verifyBatch(ops[from:to], out[from:to])
 		}
 	}
 	var wg sync.WaitGroup
-	for range cores - 1 {
+	for range min(runtime.GOMAXPROCS(0), len(ops)/(2*batchSize)) - 1 {
 		wg.Go(work)
 	}
 	work()
@@ -93,41 +84,40 @@ func (v *Verifier) verify(ops []*Op, cores int) []Verified {
 	return out
 }
 
-// Start is Verify in the background, on half of the cores, so that what the caller
-// does meanwhile never queues for one. Call the result at most once, to wait for it.
-func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
-	done := make(chan []Verified, 1)
-	go func() { done <- v.verify(ops, (runtime.GOMAXPROCS(0)+1)/2) }()
-	return func() []Verified { return <-done }
+// verifyBatch checks ops together, and one by one if any is bad. So only Verify ever refuses an operation.
+func verifyBatch(ops []*Op, out []Verified) {
+	allGood := len(ops) > 1 && areAllGood(ops)
+	for i, o := range ops {
+		if allGood {
+			out[i] = Verified{o}
+		} else {
+			out[i], _ = Verify(o)
+		}
+	}
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
+// These have the batches that are not in use. A Pool alone would lose the one batch that live traffic
+// needs, whenever its user moved to another processor.
+var (
+	spareBatch   atomic.Pointer[sigbatch.Batch]
+	otherBatches = sync.Pool{New: func() any { return new(sigbatch.Batch) }}
+)
 
-// verifyBatch checks ops together. If any is bad it checks a large batch in parts, and a small batch
-// one by one. So only Verify ever refuses an operation, and a bad signature spoils little of a large batch.
-func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
-	const parts, mostSingly = 16, 64
-	if len(ops) == 1 {
-		out[0], _ = Verify(ops[0])
-		return
+func areAllGood(ops []*Op) bool {
+	b := spareBatch.Swap(nil)
+	if b == nil {
+		b = otherBatches.Get().(*sigbatch.Batch)
 	}
-	b := batches.Get().(*batch)
-	allGood := b.verify(ops, &v.keys)
-	batches.Put(b)
-	if allGood {
-		for i, o := range ops {
-			out[i] = Verified{o}
+	for _, o := range ops {
+		for s := range o.Signatures {
+			b.Add((*[32]byte)(s.Key), (*[64]byte)(s.Sig), message(*s.ID))
 		}
-		return
 	}
-	size := 1
-	if len(ops) > mostSingly {
-		size = (len(ops) + parts - 1) / parts
+	allGood := b.Verify()
+	if !spareBatch.CompareAndSwap(nil, b) {
+		otherBatches.Put(b)
 	}
-	for from := 0; from < len(ops); from += size {
-		to := min(from+size, len(ops))
-		v.verifyBatch(ops[from:to], out[from:to])
-	}
+	return allGood
 }
 
 // A Stub is what must stay in memory of a Verified whose bytes are kept elsewhere, so that its

@@ -29,14 +29,13 @@ func BenchmarkStandardLibrary(b *testing.B) {
 // BenchmarkCrowd times one signature, in batches, when 40,000 keys take turns.
 func BenchmarkCrowd(b *testing.B) {
 	ops := crowd()
-	var v Verifier
-	v.Verify(ops)
+	VerifyAll(ops)
 	for _, size := range []int{1, 8, 40, 100, 250} {
 		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
 			b.ReportAllocs()
 			for done := 0; done < b.N; done += size {
 				from := done % len(ops)
-				v.Verify(ops[from : from+size])
+				VerifyAll(ops[from : from+size])
 			}
 		})
 	}

@@ -12,8 +12,6 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // point is n times the base point, plus the torsion-th point of small order.
@@ -137,11 +135,9 @@ func TestTheStandardLibraryDisagrees(t *testing.T) {
 
 func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	good, bad := parseAll(slices.Concat(goodSamples(), oddSamples())), parseAll(badlySignedSamples())
-	var v Verifier
 	check := func(ops []*Op) {
 		t.Helper()
-		for i, got := range slices.Concat(v.Verify(ops), new(Verifier).Start(ops)()) {
-			i %= len(ops)
+		for i, got := range VerifyAll(ops) {
 			if refused := slices.Contains(bad, ops[i]); refused != (got.Op() == nil) || !refused && got.Op() != ops[i] {
 				t.Fatalf("wrong answer for %d of %d: %x", i, len(ops), ops[i].Encode())
 			}
@@ -154,11 +150,10 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, o := range slices.Concat(good, bad) {
 		check([]*Op{o})
-		v = Verifier{} // The keys are not cached.
-		check(append(slices.Repeat(good[:1], pippengerTerms), o))
+		check(append(slices.Repeat(good[:1], batchSize-1), o))
 		check(slices.Insert(slices.Clone(good), rng.IntN(len(good)+1), o))
 	}
-	for _, size := range []int{leastPadded, batchSize - 1, batchSize, batchSize + 1, 2*batchSize + 3} {
+	for _, size := range []int{2, batchSize - 1, batchSize, batchSize + 1, 4*batchSize + 3} {
 		ops := make([]*Op, size)
 		for i := range ops {
 			ops[i] = good[rng.IntN(len(good))]
@@ -169,12 +164,11 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	}
 }
 
-// A Verifier hides a batch that wrongly fails, by checking its operations one by one.
+// VerifyAll hides a batch that wrongly fails, by checking its operations one by one.
 func TestGoodBatchesPassWhole(t *testing.T) {
 	good := parseAll(slices.Concat(goodSamples(), oddSamples()))
-	var keys keyCache
-	for copies := 1; copies*len(good) < 2*pippengerTerms; copies++ {
-		if !new(batch).verify(slices.Repeat(good, copies), &keys) {
+	for copies := 1; copies*len(good) < 3*batchSize; copies++ {
+		if !areAllGood(slices.Repeat(good, copies)) {
 			t.Error("a batch of good signatures failed")
 		}
 	}
@@ -185,21 +179,4 @@ func parseAll(samples []sample) (ops []*Op) {
 		ops = append(ops, must(Parse(s.bytes)))
 	}
 	return ops
-}
-
-func TestAFullKeyCacheGivesEachKeyItsOwnPoint(t *testing.T) {
-	var keys keyCache
-	keyOf := func(i int) *Key { return &Key{byte(i), byte(i >> 8), byte(i >> 16)} }
-	pointOf := func(i int) *curve.EdwardsPoint { return curve.EIGHT_TORSION[i%7] }
-	const evicted = 100
-	for i := range limit.CachedKeys + evicted {
-		keys.put(keyOf(i), pointOf(i))
-	}
-	for i := range limit.CachedKeys + evicted {
-		var got curve.EdwardsPoint
-		found := keys.get(keyOf(i), &got)
-		if found != (i >= evicted) || found && got.Equal(pointOf(i)) != 1 {
-			t.Fatalf("key %d is found: %v, or has another's point", i, found)
-		}
-	}
 }

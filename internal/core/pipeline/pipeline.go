@@ -10,7 +10,7 @@ import "tidewatch.example/tidewatch/internal/core/op"
 
 // A Pipeline orders the batches of one owner, which calls its methods on one goroutine at a time.
 type Pipeline struct {
-	// Verify checks signatures, as op.Verifier does.
+	// Verify checks signatures, as op.VerifyAll does.
 	Verify func([]*op.Op) []op.Verified
 	// IsSerial has Start do all the work on the caller's goroutine, as a simulation needs.
 	IsSerial bool

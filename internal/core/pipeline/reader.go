@@ -31,7 +31,7 @@ const batchesPerResult = 8
 // NewReader reads from source until that returns an error. It calls source on other goroutines,
 // one call at a time. The caller must Close the Reader.
 func NewReader(source func() (*op.Op, error)) *Reader {
-	return &Reader{pipeline: Pipeline{Verify: new(op.Verifier).Verify}, source: source}
+	return &Reader{pipeline: Pipeline{Verify: op.VerifyAll}, source: source}
 }
 
 // Next returns about limit.ImportBatchOps operations or limit.ImportBatchBytes, as Batch.Wait does.

@@ -126,7 +126,7 @@ func (r *rootCache) setOf(key *compressed) *[4]fp.Elt {
 }
 
 // find reports whether the key is usable and cached, and if so gives it its x. The points that share
-// an x² differ by their sign and by a point of order 2, so if one has a small order they all do.
+// an x² differ only by their sign and by a point of order 2, so all have a small order or none has.
 func (r *rootCache) find(key *compressed) bool {
 	r.mu.Lock()
 	set := *r.setOf(key)

@@ -55,9 +55,10 @@ func (s *sum) addMultiple(p point, weight *scalar.Scalar) {
 
 	var padded [scalar.ScalarSize + 8]byte
 	_ = weight.ToBytes(padded[:scalar.ScalarSize]) // The length is right.
-	var carry uint64                               // A negative digit has borrowed this from the bits to come.
+	// A negative digit has borrowed carry from the bits to come.
+	var carry uint64
 	for power := 0; power < len(s.steps); {
-		const seen = 32 // Fewer zeros than this are skipped at once, so that the digit lies within the word.
+		const seen = 32 // At most so many zeros are skipped at once, so that the digit lies within the word.
 		word := binary.LittleEndian.Uint64(padded[power/8:])>>(power%8) + carry
 		zeros := bits.TrailingZeros64(word | 1<<seen)
 		if power += zeros; zeros == seen {

@@ -284,7 +284,7 @@ func salvaged(t testing.TB, folder disk.FS) (ids []op.ID) {
 		check(t, err)
 		ids, ops = append(ids, o.ID), append(ops, o)
 	}
-	if slices.Contains(new(op.Verifier).Verify(ops), op.Verified{}) {
+	if slices.Contains(op.VerifyAll(ops), op.Verified{}) {
 		t.Fatal("a salvaged operation is badly signed")
 	}
 	return ids

@@ -60,7 +60,7 @@ func CheckAncestors(wanted []op.ID, fullForms [][]byte) Checked {
 		}
 	}
 	slices.Reverse(ops)
-	return Checked{ops, new(op.Verifier).Verify(ops)}
+	return Checked{ops, op.VerifyAll(ops)}
 }
 
 // Len is the number of operations.

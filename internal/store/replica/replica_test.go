@@ -140,7 +140,7 @@ func (d *device) export(except Holdings) (ops []*op.Op) {
 func (d *device) load(ops []*op.Op) ImportReport {
 	im := d.NewImporter()
 	for batch := range slices.Chunk(ops, 3) {
-		must(0, errors.Join(im.Stage(Checked{batch, new(op.Verifier).Verify(batch)}), d.commit()))
+		must(0, errors.Join(im.Stage(Checked{batch, op.VerifyAll(batch)}), d.commit()))
 		im.Saved()
 	}
 	report, _ := im.Finish()

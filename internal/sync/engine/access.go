@@ -308,7 +308,7 @@ func DecodeCredentials(encoded []byte) ([]op.Verified, error) {
 			return nil, err
 		}
 		if credentials, ok := m.(*wire.Credentials); ok {
-			return verifyCredentials(credentials.Ops, new(op.Verifier).Verify)
+			return verifyCredentials(credentials.Ops, op.VerifyAll)
 		}
 	}
 	return nil, errors.New("there are no credentials")

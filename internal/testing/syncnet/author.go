@@ -132,7 +132,7 @@ func inParallel(count int, do func(i int)) {
 // signed has operations that are known to be well signed, by id.
 var signed sync.Map
 
-// Verify is op.Verifier's, but checks each operation only once for all replicas.
+// Verify is op.VerifyAll, but checks each operation only once for all replicas.
 func Verify(ops []*op.Op) []op.Verified {
 	results := make([]op.Verified, len(ops))
 	for i, o := range ops {
