@@ -12,13 +12,13 @@ import (
 
 // latest has what a child needs of each of the last operations, in dense arrays. The same facts
 // are in the window or the log, but hundreds of parents would each cost a cache miss there.
-//
-// Each item of an array is for the 64 operations of one word of a set of parents.
 type latest struct {
 	first Index // the first operation that it was told of
 	end   Index // the last
 
-	ids    flat.Ring[[64]op.ID]
+	ids flat.Ring[op.ID] // by Index
+
+	// Each item of these is for the 64 operations of one word of a set of parents.
 	depths flat.Ring[[64]uint32] // of the operations that are ordinary
 	kinds  flat.Ring[ordinaries]
 
@@ -40,7 +40,7 @@ func newLatest(end Index) latest {
 	word := wordOf(end + 1)
 	return latest{
 		first: end + 1, end: end,
-		ids:    flat.NewRing[[64]op.ID](word, words),
+		ids:    flat.NewRing[op.ID](uint64(end)+1, latestOps),
 		depths: flat.NewRing[[64]uint32](word, words),
 		kinds:  flat.NewRing[ordinaries](word, words),
 	}
@@ -57,7 +57,7 @@ func lowest(word bitmap.Word[Index], among uint64) Index {
 func (l *latest) add(id op.ID, depth uint32) {
 	l.end++
 	word, place := wordOf(l.end), l.end%64
-	l.ids.Reach(word)[place] = id
+	*l.ids.Reach(uint64(l.end)) = id
 	l.depths.Reach(word)[place] = depth
 	kinds := l.kinds.Reach(word)
 	if depth == 0 {
@@ -80,22 +80,19 @@ func (l *latest) enter(era ledger.Era) {
 	}
 }
 
-// appendIDs appends to ids those that it has of some operations. It returns the other operations
-// in the memory of spare. It makes no call in its loop, and so keeps all in registers.
-func (l *latest) appendIDs(ids []op.ID, spare, of []Index) (_ []op.ID, older []Index) {
-	older = slices.Grow(spare[:0], len(of))[:len(of)]
-	found := slices.Grow(ids, len(of))[:len(ids)+len(of)]
-	foundCount, olderCount := len(ids), 0
-	for _, i := range of {
-		if known := l.ids.At(wordOf(i)); known != nil && i >= l.first {
-			found[foundCount] = known[i%64]
-			foundCount++
-		} else {
-			older[olderCount] = i
-			olderCount++
+// copyIDs copies the ids of the first of some operations, as long as it has them, and returns how many that is.
+// It makes no call in its loop, and so keeps all in registers.
+func (l *latest) copyIDs(ids []op.ID, of []Index) int {
+	first, end, known := l.first, l.end, l.ids.Items()
+	ids = ids[:len(of)]
+	for n, i := range of {
+		if end-i >= Index(len(known)) {
+			return n
 		}
+		id := known[(i-first)%latestOps] // A direct copy would be a call, since the two might overlap.
+		ids[n] = id
 	}
-	return found[:foundCount], older[:olderCount]
+	return len(of)
 }
 
 // telling lists the parents that validation must look at: the deepest of those that are

@@ -95,9 +95,9 @@ func TestLatestForgetsTheOldest(t *testing.T) {
 		l.add(idOf(i), uint32(i))
 	}
 	all := []Index{first - 1, first, first + 64, first + latestOps}
-	ids, older := l.appendIDs(nil, nil, all)
-	if !slices.Equal(ids, []op.ID{idOf(all[2]), idOf(all[3])}) || !slices.Equal(older, all[:2]) {
-		t.Errorf("it has %v, and lacks %v", ids, older)
+	ids := make([]op.ID, 2)
+	if l.copyIDs(ids, all[:1])+l.copyIDs(ids, all[1:2]) != 0 || l.copyIDs(ids, all[2:]) != 2 || !slices.Equal(ids, []op.ID{idOf(all[2]), idOf(all[3])}) {
+		t.Errorf("it has %v, or one that is too old", ids)
 	}
 	if got := l.telling(nil, new(bitmap.Sorter[Index]).Sort(all, l.end+1)); !slices.Equal(slices.Sorted(slices.Values(got)), []Index{all[0], all[1], all[3]}) {
 		t.Errorf("the telling parents are %v", got)

@@ -32,5 +32,9 @@ func (r *Ring[T]) Reach(number uint64) *T {
 	return r.At(number)
 }
 
+// Items is all the items, in no order: each is at its number less the series' first, modulo the most that are kept.
+// It may be used for as long as a result of At.
+func (r *Ring[T]) Items() []T { return r.items.items }
+
 // Clear sets every item to zero.
 func (r *Ring[T]) Clear() { clear(r.items.items) }

@@ -164,11 +164,8 @@ func (j *Journal) fillFacts(w *factsWriter, payload []byte) error {
 	w.add(nil)
 	var batch []byte
 	err := factsFile.read(j.folder, func(lanes [2]*lane) {
-		for _, k := range j.state.stored {
-			if j.state.isCurrent(k) {
-				a := j.state.answers[k.key]
-				batch = a.answer(k.key, a.readDetails(lanes)).appendEntry(batch)
-			}
+		for key, a := range j.state.storedAnswers {
+			batch = a.answer(key, a.readDetails(lanes)).appendEntry(batch)
 			if len(batch) >= batchBytes {
 				w.add(batch)
 				batch = batch[:0]

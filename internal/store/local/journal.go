@@ -391,7 +391,7 @@ func (j *Journal) Put(name string, value []byte) error { return j.write(appendFa
 func (j *Journal) Answer(key RequestKey) (_ Answer, isKnown bool) {
 	j.mu.RLock()
 	defer j.mu.RUnlock()
-	a, isKnown := j.state.answers[key]
+	a, isKnown := j.state.answers.Get(key)
 	details := j.state.details[key]
 	if a.detailsAt != 0 { // An answer without its details is better than a second write.
 		_ = factsFile.read(j.folder, func(lanes [2]*lane) { details = a.readDetails(lanes) })
@@ -404,7 +404,7 @@ func (j *Journal) Witnesses() iter.Seq2[RequestKey, op.ID] {
 	return func(yield func(RequestKey, op.ID) bool) {
 		j.mu.RLock()
 		defer j.mu.RUnlock()
-		for key, a := range j.state.answers {
+		for key, a := range j.state.answers.All() {
 			if !yield(key, a.witness) {
 				return
 			}

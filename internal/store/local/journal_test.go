@@ -416,8 +416,8 @@ func FuzzEntries(f *testing.F) {
 		s.applyCommit(payload)
 		s.applyStored(record{payload: payload})
 		(&FirstReceived{byStamp: map[stamp]int64{}}).take(payload)
-		if len(s.stored) > 4 {
-			t.Fatalf("it remembers %d answers of 4", len(s.stored))
+		if s.stored.Len() > 4 {
+			t.Fatalf("it remembers %d answers of 4", s.stored.Len())
 		}
 	})
 }

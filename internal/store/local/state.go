@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -155,9 +156,10 @@ type state struct {
 	extent      Extent
 	had         []Had // ascending by position
 	facts       map[string][]byte
-	answers     map[RequestKey]keptAnswer
-	stored      []storedKey // the answers in factsFile, the oldest first
-	mostAnswers int         // bounds stored
+	answers     flat.Map[RequestKey, keptAnswer]
+	stored      flat.Array[storedKey] // the answers in factsFile, as a ring that begins at oldest
+	oldest      int
+	mostAnswers int // bounds stored
 	times       timesExtent
 
 	// The remaining fields have what the commits since the last checkpoint have added.
@@ -168,7 +170,7 @@ type state struct {
 }
 
 func newState(mostAnswers int) *state {
-	return &state{facts: map[string][]byte{}, answers: map[RequestKey]keptAnswer{}, details: map[RequestKey][]byte{}, mostAnswers: mostAnswers}
+	return &state{facts: map[string][]byte{}, details: map[RequestKey][]byte{}, mostAnswers: mostAnswers}
 }
 
 // entries calls visit with each entry of a payload, and with the offset at which the entry ends.
@@ -218,7 +220,9 @@ func (s *state) apply(kind byte, body *codec.Reader, storedEnd int64) {
 		s.had = slices.Insert(s.had, at, had)
 	case notHadEntry:
 		if at, found := slices.BinarySearchFunc(s.had, body.Uvarint(), Had.compareTo); found {
-			s.had = slices.Delete(s.had, at, at+1)
+			// The older heads are the first to go, so it is those before it that move.
+			copy(s.had[1:], s.had[:at])
+			s.had = s.had[1:]
 		}
 	case noHadEntry:
 		s.had = nil
@@ -227,9 +231,9 @@ func (s *state) apply(kind byte, body *codec.Reader, storedEnd int64) {
 	case droppedEntry:
 		var key RequestKey
 		body.Fill(key[:])
-		if a, isKnown := s.answers[key]; isKnown {
+		if a, isKnown := s.answers.Get(key); isKnown {
 			a.isDropped = true
-			s.answers[key] = a
+			s.answers.Set(key, a)
 		}
 	case factEntry:
 		name := string(readBytes(body))
@@ -248,21 +252,39 @@ func (s *state) applyAnswer(body *codec.Reader, storedEnd int64) {
 	a.wrote, a.isDropped, a.outcome = body.Byte() != 0, body.Byte() != 0, uint32(body.Uvarint())
 	details := body.Take(body.Len())
 	if storedEnd == 0 {
-		s.answers[key], s.details[key] = a, slices.Clone(details)
+		s.answers.Set(key, a)
+		s.details[key] = slices.Clone(details)
 		return
 	}
 	a.detailsAt, a.detailsSize, a.detailsSum = storedEnd-int64(len(details)), uint32(len(details)), crc32.Checksum(details, castagnoli)
-	s.answers[key] = a
-	s.stored = append(s.stored, storedKey{key, a.detailsAt})
-	if len(s.stored) > s.mostAnswers {
-		if oldest := s.stored[0]; s.isCurrent(oldest) {
-			delete(s.answers, oldest.key)
-		}
-		s.stored = s.stored[1:]
+	s.answers.Set(key, a)
+	if s.stored.Len() < s.mostAnswers {
+		s.stored.Append(storedKey{key, a.detailsAt})
+		return
 	}
+	forgotten := s.stored.Get(s.oldest)
+	if _, isCurrent := s.answerAt(forgotten); isCurrent {
+		s.answers.Delete(forgotten.key)
+	}
+	s.stored.Set(s.oldest, storedKey{key, a.detailsAt})
+	s.oldest = (s.oldest + 1) % s.mostAnswers
 }
 
-func (s *state) isCurrent(k storedKey) bool { return s.answers[k.key].detailsAt == k.detailsAt }
+// answerAt returns the answer to a request, and reports whether that is the one at the key's place.
+func (s *state) answerAt(k storedKey) (_ keptAnswer, isCurrent bool) {
+	a, _ := s.answers.Get(k.key)
+	return a, a.detailsAt == k.detailsAt
+}
+
+// storedAnswers yields the answers in factsFile that still count, the oldest first.
+func (s *state) storedAnswers(yield func(RequestKey, keptAnswer) bool) {
+	for age := range s.stored.Len() {
+		k := s.stored.Get((s.oldest + age) % s.stored.Len())
+		if a, isCurrent := s.answerAt(k); isCurrent && !yield(k.key, a) {
+			return
+		}
+	}
+}
 
 // answer puts together an answer whose details have been read.
 func (a keptAnswer) answer(key RequestKey, details []byte) Answer {
@@ -293,8 +315,8 @@ func (s *state) forgetUnstored() {
 // liveBytes is about how long factsFile would be if it were written afresh.
 func (s *state) liveBytes() int64 {
 	const entryBytes = 64
-	bytes := int64(entryBytes * (len(s.answers) + len(s.had)))
-	for _, a := range s.answers {
+	bytes := int64(entryBytes * (s.answers.Len() + len(s.had)))
+	for _, a := range s.answers.All() {
 		bytes += int64(a.detailsSize)
 	}
 	for _, value := range s.facts {

@@ -37,6 +37,7 @@ type hadBook struct {
 	own       map[Author]Pos
 	stagedOwn []Pos
 	saved     []local.Had
+	spare     []local.Had // the memory of an earlier list
 }
 
 // TakeHeadsFrom has the journal name those heads from now on, in place of the log's
@@ -63,7 +64,8 @@ func (l *Log) stagedHad() []local.Had {
 	tips := slices.Sorted(maps.Values(own))
 	positions := append(b.heads(), tips...)
 	slices.Sort(positions)
-	had, known := make([]local.Had, 0, len(positions)), b.saved
+	had, known := b.spare[:0], b.saved
+	b.spare = nil
 	for _, p := range slices.Compact(positions) {
 		for len(known) > 0 && known[0].Position < uint64(p) {
 			known = known[1:]

@@ -101,7 +101,7 @@ func (l *Log) Finish(f *Flush) error {
 	if len(f.save.Frames) == 0 {
 		return nil
 	}
-	l.had.saved = f.save.Had
+	l.had.saved, l.had.spare = f.save.Had, l.had.saved
 	l.commit(f.last, f.save.Extent.End)
 	l.trimTail()
 	if f.checkpoint {

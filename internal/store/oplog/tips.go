@@ -27,6 +27,9 @@ func (l *Log) EntryOn(chain Author, p Pos) Entry {
 }
 
 func (l *Log) entryOn(chain Author, p Pos, spare *entry) *entry {
+	if e := l.inTail(p); e != nil {
+		return e
+	}
 	if l.chains.top(chain).pos == p {
 		return &l.knownTop(chain).tip.entry
 	}
