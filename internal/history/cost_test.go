@@ -130,6 +130,9 @@ func (n *network) signWrites(count, parents int) {
 func (n *network) admitAll(perSave int) {
 	for batch := range slices.Chunk(n.signed[n.Len():], perSave) {
 		for at := range batch {
+			if at%WarmedOps == 0 {
+				n.warm(batch[at:min(at+WarmedOps, len(batch))])
+			}
 			n.now = n.now.Add(500 * time.Microsecond)
 			if !n.Wanted(batch[at].op.Op()) {
 				n.tb.Fatal("an operation is not wanted")
@@ -142,6 +145,14 @@ func (n *network) admitAll(perSave int) {
 			sure(n.ledger.Commit(n.now.UnixMilli()))
 		}
 	}
+}
+
+func (n *network) warm(next []signedOp) {
+	ops := make([]*op.Op, 0, WarmedOps)
+	for _, signed := range next {
+		ops = append(ops, signed.op.Op())
+	}
+	n.Warm(ops)
 }
 
 // Nearly every prev here is too old for the log's tail, and every grant is.

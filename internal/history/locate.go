@@ -11,20 +11,27 @@ import (
 // A locator knows where in the log the latest operations are, staged or saved. Each item of its
 // arrays is for the 64 operations of one word of a set of parents.
 type locator struct {
-	shifts   flat.Ring[[64]int32] // Pos less Index, which is zero for what the log held at the start
-	unlogged flat.Ring[uint64]    // a bit for each operation that is not in the log
+	shifts   flat.Ring[[64]int32]        // Pos less Index, which is zero for what the log held at the start
+	unlogged flat.Ring[uint64]           // a bit for each operation that is not in the log
+	chains   flat.Ring[[64]oplog.Author] // in the log, as far as that was known when the operation came
 }
 
 const locatedOps = 1 << 16
 
 func newLocator(end Index) locator {
+	const words = locatedOps / 64
 	word := wordOf(end + 1)
-	return locator{flat.NewRing[[64]int32](word, locatedOps/64), flat.NewRing[uint64](word, locatedOps/64)}
+	return locator{
+		shifts:   flat.NewRing[[64]int32](word, words),
+		unlogged: flat.NewRing[uint64](word, words),
+		chains:   flat.NewRing[[64]oplog.Author](word, words),
+	}
 }
 
 // set says that the operation at i, which is known or the next, is at p, or in no place if p is zero.
 func (l *locator) set(i Index, p Pos) {
 	shifts, unlogged := l.shifts.Reach(wordOf(i)), l.unlogged.Reach(wordOf(i))
+	l.chains.Reach(wordOf(i))
 	switch {
 	case shifts == nil:
 	case p == 0:
@@ -34,6 +41,9 @@ func (l *locator) set(i Index, p Pos) {
 		shifts[i%64] = int32(int64(p) - int64(i))
 	}
 }
+
+// setChain takes the operation that was set last.
+func (l *locator) setChain(i Index, inLog oplog.Author) { l.chains.At(wordOf(i))[i%64] = inLog }
 
 // mayBeUnlogged is a word's bits, less some or all of those for operations that are in the log.
 func (l *locator) mayBeUnlogged(word bitmap.Word[Index]) uint64 {
@@ -56,14 +66,13 @@ func (h *History) unloggedAmong(ops bitmap.Sparse[Index]) iter.Seq[*waiting] {
 	}
 }
 
-// locateSaved is the position of a saved operation. With that comes its chain in the log if the
-// operation is known to be the top there, and otherwise oplog.NoAuthor.
+// locateSaved is the position of a saved operation. With that comes a guess at its chain, for Log.EntryOn.
 func (h *History) locateSaved(i Index) (Pos, oplog.Author) {
 	if tip := h.authors.namedTip(i); tip.index == i && h.log.Top(tip.inLog) == tip.seq {
 		return h.log.At(tip.inLog, tip.seq), tip.inLog
 	}
 	if shifts := h.locator.shifts.At(wordOf(i)); shifts != nil {
-		return Pos(int64(i) + int64(shifts[i%64])), oplog.NoAuthor
+		return Pos(int64(i) + int64(shifts[i%64])), h.locator.chains.At(wordOf(i))[i%64]
 	}
 	return h.order.posOf(i), oplog.NoAuthor
 }

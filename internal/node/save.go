@@ -220,10 +220,15 @@ type saveCounts struct {
 	windowFrom time.Time
 }
 
-func (s *saveCounts) wroteLately() bool { return time.Since(s.wrote) < limit.WritingLately }
+func (s *saveCounts) wroteLately() bool { return wasLately(s.wrote) }
 
 func (s *saveCounts) anyoneWroteLately() bool {
-	return s.wroteLately() || time.Since(s.heard) < limit.WritingLately
+	return s.wroteLately() || wasLately(s.heard)
+}
+
+// wasLately is asked about each operation of a join, and spares those a look at the clock.
+func wasLately(at time.Time) bool {
+	return !at.IsZero() && time.Since(at) < limit.WritingLately
 }
 
 // noteSave logs only the first of a run of failures: a full disk makes many.

@@ -203,5 +203,5 @@ func (l *Log) stageEntry(e *tipEntry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	if isControl(e.Kind) {
 		l.controlOps = append(l.controlOps, p)
 	}
-	l.ids.add(&e.ID, p)
+	l.ids.stage(&e.ID)
 }

@@ -22,6 +22,8 @@ type idIndex struct {
 	young  flat.Array[uint32]
 	byHash flat.Index
 
+	staged []uint32 // the hashes of the log's last ids, until a search or a commit adds them to young
+
 	runs  *runSet
 	found flat.Array[Pos] // lately found in the runs, by prefix modulo the length
 }
@@ -30,14 +32,23 @@ const foundIDs = 1 << 15
 
 func prefixOf(id *op.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
-// add takes the id at the position after the last.
-func (x *idIndex) add(id *op.ID, p Pos) {
+// stage takes the id at the position after the last.
+func (x *idIndex) stage(id *op.ID) { x.staged = append(x.staged, flat.Hash(*id)) }
+
+// flush adds the staged ids, of which the last is at a position. In one loop, their cache misses overlap.
+func (x *idIndex) flush(last Pos) {
+	if len(x.staged) == 0 {
+		return
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.young.Len() == 0 {
-		x.first = p
+		x.first = last + 1 - Pos(len(x.staged))
 	}
-	x.addHash(flat.Hash(*id))
+	for _, hash := range x.staged {
+		x.addHash(hash)
+	}
+	x.staged = x.staged[:0]
 }
 
 func (x *idIndex) addHash(hash uint32) {
@@ -72,6 +83,7 @@ func (x *idIndex) forget(sealed Pos) {
 // author and seq are known, Top and At are cheaper.
 func (l *Log) Find(id op.ID) Pos {
 	x, prefix := l.ids, prefixOf(&id)
+	x.flush(l.len)
 	for i := range x.byHash.Candidates(flat.Hash(id)) {
 		if p := x.first + Pos(i); l.ID(p) == id {
 			return p
@@ -144,6 +156,7 @@ func (l *Log) FindPrefix(hex string) []Pos {
 		return nil
 	}
 	low, high := uint32(start), uint32(start+1<<(32-4*len(digits))-1)
+	l.ids.flush(l.len)
 	var found []Pos
 	consider := func(p Pos) (more bool) {
 		if len(found) < prefixMatches && !slices.Contains(found, p) && strings.HasPrefix(l.ID(p).String(), hex) {

@@ -124,6 +124,7 @@ func (l *Log) Rollback() {
 	if l.len == l.saved {
 		return
 	}
+	l.ids.flush(l.len)
 	for p := l.len; p > l.saved; p-- {
 		l.ids.removeLast()
 	}

@@ -164,6 +164,7 @@ func appendReceipt(b []byte, durable Pos, offset int64) []byte {
 func (l *Log) commit(last frameID, end int64) {
 	l.saved, l.end, l.lastFrame, l.openFrame = l.len, end, last, 0
 	l.commitOwn()
+	l.ids.flush(l.len)
 	clear(l.undo)
 	l.undo = l.undo[:0]
 	l.heads.commit()

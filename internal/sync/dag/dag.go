@@ -59,6 +59,8 @@ type Reader interface {
 // A Writer is a history that takes in operations.
 type Writer interface {
 	Reader
+	// Warm says that up to history.WarmedOps operations are about to be offered, which is then quicker.
+	Warm(ops []*op.Op)
 	// Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
 	Wanted(o *op.Op) bool
 	// IsStray reports whether an operation is a live proof that is not wanted, since nothing is known of its group.

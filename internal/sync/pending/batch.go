@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
+	"tidewatch.example/tidewatch/internal/history"
 )
 
 // Assembled arrivals gather in the open batch. In live traffic that batch never fills, and is
@@ -77,7 +78,10 @@ func (p *Pool) closeOpen(now time.Time) {
 		return
 	}
 	p.takeResults(arrivals, p.Pipeline.Verify(p.builder.unverified(arrivals)))
-	for _, a := range arrivals {
+	for count, a := range arrivals {
+		if count%history.WarmedOps == 0 {
+			p.warm(arrivals[count:])
+		}
 		p.offerFirst(now, a)
 	}
 	clear(arrivals)
@@ -103,7 +107,10 @@ func (p *Pool) offerOldest(now time.Time, most int) (work int) {
 		p.takeResults(b.arrivals, results)
 		b.job, p.spareIDs = nil, b.ids[:0]
 	}
-	for ; work < most && len(b.arrivals) > 0; b.arrivals = b.arrivals[1:] {
+	for count := 0; work < most && len(b.arrivals) > 0; b.arrivals, count = b.arrivals[1:], count+1 {
+		if count%history.WarmedOps == 0 {
+			p.warm(b.arrivals)
+		}
 		work += 1 + b.arrivals[0].bulk()
 		p.offerFirst(now, b.arrivals[0])
 	}
@@ -114,6 +121,18 @@ func (p *Pool) offerOldest(now time.Time, most int) (work int) {
 		p.open, p.spareIDs = batch{}, nil
 	}
 	return work
+}
+
+// warm tells the history of the first of some arrivals.
+func (p *Pool) warm(next []*arrival) {
+	ops := p.warmed[:0]
+	for _, a := range next[:min(len(next), cap(ops))] {
+		if o := a.verified.Op(); o != nil {
+			ops = append(ops, o)
+		}
+	}
+	p.History.Warm(ops)
+	clear(ops)
 }
 
 // offerFirst is offer for an arrival that comes from its batch, and whose id may be new to the Table.

@@ -25,6 +25,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/backfill"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
@@ -100,6 +101,7 @@ type Pool struct {
 	spareIDs      []op.ID
 	spareParents  spares[parentage]
 	spareArrivals spares[*arrival]
+	warmed        [history.WarmedOps]*op.Op
 }
 
 // An arrival is one link's copy of an operation.

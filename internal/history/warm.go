@@ -1,0 +1,38 @@
+package history
+
+import (
+	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// WarmedOps is the most operations that Warm takes.
+const WarmedOps = ledger.WarmedOps
+
+// Warm says that some operations are about to be offered, which is then quicker: see package flat.
+func (h *History) Warm(ops []*op.Op) {
+	chains := h.warmer.BeforeCheck(h.ledger, ops)
+	for i, inLog := range chains {
+		if uint64(inLog) < uint64(h.authors.fromLog.Len()) {
+			chains[i] = uint32(h.authors.fromLog.Get(int(inLog)))
+		}
+	}
+	h.authors.chains.Warm(chains)
+}
+
+// warmForStage is Warm for the first of some unstaged operations. It returns how many it has looked at.
+func (h *History) warmForStage(unstaged []*waiting) int {
+	unstaged = unstaged[:min(len(unstaged), WarmedOps)]
+	valids := make([]*ledger.Valid, 0, WarmedOps)
+	for _, w := range unstaged {
+		flat.Touch(w)
+	}
+	for _, w := range unstaged {
+		if w.valid.Op() != nil && (w.chosen || !w.held) {
+			valids = append(valids, &w.valid)
+			flat.TouchSlice(w.parents)
+		}
+	}
+	h.warmer.BeforeAppend(h.ledger, valids)
+	return len(unstaged)
+}
