@@ -109,50 +109,24 @@ func sizeOfGaps(b []byte, count int) (size int, ok bool) {
 
 // decodeParents fills parents from the start of b, and reports whether they make sense.
 func decodeParents(parents []Pos, b []byte, p Pos) bool {
-	last := int64(p)
-	var digit uint // the next
-	for i := len(parents) - 1; i >= 0; {
-		if last < 1 {
+	// Whether a digit is the last of its gap cannot be predicted, so the loop does not branch
+	// on that. It stores a parent after every digit, and moves on only after a last one.
+	var digits, shift uint
+	below := int64(p) - 1 // less the digits that have been read of the present gap
+	for i := len(parents) - 1; i >= 0; digits++ {
+		if digits/2 >= uint(len(b)) || shift > 8*posBytes {
 			return false
 		}
-		digits := digitsFrom(b, digit)
-		if digits&0x88 == 0x88 {
-			gap, length := longGap(b, digit)
-			last, digit = last-gap-1, digit+length
-			parents[i] = Pos(last)
-			i--
-			continue
+		digit := uint(b[digits/2] >> (digits % 2 * 4))
+		below -= int64(digit&7) << (shift & 63)
+		if below < 1 {
+			return false
 		}
-		const gapsAtOnce = 7 // of two digits, since a word that begins in the middle of a byte has fifteen
-		for end := max(i-gapsAtOnce, -1); i > end && digits&0x88 != 0x88; i-- {
-			isLonger := digits >> 3 & 1 // A branch on this could not be predicted.
-			last -= int64(digits&7|digits>>1&0x38&-isLonger) + 1
-			parents[i] = Pos(last)
-			digits >>= 4 + 4*isLonger
-			digit += 1 + uint(isLonger)
-		}
+		parents[i] = Pos(below)
+		more := digit >> 3 & 1
+		shift = (shift + 3) & -more
+		below -= int64(1 - more)
+		i -= int(1 - more)
 	}
-	return last >= 1 && digit <= 2*uint(len(b))
-}
-
-// digitsFrom is at least fifteen digits, the first in the lowest bits. Zeros follow the end of b.
-func digitsFrom(b []byte, digit uint) uint64 {
-	if b = b[min(int(digit/2), len(b)):]; len(b) < 8 {
-		var padded [8]byte
-		copy(padded[:], b)
-		b = padded[:]
-	}
-	return le.Uint64(b) >> (digit % 2 * 4)
-}
-
-// longGap decodes one gap, and counts its digits. One that has too many is greater than any position.
-func longGap(b []byte, digit uint) (gap int64, length uint) {
-	for ; 3*length <= 8*posBytes; length++ {
-		next := digitsFrom(b, digit+length)
-		gap |= int64(next&7) << (3 * length)
-		if next&8 == 0 {
-			return gap, length + 1
-		}
-	}
-	return int64(bitmap.MaxPos), length
+	return true
 }
