@@ -204,7 +204,10 @@ func (s *Store) read(dst *page, n uint32, epoch uint64, bases *baseRing) error {
 		s.mu.RUnlock()
 		return nil
 	}
-	if fr.edits != nil { // A checkpoint may give the version another place meanwhile.
+	if fr.edits != nil { // A checkpoint may give the version another place meanwhile, and use its slots again.
+		if bases != nil {
+			bases = noBases
+		}
 		s.slots.retain(fr.place)
 		defer s.slots.release(fr.place)
 	}
