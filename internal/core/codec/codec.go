@@ -77,6 +77,11 @@ func (r *Reader) Uint64() uint64 {
 
 // Uvarint reads an LEB128 number in its shortest form.
 func (r *Reader) Uvarint() uint64 {
+	if len(r.buf) > 0 && r.buf[0] < 0x80 {
+		v := r.buf[0]
+		r.buf = r.buf[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.buf)
 	if n <= 0 || n > 1 && r.buf[n-1] == 0 {
 		r.Failf("bad varint")

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -12,9 +13,10 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored  depth]  [first life]  [lives]  chunk  count  {slot}  tail
+//	row  = flags  tail  trails  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored  depth]  [first life]  [lives]  chunk  count  {slot}
 //	lives = entered  count  {name  birth}
-//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [trail] [trail]
+//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]
+//	trails = length  {lane trail}
 
 // A row's flags.
 const (
@@ -30,13 +32,11 @@ const (
 	hasOtherLives
 )
 
-// A slot's flags. The usual ones come first, and fit one byte.
+// A slot's flags, which fit one byte.
 const (
 	hasWinner  = 1 << iota
 	sameWinner // as the slot before, which is usual: an insert sets them all
 	hasCount
-	hasTrail // and the next bit, for the other trail
-	_
 	isNulled
 	isFresh
 )
@@ -54,7 +54,7 @@ func (r *Row) Append(b []byte) []byte {
 	flags |= flag(r.movedIn, isMovedIn) | flag(r.first != op.OldLife, hasNewLife) | flag(r.divided, isDivided) | flag(r.unjoined, isUnjoined)
 	flags |= flag(r.hasOthers, hasOtherLives)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
-	b = binary.AppendUvarint(b, flags)
+	b = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(b, flags), r.tail), r.trails)
 	if flags&hasEndings != 0 {
 		b = appendStamp(codec.AppendInt(b, r.endedReach), r.birth, Stamp{})
 		b = codec.AppendInt(b, len(r.arrived))
@@ -81,16 +81,13 @@ func (r *Row) Append(b []byte) []byte {
 	for i := range r.slots {
 		b = r.slots[i].append(b, &base)
 	}
-	return append(b, r.tail...)
+	return b
 }
 
 func (s *slot) append(b []byte, base *Stamp) []byte {
 	flags := flag(s.winner.Pos != 0, hasWinner) | flag(s.winner == *base, sameWinner) | flag(s.counted, hasCount) |
 		flag(s.nulled, isNulled) | flag(s.fresh, isFresh)
-	for i := range s.trails {
-		flags |= flag(s.trails[i].chunk != 0, hasTrail<<i)
-	}
-	b = binary.AppendUvarint(b, flags)
+	b = append(b, byte(flags))
 	if s.winner.Pos != 0 {
 		if s.winner != *base {
 			b, *base = appendStamp(b, s.winner, *base), s.winner
@@ -100,23 +97,24 @@ func (s *slot) append(b []byte, base *Stamp) []byte {
 	if s.counted {
 		b = binary.AppendVarint(binary.AppendVarint(b, s.sum), s.sum-s.after)
 	}
-	for _, t := range s.trails {
-		if t.chunk != 0 {
-			b = appendTrail(b, t)
-		}
-	}
 	return b
 }
 
 // Decode replaces r, reusing its memory. Empty input gives the zero Row. It does
 // not keep encoded.
 func (r *Row) Decode(encoded []byte) error {
-	*r = Row{slots: r.slots[:0], tail: r.tail[:0], members: r.members[:0]}
+	*r = Row{slots: r.slots[:0], tail: r.tail[:0], trails: r.trails[:0], members: r.members[:0]}
 	if len(encoded) == 0 {
 		return nil
 	}
 	in := codec.NewReader(encoded)
 	flags := in.Uvarint()
+	r.tail = append(r.tail, in.Bytes(in.Len(), "the length of a history")...)
+	r.trails = append(r.trails, in.Bytes(in.Len(), "the length of the trails")...)
+	if in.Err() != nil {
+		return in.Err()
+	}
+	in = codec.NewReader(bytes.Clone(in.Take(in.Len()))) // The values share this one copy.
 	r.Shown = flags&isShown != 0
 	r.reused, r.replaced, r.movedIn = flags&isReused != 0, flags&isReplaced != 0, flags&isMovedIn != 0
 	if flags&hasEndings != 0 {
@@ -144,20 +142,29 @@ func (r *Row) Decode(encoded []byte) error {
 	}
 	r.chunk = Chunk(in.Uvarint())
 	base := r.last
-	for i := range in.Count(maxSlots, 1, "the number of slots") {
-		r.slot(i).read(&in, &base)
+	count := in.Count(maxSlots, 1, "the number of slots")
+	r.slots = append(r.slots, make([]slot, count)...)
+	for i := range r.slots {
+		r.slots[i].read(&in, &base)
 	}
-	r.tail = append(r.tail, in.Take(in.Len())...)
 	return in.Err()
 }
 
+// AdmitsAll reports whether an encoded row shows and admits every reference of one kind, as nearly
+// all parents do. It reads only the flags. If it reports false, the row's Standing has the answer.
+func AdmitsAll(encoded []byte, plain bool) bool {
+	flags, _ := binary.Uvarint(encoded)
+	r := Row{divided: flags&isDivided != 0, reused: flags&isReused != 0, replaced: flags&isReplaced != 0}
+	return flags&isShown != 0 && r.isSurelyFirst(plain)
+}
+
 func (s *slot) read(in *codec.Reader, base *Stamp) {
-	flags := in.Uvarint()
+	flags := in.Byte()
 	if flags&hasWinner != 0 {
 		if flags&sameWinner == 0 {
 			*base = readStamp(in, *base)
 		}
-		s.winner, s.value = *base, op.ReadValue(in)
+		s.winner, s.value = *base, op.ReadStoredValue(in)
 	}
 	s.counted = flags&hasCount != 0
 	if s.counted {
@@ -166,11 +173,6 @@ func (s *slot) read(in *codec.Reader, base *Stamp) {
 	}
 	s.nulled = flags&isNulled != 0
 	s.fresh = flags&isFresh != 0
-	for i := range s.trails {
-		if flags&(hasTrail<<i) != 0 {
-			s.trails[i] = readTrail(in)
-		}
-	}
 }
 
 // appendStamp writes s as its difference from base. The position's lowest bit

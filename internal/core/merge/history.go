@@ -38,10 +38,16 @@ func laneOf(slot int, e Effect) lane { return lane(slot<<effectBits | int(e)) }
 func (l lane) slot() int      { return int(l >> effectBits) }
 func (l lane) effect() Effect { return Effect(l & (1<<effectBits - 1)) }
 
-// trailOf is the place of each effect's trail in a slot. Only counters take recounts and additions, and they take nothing else.
-var trailOf = [...]int{Set: 0, Recount: 0, Add: 1, Note: 1}
-
-func (r *Row) trail(l lane) *trail { return &r.slot(l.slot()).trails[trailOf[l.effect()]] }
+// trail finds a lane's, which is zero if no chunk has its entries.
+func (r *Row) trail(want lane) (trail, error) {
+	in := codec.NewReader(r.trails)
+	for in.Len() > 0 {
+		if l, t := readLane(&in), readTrail(&in); l == want {
+			return t, in.Err()
+		}
+	}
+	return trail{}, in.Err()
+}
 
 func (e Effect) hasAmount() bool { return e == Add || e == Recount }
 
@@ -119,30 +125,44 @@ func (r *Row) Tail() int { return len(r.tail) }
 
 // Spill moves the history that the row holds to a chunk.
 func (r *Row) Spill(a Archive) error {
-	var lanes []lane
-	var links []byte
+	type laneTrail struct {
+		lane
+		trail
+	}
+	trails, in := make([]laneTrail, 0, 16), codec.NewReader(r.trails)
+	for in.Len() > 0 {
+		trails = append(trails, laneTrail{readLane(&in), readTrail(&in)})
+	}
 	const pending = ^Chunk(0)
+	links, linked := make([]byte, 0, 256), 0
 	var top rank
 	err := scanEntries(r.tail, func(e *entry) { top = rank{e.ceiling(), e.Depth} }, func(it Item) {
 		l := laneOf(it.Slot, it.Effect)
-		t := r.trail(l)
+		i, found := slices.BinarySearchFunc(trails, l, func(t laneTrail, l lane) int { return cmp.Compare(t.lane, l) })
+		if !found {
+			trails = slices.Insert(trails, i, laneTrail{lane: l})
+		}
+		t := &trails[i].trail
 		if t.chunk != pending {
-			lanes, links = append(lanes, l), appendTrail(codec.AppendInt(links, l), *t)
+			links, linked = appendTrail(codec.AppendInt(links, l), *t), linked+1
 			t.chunk = pending
 		}
 		if top.compare(t.top) > 0 {
 			t.top = top
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, in.Err()); err != nil {
 		return err
 	}
-	head := codec.AppendInt(codec.AppendInt(codec.AppendInt(nil, r.chunk), r.ceiling), len(lanes))
+	head := codec.AppendInt(codec.AppendInt(codec.AppendInt(make([]byte, 0, 32), r.chunk), r.ceiling), linked)
 	r.chunk, err = a.Put(slices.Concat(head, links, r.tail))
-	for _, l := range lanes {
-		r.trail(l).chunk = r.chunk
+	r.tail, r.trails = r.tail[:0], r.trails[:0]
+	for _, t := range trails {
+		if t.chunk == pending {
+			t.chunk = r.chunk
+		}
+		r.trails = appendTrail(codec.AppendInt(r.trails, t.lane), t.trail)
 	}
-	r.tail = r.tail[:0]
 	return err
 }
 
@@ -177,7 +197,11 @@ func readChunk(a Archive, name Chunk, want lane) (c decodedChunk, err error) {
 // walk visits at least those entries of a lane that do not precede *floor, which
 // visit may raise. Their stamps have the times that the present verdicts give them.
 func (r *Row) walk(a Archive, log Log, want lane, floor *Stamp, visit func(Stamp, Item)) error {
-	c := decodedChunk{entries: r.tail, next: *r.trail(want)}
+	next, err := r.trail(want)
+	if err != nil {
+		return err
+	}
+	c := decodedChunk{entries: r.tail, next: next}
 	for {
 		var current *entry
 		var failure error

@@ -167,9 +167,10 @@ type Row struct {
 
 	shift Shift // since the row was decoded
 
-	tail  []byte // the newest history entries
-	last  Stamp  // of the newest entry; zero if there is none at all
-	chunk Chunk  // the newest chunk
+	tail   []byte // the newest history entries
+	trails []byte // each lane that has entries in a chunk, with its trail. Few writes read these, so they stay encoded
+	last   Stamp  // of the newest entry; zero if there is none at all
+	chunk  Chunk  // the newest chunk
 }
 
 type slot struct {
@@ -184,8 +185,6 @@ type slot struct {
 	// slot, an insert does whose writer had not heard of that column.
 	fresh  bool
 	nulled bool // see Row.Nulled
-
-	trails [2]trail // of sets or recounts, and of additions or notes
 
 	// Between a change and Resolve:
 	lost  bool // the winner was cancelled

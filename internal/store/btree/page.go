@@ -129,14 +129,20 @@ func keyOf(cell []byte, fields int) (_ key, size int) {
 
 // search finds the first cell that does not precede a key. The order is 0 if that cell has the key, and may be undecided.
 func (p *Page) search(k *key) (i, order int) {
-	low, high := 0, p.count()
+	low, high, offsets := 0, p.count(), p.offsetAt(0)
+	childBytes := offsets - leafHeaderBytes // in a cell as in the header
 	for low < high {
 		middle := int(uint(low+high) / 2)
-		rowID, record, _, _ := parseCell(p[0], p[p.offset(middle):])
+		at := p.short(offsets + offsetBytes*middle)
 		if k.fields == 0 {
+			rowID, _, _, _ := parseCell(p[0], p[at:])
 			order = cmp.Compare(rowID, k.rowID)
 		} else {
-			order = compareRecords(record, k.record, k.fields)
+			length, from := lengthAt(p[:], at+childBytes)
+			if length > mostLocalInIndex {
+				length = leastLocal
+			}
+			order = compareRecords(p[from:from+int(length)], k.record, k.fields)
 		}
 		switch order {
 		case -1:

@@ -107,30 +107,30 @@ const undecided = 2
 // compareRecords orders two records by their first fields, as the collation BINARY does. The result is -1, 0, 1 or
 // undecided. The second record is whole, and the first may be only the part that is on its page.
 func compareRecords(a, b []byte, fields int) int {
-	aBody, aAt := readVarint(a)
-	bBody, bAt := readVarint(b)
-	if int(aBody) > len(a) {
+	aHeader, aAt := lengthAt(a, 0)
+	bHeader, bAt := lengthAt(b, 0)
+	aFrom, bFrom := int(aHeader), int(bHeader)
+	if aFrom > len(a) {
 		return undecided
 	}
-	aRest, bRest := a[aBody:], b[bBody:]
 	for range fields {
-		aSerial, aWidth := readVarint(a[aAt:])
-		bSerial, bWidth := readVarint(b[bAt:])
-		aAt, bAt = aAt+aWidth, bAt+bWidth
-		aBytes, bBytes := fieldBytes(aSerial), fieldBytes(bSerial)
-		if aBytes > len(aRest) {
+		var aSerial, bSerial uint64
+		aSerial, aAt = lengthAt(a, aAt)
+		bSerial, bAt = lengthAt(b, bAt)
+		aTo, bTo := aFrom+fieldBytes(aSerial), bFrom+fieldBytes(bSerial)
+		if aTo > len(a) {
 			return undecided
 		}
 		var order int
 		if areStringsAlike := min(aSerial, bSerial) >= serialBlob && (aSerial^bSerial)&1 == 0; areStringsAlike {
-			order = bytes.Compare(aRest[:aBytes], bRest[:bBytes])
+			order = bytes.Compare(a[aFrom:aTo], b[bFrom:bTo])
 		} else {
-			order = compareUnlike(aSerial, bSerial, aRest[:aBytes], bRest[:bBytes])
+			order = compareUnlike(aSerial, bSerial, a[aFrom:aTo], b[bFrom:bTo])
 		}
 		if order != 0 {
 			return order
 		}
-		aRest, bRest = aRest[aBytes:], bRest[bBytes:]
+		aFrom, bFrom = aTo, bTo
 	}
 	return 0
 }
@@ -219,4 +219,12 @@ func readVarint(b []byte) (v uint64, width int) {
 		}
 	}
 	return v<<8 | uint64(b[width]), longestVarint
+}
+
+// lengthAt reads a varint that is a length or a serial type, and says where it ends. Nearly all have one byte.
+func lengthAt(b []byte, at int) (v uint64, end int) {
+	for ; b[at] >= 0x80; at++ {
+		v = (v | uint64(b[at]&0x7f)) << 7
+	}
+	return v | uint64(b[at]), at + 1
 }

@@ -95,6 +95,7 @@ func newFold(conn *pages.Conn, o Options) *fold {
 // A rowsOp is what the fold needs of an operation. Most kinds have no rows.
 type rowsOp struct {
 	pos     Pos
+	id      op.ID
 	depth   uint32
 	time    int64
 	rows    []op.RawChange
@@ -113,11 +114,11 @@ func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 	if err != nil {
 		return rowsOp{}, err
 	}
-	return decode(log, v, p, e.Depth, &r)
+	return decode(log, v, p, e.ID, e.Depth, &r)
 }
 
-func decode(log *oplog.Reader, v ledger.View, p Pos, depth uint32, r *oplog.Record) (o rowsOp, err error) {
-	o = rowsOp{pos: p, depth: depth, bytes: len(r.Rest)}
+func decode(log *oplog.Reader, v ledger.View, p Pos, id op.ID, depth uint32, r *oplog.Record) (o rowsOp, err error) {
+	o = rowsOp{pos: p, id: id, depth: depth, bytes: len(r.Rest)}
 	if o.time, o.rows, err = op.SplitRows(r.Seq, r.Rest); err == nil {
 		o.catalog, err = v.CatalogOf(log, p)
 	}
@@ -143,7 +144,7 @@ func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (e
 		if p == positions[i] {
 			ops[i].pos = p
 			if e.Kind.MayHaveRows() {
-				ops[i].depth = e.Depth
+				ops[i].id, ops[i].depth = e.ID, e.Depth
 			}
 			i++
 		}
@@ -155,7 +156,7 @@ func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (e
 			continue
 		}
 		if ops[i].depth > 0 {
-			if ops[i], err = decode(log, v, p, ops[i].depth, &r.Record); err != nil {
+			if ops[i], err = decode(log, v, p, ops[i].id, ops[i].depth, &r.Record); err != nil {
 				return err
 			}
 		}
@@ -277,6 +278,17 @@ func (f *fold) append(o *rowsOp) {
 	}
 	if f.stepFull() {
 		f.settle()
+	}
+}
+
+// appendFresh is append for operations that are still in memory.
+func (f *fold) appendFresh(ops []ledger.Applied) {
+	o := rowsOp{rows: make([]op.RawChange, 0, 2)}
+	for _, a := range ops {
+		_, rows, err := op.AppendSplit(o.rows[:0], a.Op.Seq, a.Op.Rest())
+		f.db.ok(err)
+		o = rowsOp{pos: f.position + 1, id: a.Op.ID, depth: a.Op.Depth, time: a.Op.Time, rows: rows, catalog: a.Catalog, bytes: len(a.Op.Rest())}
+		f.append(&o)
 	}
 }
 

@@ -21,7 +21,6 @@ const firstProvisional = bitmap.MaxPos + 1
 
 // A provisionalOp is an operation that has been folded under a provisional position.
 type provisionalOp struct {
-	id        op.ID
 	author    op.Key
 	partition string
 	rowsOp
@@ -32,8 +31,8 @@ type provisionalOp struct {
 func (f *fold) foldProvisional(o *op.Op, c *schema.Catalog) {
 	time, rows, err := op.SplitRows(o.Seq, o.Rest())
 	f.db.ok(err)
-	s := &provisionalOp{id: o.ID, author: o.Author, partition: o.Partition, live: true}
-	s.rowsOp = rowsOp{pos: firstProvisional + f.position, depth: o.Depth, time: time, rows: rows, catalog: c}
+	s := &provisionalOp{author: o.Author, partition: o.Partition, live: true}
+	s.rowsOp = rowsOp{pos: firstProvisional + f.position, id: o.ID, depth: o.Depth, time: time, rows: rows, catalog: c}
 	f.provisional = s
 	f.enqueue(&s.rowsOp, record|apply)
 	f.arrive(s.pos)

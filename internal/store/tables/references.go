@@ -133,6 +133,9 @@ func (f *fold) follow(fk *foreignKey, s subject) bool {
 	f.referenced.add(key)
 	parent := s.row
 	if string(key) != s.key {
+		if _, state := f.rows.get(string(key)); merge.AdmitsAll(state, fk.Plain()) {
+			return true
+		}
 		parent = f.parentRow(string(key))
 	}
 	t, asked := fk.child, standingKey{row: string(key), plain: fk.Plain()}

@@ -70,7 +70,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	if f.db.err != nil {
 		return
 	}
-	id := func() op.ID { return f.own.ID(o.pos) }
+	id := func() op.ID { return o.id }
 	for place := range o.rows {
 		c := &o.rows[place]
 		if a&record != 0 {

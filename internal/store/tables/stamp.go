@@ -151,7 +151,11 @@ func (f *fold) stateOf(k merge.RowKey) []byte {
 	if l == nil {
 		return nil
 	}
-	return f.rows.peek(l.keyOf(k))
+	if f.rows.young.bytes > 2*f.options.CacheBytes { // Only a step may trim the cache, since that writes.
+		return f.rows.peek(l.keyOf(k))
+	}
+	_, state := f.rows.get(l.keyOf(k)) // The fold is about to need it too.
+	return state
 }
 
 func (s *stamper) stamp(place int, e merge.Edit) op.Change {

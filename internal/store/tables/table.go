@@ -1,11 +1,13 @@
 package tables
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -55,7 +57,10 @@ const keyPrefix = 2
 func tableNumber(key []byte) uint16 { return binary.BigEndian.Uint16(key) }
 
 func decodeKey(values []op.Value, key []byte) []op.Value {
-	return op.ReadValues(values, key[keyPrefix:])
+	for in := codec.NewReader(bytes.Clone(key[keyPrefix:])); in.Len() > 0; {
+		values = append(values, op.ReadStoredValue(&in))
+	}
+	return values
 }
 
 // values reuses dst for a row's values, by column. See also null.

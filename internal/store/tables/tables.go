@@ -28,7 +28,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/merge"
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/lsm"
@@ -274,12 +273,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		}
 		f.edits = slices.Grow(f.edits, min(int(v.Len-f.position)*17/16, f.options.StepChanges))
 		f.replay(ctx, fresh.From)
-		for _, a := range fresh.Ops {
-			p := f.position + 1
-			_, rows, err := op.SplitRows(a.Op.Seq, a.Op.Rest())
-			f.db.ok(err)
-			f.append(&rowsOp{pos: p, depth: log.Entry(p).Depth, time: a.Op.Time, rows: rows, catalog: a.Catalog, bytes: len(a.Op.Rest())})
-		}
+		f.appendFresh(fresh.Ops)
 		f.settle()
 		f.renumber(rowIDs)
 		f.settlements.review(f)
