@@ -138,7 +138,7 @@ func (c *Change) add(t *Tree, row []op.Value, isRemoval bool, freed int) (fits b
 	return fits
 }
 
-// An Editor reads and changes the trees in a Pager. It is for one goroutine at a time.
+// An Editor changes the trees in a Pager. It is for one goroutine at a time.
 type Editor struct {
 	Pager Pager
 
@@ -226,39 +226,4 @@ func withChild(child uint32, cell []byte) []byte {
 	cell = append(binary.BigEndian.AppendUint32(nil, child), cell...)
 	_, _, size, _ := parseCell(indexInterior, cell)
 	return cell[:size]
-}
-
-// LastField finds a row of a table that has rowids, and returns the bytes of its last field, which are good until the
-// Pager's next call. It reports false if there is no such row, or if the row overflows.
-func (e *Editor) LastField(root uint32, rowID int64) (field []byte, isFound bool, _ error) {
-	for n, depth := root, 0; depth < mostLevels; depth++ {
-		p, err := e.Pager.Read(n)
-		if err != nil {
-			return nil, false, err
-		}
-		i, order := p.search(&key{rowID: rowID})
-		if p.IsInterior() {
-			n = p.child(i)
-			continue
-		}
-		if order != 0 {
-			return nil, false, nil
-		}
-		_, record, _, overflows := parseCell(tableLeaf, p.cell(i))
-		if overflows {
-			return nil, false, nil
-		}
-		return lastField(record), true, nil
-	}
-	return nil, false, ErrMalformed
-}
-
-func lastField(record []byte) []byte {
-	var serial uint64
-	for header, at := readVarint(record); at < int(header); {
-		var width int
-		serial, width = readVarint(record[at:])
-		at += width
-	}
-	return record[len(record)-fieldBytes(serial):]
 }

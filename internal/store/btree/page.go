@@ -47,11 +47,6 @@ const (
 // IsInterior reports whether a page looks like one that has children.
 func (p *Page) IsInterior() bool { return p[0] == indexInterior || p[0] == tableInterior }
 
-// IsOneRecord reports whether a page looks like a table's leaf that one record fills.
-func (p *Page) IsOneRecord() bool {
-	return p[0] == tableLeaf && p.count() == 1 && p.short(contentAt) < PageSize/8
-}
-
 func (p *Page) short(at int) int         { return int(binary.BigEndian.Uint16(p[at:])) }
 func (p *Page) setShort(at, v int)       { binary.BigEndian.PutUint16(p[at:], uint16(v)) }
 func (p *Page) long(at int) uint32       { return binary.BigEndian.Uint32(p[at:]) }

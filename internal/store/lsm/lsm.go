@@ -32,6 +32,8 @@ type Hash uint32
 type Entry struct {
 	Hash       Hash
 	Key, Value []byte
+	// Frees is, in an entry for Tree.Put, about how many bytes shorter the value is than the one that it replaces.
+	Frees int
 }
 
 // Compare gives the order of a run.
@@ -50,8 +52,8 @@ type RunID int64
 
 // A Reader reads a tree's blocks.
 type Reader interface {
-	// ReadBlock passes a block to visit, which must not keep it.
-	ReadBlock(id BlockID, visit func(block []byte)) error
+	// AppendBlock appends a block, and perhaps some padding.
+	AppendBlock(b []byte, id BlockID) ([]byte, error)
 }
 
 // Storage holds a tree: its blocks, and a summary of each run.
@@ -59,6 +61,7 @@ type Storage interface {
 	Reader
 	// WriteBlock adds a block or replaces one. It must not keep the bytes.
 	WriteBlock(id BlockID, block []byte) error
+	FreeBlock(id BlockID)
 	AddRun(id RunID, summary []byte) error
 	RemoveRun(id RunID) error
 }
@@ -88,27 +91,28 @@ func (x Index) ShardEnd(hash Hash) Hash {
 	return math.MaxUint32
 }
 
-// Get appends a key's value to dst. It appends nothing if the key is absent.
-func (x Index) Get(r Reader, dst []byte, hash Hash, key string) ([]byte, error) {
+// Get returns a key's value, which is empty if the key is absent. The value lies in *buf, which Get overwrites.
+func (x Index) Get(r Reader, buf *[]byte, hash Hash, key string) ([]byte, error) {
 	if len(x.shards) == 0 {
-		return dst, nil
+		return nil, nil
 	}
 	for _, run := range slices.Backward(x.shards[x.find(hash)].runs) {
 		if !run.filter.mayHave(hash) {
 			continue
 		}
-		var found bool
-		var damage error
-		err := r.ReadBlock(run.blockOf(hash), func(block []byte) {
-			var value []byte
-			value, found, damage = findInBlock(block, hash, key)
-			dst = append(dst, value...)
-		})
-		if err = cmp.Or(err, damage); err != nil || found {
-			return dst, err
+		c := cursor{run: run, next: run.groupOf(hash), buf: *buf}
+		err := c.readGroup(r)
+		*buf = c.buf
+		for err == nil && len(c.rest) > 0 && c.entry.Hash <= hash {
+			if err = c.readEntry(); err == nil && c.entry.Hash == hash && string(c.entry.Key) == key {
+				return c.entry.Value, nil
+			}
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return dst, nil
+	return nil, nil
 }
 
 // Scan returns, in order, the entries from a hash up to ShardEnd of that hash.
@@ -129,7 +133,7 @@ func (x Index) Scan(r Reader, from Hash) ([]Entry, error) {
 	merger := runMerger{reader: r}
 	err := merger.merge(runs, nil, func(e *Entry) error {
 		if e.Hash >= from {
-			entries = append(entries, Entry{e.Hash, keep(e.Key), keep(e.Value)})
+			entries = append(entries, Entry{Hash: e.Hash, Key: keep(e.Key), Value: keep(e.Value)})
 		}
 		return nil
 	})

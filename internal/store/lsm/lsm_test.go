@@ -22,11 +22,12 @@ type memory struct {
 
 func newMemory() *memory { return &memory{blocks: map[BlockID][]byte{}, runs: map[RunID][]byte{}} }
 
-func (m *memory) ReadBlock(id BlockID, visit func([]byte)) error {
+func (m *memory) AppendBlock(b []byte, id BlockID) ([]byte, error) {
 	m.reads++
-	visit(m.blocks[id])
-	return nil
+	return append(b, m.blocks[id]...), nil
 }
+
+func (m *memory) FreeBlock(id BlockID) { delete(m.blocks, id) }
 
 func (m *memory) WriteBlock(id BlockID, block []byte) error {
 	m.writes++
@@ -62,7 +63,7 @@ func must[T any](v T, err error) T {
 func put(t *testing.T, tree *Tree, batch map[int][]byte, hash func(int) Hash) {
 	var entries []Entry
 	for key, value := range batch {
-		entries = append(entries, Entry{hash(key), fmt.Append(nil, key), value})
+		entries = append(entries, Entry{Hash: hash(key), Key: fmt.Append(nil, key), Value: value})
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return a.Compare(&b) })
 	if err := tree.Put(entries); err != nil {
@@ -92,7 +93,7 @@ func TestTreeAgreesWithAMap(t *testing.T) {
 
 		index := tree.Index()
 		for key := range keys {
-			if got := must(index.Get(storage, nil, colliding(key), fmt.Sprint(key))); !bytes.Equal(got, model[key]) {
+			if got := must(index.Get(storage, new([]byte), colliding(key), fmt.Sprint(key))); !bytes.Equal(got, model[key]) {
 				t.Fatalf("in round %d, key %d has %x, not %x", round, key, got, model[key])
 			}
 		}
@@ -129,7 +130,7 @@ func TestWorkAndRoomStayBounded(t *testing.T) {
 	}
 	storage.reads = 0
 	for absent := keys; absent < 2*keys; absent++ {
-		must(tree.Index().Get(storage, nil, spread(absent), fmt.Sprint(absent)))
+		must(tree.Index().Get(storage, new([]byte), spread(absent), fmt.Sprint(absent)))
 	}
 	if storage.reads > keys/10 {
 		t.Errorf("%d absent keys took %d reads", keys, storage.reads)
@@ -143,7 +144,7 @@ func TestTruncatedBytesAreReported(t *testing.T) {
 	storage.blocks[1] = storage.blocks[1][:9]
 	storage.runs[1] = storage.runs[1][:9]
 
-	_, getErr := tree.Index().Get(storage, nil, spread(1), "1")
+	_, getErr := tree.Index().Get(storage, new([]byte), spread(1), "1")
 	_, scanErr := tree.Index().Scan(storage, 0)
 	_, loadErr := storage.load()
 	for _, err := range []error{getErr, scanErr, loadErr} {

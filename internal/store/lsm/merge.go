@@ -1,27 +1,66 @@
 package lsm
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 )
 
-// A cursor goes through the entries of a run, with one block in memory.
+// A cursor goes through the entries of a run, with one group in memory.
 type cursor struct {
-	unread []BlockID
-	block  []byte       // a copy of the block that was read last
-	in     codec.Reader // what is left of that
-	left   int          // the number of entries there
+	run  *run
+	next int    // the first of the run's blocks that has not been read
+	buf  []byte // a copy of the group that was read last
+	rest []byte // the entries there that follow the present one
 
-	entry Entry // the present one, which points into block
+	entry Entry // the present one, which points into buf
 	ended bool
+}
+
+var errTruncated = fmt.Errorf("%w: a block is truncated", codec.ErrMalformed)
+
+// readGroup reads the blocks that share the next fence.
+func (c *cursor) readGroup(r Reader) (err error) {
+	c.buf = c.buf[:0]
+	for first := c.next; c.next < len(c.run.blocks) && c.run.fences[c.next] == c.run.fences[first]; c.next++ {
+		from := len(c.buf)
+		if c.buf, err = r.AppendBlock(c.buf, c.run.blocks[c.next]); err != nil {
+			return err
+		}
+		block := c.buf[from:]
+		if len(block) < lengthBytes || len(block) < lengthBytes+int(binary.LittleEndian.Uint16(block)) {
+			return errTruncated
+		}
+		c.buf = c.buf[:from+lengthBytes+int(binary.LittleEndian.Uint16(block))]
+		if from > 0 {
+			c.buf = slices.Delete(c.buf, from, from+lengthBytes)
+		}
+	}
+	c.rest = c.buf[lengthBytes:]
+	return nil
+}
+
+func (c *cursor) readEntry() error {
+	if len(c.rest) < headBytes {
+		return errTruncated
+	}
+	keyEnd := headBytes + uint64(binary.LittleEndian.Uint16(c.rest[hashBytes:]))
+	end := keyEnd + uint64(binary.LittleEndian.Uint32(c.rest[hashBytes+lengthBytes:]))
+	if end > uint64(len(c.rest)) {
+		return errTruncated
+	}
+	c.entry.Hash, c.entry.Key, c.entry.Value = Hash(binary.LittleEndian.Uint32(c.rest)), c.rest[headBytes:keyEnd], c.rest[keyEnd:end]
+	c.rest = c.rest[end:]
+	return nil
 }
 
 // A runMerger merges runs as it reads them. It keeps its buffers from one merge to the next.
 type runMerger struct {
 	reader Reader
-	// onRead, if set, is told of each block once the merge has no more need of it.
-	onRead  func(BlockID)
+	// onRead, if set, is told of blocks once the merge has no more need of them.
+	onRead  func([]BlockID)
 	cursors []cursor // for the runs, oldest first
 }
 
@@ -31,7 +70,7 @@ func (m *runMerger) merge(runs []*run, newest []Entry, visit func(*Entry) error)
 	m.cursors = slices.Grow(m.cursors[:0], len(runs))[:len(runs)]
 	for i, run := range runs {
 		c := &m.cursors[i]
-		*c = cursor{unread: run.blocks, block: c.block}
+		*c = cursor{run: run, buf: c.buf}
 		if err := m.advance(c); err != nil {
 			return err
 		}
@@ -85,38 +124,25 @@ func (m *runMerger) pass(e *Entry) error {
 
 // advance moves a cursor to its next entry.
 func (m *runMerger) advance(c *cursor) error {
-	for c.left == 0 && c.in.Err() == nil {
-		if len(c.unread) == 0 {
-			c.ended = true
-			return nil
-		}
-		if err := m.readBlock(c); err != nil {
-			return err
-		}
+	if len(c.rest) > 0 {
+		return c.readEntry()
 	}
-	c.entry = readEntry(&c.in)
-	c.left--
-	return c.in.Err()
-}
-
-func (m *runMerger) readBlock(c *cursor) error {
-	id := c.unread[0]
-	c.unread = c.unread[1:]
-	err := m.reader.ReadBlock(id, func(block []byte) { c.block = append(c.block[:0], block...) })
-	if err != nil {
+	first := c.next
+	if c.ended = first == len(c.run.blocks); c.ended {
+		return nil
+	}
+	if err := c.readGroup(m.reader); err != nil {
 		return err
 	}
 	if m.onRead != nil {
-		m.onRead(id)
+		m.onRead(c.run.blocks[first:c.next])
 	}
-	c.in = codec.NewReader(c.block)
-	c.left = readCount(&c.in)
-	return nil
+	return c.readEntry()
 }
 
 // release lets go of the buffers if one has grown beyond so many bytes.
 func (m *runMerger) release(keptBytes int) {
-	if slices.ContainsFunc(m.cursors, func(c cursor) bool { return cap(c.block) > keptBytes }) {
+	if slices.ContainsFunc(m.cursors, func(c cursor) bool { return cap(c.buf) > keptBytes }) {
 		m.cursors = nil
 	}
 }

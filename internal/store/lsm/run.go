@@ -8,35 +8,44 @@ import (
 	"tidewatch.example/tidewatch/internal/core/codec"
 )
 
-// A run is entries in ascending order, in blocks. All the entries that have one hash are in the
-// same block. A run is immutable, and its summary is all of it but the entries:
+// A run is entries in ascending order, in groups. All the entries that have one hash are in the same group, which
+// takes several blocks only if those entries need that. A run is immutable, and its summary is all of it but the entries:
 //
-//	summary = shard's low hash  bytes  count {block's id  first hash}  count {filter's word}
-//	block   = count {hash  key's length  value's length  key  value}  padding
+//	summary = shard's low hash  bytes  frees  count {block's id  its group's first hash}  count {filter's word}
+//	block   = length (2 bytes)  so much of its group
+//	group   = {hash  key's length (2 bytes)  value's length (4 bytes)  key  value}
 //
 // Hashes take four bytes, the filter's words eight, and the other numbers are varints.
 type run struct {
 	id     RunID
 	bytes  int // of its encoded entries
+	frees  int // about how many bytes of older runs it has made needless, beyond its own size
 	blocks []BlockID
-	fences []Hash // the first hash in each block
+	fences []Hash // the first hash in each block's group
 	filter filter
 }
 
-const hashBytes = 4
+const (
+	hashBytes   = 4
+	lengthBytes = 2
+	headBytes   = hashBytes + lengthBytes + 4 // of an entry
+)
 
-// blockOf returns the only block that may hold a hash.
-func (r *run) blockOf(hash Hash) BlockID {
+// groupOf returns the first block of the only group that may hold a hash.
+func (r *run) groupOf(hash Hash) int {
 	i, isFence := slices.BinarySearch(r.fences, hash)
 	if !isFence && i > 0 {
 		i--
 	}
-	return r.blocks[i]
+	for i > 0 && r.fences[i-1] == r.fences[i] {
+		i--
+	}
+	return i
 }
 
 func (r *run) appendSummary(b []byte, low Hash) []byte {
 	b = appendHash(b, low)
-	b = codec.AppendInt(b, r.bytes)
+	b = codec.AppendInt(codec.AppendInt(b, r.bytes), r.frees)
 	b = codec.AppendInt(b, len(r.blocks))
 	for i, id := range r.blocks {
 		b = codec.AppendInt(b, id)
@@ -53,6 +62,7 @@ func decodeSummary(id RunID, summary []byte) (low Hash, _ *run, _ error) {
 	in := codec.NewReader(summary)
 	low = readHash(&in)
 	r := &run{id: id, bytes: int(in.AtMost(math.MaxInt32, "a run's size"))}
+	r.frees = int(in.AtMost(math.MaxInt, "the bytes that a run frees"))
 	count := in.Count(len(summary), 1+hashBytes, "the number of blocks")
 	r.blocks, r.fences = make([]BlockID, count), make([]Hash, count)
 	for i := range count {
@@ -80,16 +90,7 @@ func readHash(in *codec.Reader) Hash {
 }
 
 // size is the length of the entry in a block.
-func (e *Entry) size() int {
-	return hashBytes + varintSize(len(e.Key)) + varintSize(len(e.Value)) + len(e.Key) + len(e.Value)
-}
-
-func varintSize(n int) (size int) {
-	for size = 1; n >= 0x80; n >>= 7 {
-		size++
-	}
-	return size
-}
+func (e *Entry) size() int { return headBytes + len(e.Key) + len(e.Value) }
 
 func sizeOf(entries []Entry) (bytes int) {
 	for i := range entries {
@@ -98,36 +99,18 @@ func sizeOf(entries []Entry) (bytes int) {
 	return bytes
 }
 
+func freedBy(entries []Entry) (bytes int) {
+	for i := range entries {
+		bytes += entries[i].Frees
+	}
+	return bytes
+}
+
 func appendEntry(b []byte, e *Entry) []byte {
 	b = appendHash(b, e.Hash)
-	b = codec.AppendInt(b, len(e.Key))
-	b = codec.AppendInt(b, len(e.Value))
+	b = binary.LittleEndian.AppendUint16(b, uint16(len(e.Key)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(e.Value)))
 	return append(append(b, e.Key...), e.Value...)
-}
-
-func readCount(in *codec.Reader) int { return in.Count(in.Len(), hashBytes, "the number of entries") }
-
-// readEntry's result aliases the block.
-func readEntry(in *codec.Reader) Entry {
-	hash := readHash(in)
-	keyBytes := in.Count(in.Len(), 1, "a key's length")
-	valueBytes := in.Count(in.Len(), 1, "a value's length")
-	return Entry{Hash: hash, Key: in.Take(keyBytes), Value: in.Take(valueBytes)}
-}
-
-// findInBlock's result aliases the block.
-func findInBlock(block []byte, hash Hash, key string) (value []byte, found bool, err error) {
-	in := codec.NewReader(block)
-	for range readCount(&in) {
-		e := readEntry(&in)
-		if e.Hash > hash {
-			break
-		}
-		if e.Hash == hash && string(e.Key) == key {
-			return e.Value, true, in.Err()
-		}
-	}
-	return nil, false, in.Err()
 }
 
 // A filter is a blocked Bloom filter (Putze, Sanders and Singler, 2007). All the bits of one

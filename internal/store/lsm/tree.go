@@ -7,7 +7,7 @@ import (
 
 // Options trade the cost of writing against that of reading, and never change a result.
 type Options struct {
-	// BlockBytes is the size of a block. One is larger only if a single entry needs that.
+	// BlockBytes is the size of a block. It must be below 64 KiB, as must every key.
 	BlockBytes int
 	// ShardBytes is about the size beyond which a shard is split.
 	ShardBytes int
@@ -32,7 +32,7 @@ type Tree struct {
 // NewTree takes up a storage that an index describes.
 func NewTree(storage Storage, index Index, o Options) *Tree {
 	t := &Tree{storage: storage, options: o, index: index}
-	t.merger = runMerger{reader: storage, onRead: func(id BlockID) { t.free = append(t.free, id) }}
+	t.merger = runMerger{reader: storage, onRead: t.release}
 	t.writer = runWriter{storage: storage, blockBytes: o.BlockBytes, allocate: t.allocate}
 	return t
 }
@@ -84,7 +84,7 @@ func (t *Tree) putInShard(entries []Entry) error {
 	}
 	number := Index{shards}.find(entries[0].Hash)
 	old := shards[number]
-	kept := t.runsToKeep(old, sizeOf(entries))
+	kept := t.runsToKeep(old, sizeOf(entries)+freedBy(entries))
 	replacements, err := t.rewrite(old, kept, entries)
 	if err != nil {
 		return err
@@ -106,6 +106,12 @@ func (t *Tree) rewrite(old *shard, kept int, entries []Entry) (shards []*shard, 
 	parts, total := 1, estimateMerged(merged, entries)
 	if kept == 0 && total > t.options.ShardBytes {
 		parts = 2 * total / t.options.ShardBytes
+	}
+	if kept > 0 {
+		t.writer.run.frees = freedBy(entries)
+		for _, run := range merged {
+			t.writer.run.frees += run.frees
+		}
 	}
 	low := old.low
 	endPart := func() error {
@@ -147,7 +153,7 @@ func estimateMerged(runs []*run, entries []Entry) int {
 // tierRatio is how many times as large as a run all that is newer must be for them to be merged.
 const tierRatio = 2
 
-// runsToKeep returns how many of a shard's oldest runs stay as they are when so many bytes are added.
+// runsToKeep returns how many of a shard's oldest runs stay as they are when so many bytes are added or freed.
 func (t *Tree) runsToKeep(s *shard, added int) int {
 	kept, newer := len(s.runs), added
 	for i, run := range slices.Backward(s.runs) {
@@ -158,7 +164,7 @@ func (t *Tree) runsToKeep(s *shard, added int) int {
 		if isDue || run.bytes+newer <= t.options.BlockBytes {
 			kept = i
 		}
-		newer += run.bytes
+		newer += run.bytes + run.frees
 	}
 	return kept
 }
@@ -168,7 +174,13 @@ func (t *Tree) runsToKeep(s *shard, added int) int {
 // merge to the next. Shards grow at the same rate, and would otherwise all be merged at once.
 func (t *Tree) oldestDivisor(s *shard) int { return 2 + int(mix(uint64(s.runs[0].id))%3) }
 
-// allocate prefers the block that was freed last, which the storage has just read.
+func (t *Tree) release(blocks []BlockID) {
+	for _, id := range blocks {
+		t.storage.FreeBlock(id)
+	}
+	t.free = append(t.free, blocks...)
+}
+
 func (t *Tree) allocate() BlockID {
 	last := len(t.free) - 1
 	if last < 0 {

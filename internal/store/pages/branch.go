@@ -1,6 +1,9 @@
 package pages
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Branch opens a connection with the writer's room, attached to a published
 // snapshot. It may work on any goroutine while the writer goes on, and then either
@@ -32,20 +35,15 @@ func (s *Store) WriteOut(branch *Conn) error {
 
 // Adopt makes a branch the writer, and publishes what it has committed. That undoes
 // all that the writer has done since the branch began, though its snapshots stay as
-// they are. Neither may be in a transaction. After a failure, close the branch.
-func (s *Store) Adopt(branch *Conn) error {
+// they are. Neither may be in a transaction.
+func (s *Store) Adopt(branch *Conn) {
 	latest, f := s.Publish(), branch.file
 	origin := f.base
 	for _, n := range s.changedSince(origin) {
-		if _, own := f.committed.frames[n]; own || int64(n)*Size >= f.committed.size {
+		if _, own := f.committed.frames[n]; own || isBeyond(n, f.committed.size) {
 			continue
 		}
-		buf := s.slots.frames.get()
-		f.committed.set(s.slots, n, frame{content: content{buf: buf}})
-		if err := origin.read(buf, n, nil); err != nil {
-			latest.Release()
-			return fmt.Errorf("adopt a branch: %w", err)
-		}
+		f.committed.set(s.slots, n, origin.copyFrame(n))
 	}
 	_ = s.writer.Close() // it has nothing unpublished
 	s.writer, f.base, f.publishes = branch, latest, true
@@ -55,7 +53,21 @@ func (s *Store) Adopt(branch *Conn) error {
 	}
 	adopted.Release()
 	origin.Release()
-	return nil
+}
+
+// copyFrame returns a frame with the content of a page, which the caller owns. It reads nothing from the disk.
+func (s *Snapshot) copyFrame(n uint32) frame {
+	s.store.mu.RLock()
+	defer s.store.mu.RUnlock()
+	fr := s.frameOf(n)
+	if fr.buf != nil {
+		buf := s.store.slots.frames.get()
+		*buf = *fr.buf
+		return frame{content: content{buf: buf}}
+	}
+	s.store.slots.retain(fr.place)
+	fr.edits = slices.Clip(fr.edits) // The page's newer versions go on from these.
+	return fr
 }
 
 // changedSince lists the pages that have a version newer than a published snapshot's.

@@ -23,7 +23,7 @@ func TestAnAdoptedBranchUndoesTheWriter(t *testing.T) {
 	reader := connect(t, s)
 	before := ask(t, reader, undone, digest)
 
-	must(t, s.Adopt(branch))
+	s.Adopt(branch)
 	adopted := commit(t, s, `INSERT INTO chosen VALUES (7)`)
 	for sql, want := range map[string]string{digest: want, `SELECT x FROM chosen`: "7", `PRAGMA integrity_check`: "ok"} {
 		if got := ask(t, reader, adopted, sql); got != want {

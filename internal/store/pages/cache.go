@@ -120,7 +120,7 @@ func (r *baseRing) find(slot uint32) *page {
 }
 
 // wants reports whether a patch may be made against a page that has just been read.
-func (r *baseRing) wants(base *page) bool { return r != nil && r.patching && !base.IsOneRecord() }
+func (r *baseRing) wants() bool { return r != nil && r.patching }
 
 // add returns the buffer that the caller must fill with the content of a slot.
 func (r *baseRing) add(slot uint32) *page {

@@ -147,7 +147,7 @@ func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 	want := len(b)
 	b = b[:max(0, min(int64(want), f.pending.size-off))]
 	for done < len(b) {
-		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
+		n, at := ofSQLite(uint32((off+int64(done))/Size)), int((off+int64(done))%Size)
 		if rest := b[done:]; at == 0 && len(rest) >= Size {
 			err = f.readPage((*page)(rest), n, f.bases)
 		} else {
@@ -176,7 +176,7 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 		return 0, f.fail(err)
 	}
 	for done < len(b) {
-		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
+		n, at := ofSQLite(uint32((off+int64(done))/Size)), int((off+int64(done))%Size)
 		f.pager.forget(n)
 		buf := f.pending.frames[n].buf
 		if buf == nil {
@@ -201,7 +201,7 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 func (f *file) Truncate(size int64) error {
 	_ = f.land()
 	for n := range f.pending.frames {
-		if int64(n)*Size >= size {
+		if isBeyond(n, size) {
 			f.pending.remove(f.slots, n)
 		}
 	}

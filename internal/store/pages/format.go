@@ -129,15 +129,14 @@ func (s *Store) loadMap(r *root, slotsInFile int64) error {
 	d := &s.durable
 	d.maps = l.level(appendPlaces(nil, r.Top[:]), int(r.Chunks), &d.directory)
 	var places []place
-	for _, at := range d.maps {
+	s.versions.chunks.Extend(len(d.maps))
+	for c, at := range d.maps {
 		places = l.list(places[:0], at)
-		var c chunk
 		for i, p := range places {
 			if p.slot != 0 && l.claim(p) {
-				c[i] = version{place: p, epoch: 1}
+				s.versions.chunks.At(c)[i] = version{place: p, epoch: 1}
 			}
 		}
-		s.versions.chunks.Append(c)
 	}
 	return l.err
 }

@@ -31,12 +31,7 @@ func (c *Conn) Make(change *btree.Change) (isMade bool, err error) {
 	return f.editing().editor.Make(change)
 }
 
-// LastField is that of btree.Editor. SQLite's open transaction, if there is one, must not have written to the table.
-func (c *Conn) LastField(root uint32, rowID int64) (field []byte, isFound bool, _ error) {
-	return c.file.editing().editor.LastField(root, rowID)
-}
-
-// A pager is a file as a btree.Pager. It writes to the committed layer. Its own page numbers start at 0.
+// A pager is a file as a btree.Pager. It writes to the committed layer.
 type pager struct {
 	file      *file
 	editor    btree.Editor
@@ -78,7 +73,7 @@ func (p *pager) copyOf(n uint32) *page {
 }
 
 func (p *pager) Read(number uint32) (*page, error) {
-	n := number - 1
+	n := ofSQLite(number - 1)
 	if buf := p.copyOf(n); buf != nil {
 		return buf, nil
 	}
@@ -97,7 +92,7 @@ func (p *pager) Read(number uint32) (*page, error) {
 }
 
 func (p *pager) Write(number uint32) (*page, error) {
-	f, n := p.file, number-1
+	f, n := p.file, ofSQLite(number-1)
 	if buf := f.committed.frames[n].buf; buf != nil {
 		p.forget(n)
 		return buf, nil
@@ -116,7 +111,7 @@ func (p *pager) Write(number uint32) (*page, error) {
 }
 
 func (p *pager) Blank(number uint32) *page {
-	f, n := p.file, number-1
+	f, n := p.file, ofSQLite(number-1)
 	buf := f.slots.frames.get()
 	clear(buf[:])
 	p.forget(n)
@@ -138,10 +133,11 @@ func (p *pager) peek(n uint32) frame {
 }
 
 func (p *pager) CanDefer(number uint32, growth int) bool {
-	if p.interiors.find(number-1) != nil {
+	n := ofSQLite(number - 1)
+	if p.interiors.find(n) != nil {
 		return false
 	}
-	fr := p.peek(number - 1)
+	fr := p.peek(n)
 	return fr.takesEdit(growth)
 }
 
@@ -150,7 +146,7 @@ func (fr *frame) takesEdit(growth int) bool {
 }
 
 func (p *pager) Defer(number uint32, edit []byte, growth int) bool {
-	f, n := p.file, number-1
+	f, n := p.file, ofSQLite(number-1)
 	fr, isOwn := f.committed.frames[n]
 	if !isOwn {
 		// A checkpoint may be moving the page's edits to disk, and must not free its slots before they are retained.

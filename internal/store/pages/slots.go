@@ -138,7 +138,7 @@ func (s *slots) read(dst *page, p place, bases *baseRing) error {
 	if err := s.readAt(dst[:], p.slot, 0); err != nil {
 		return s.asDamage(p, err)
 	}
-	if bases.wants(dst) {
+	if bases.wants() {
 		*bases.add(p.slot) = *dst
 	}
 	var edits []byte

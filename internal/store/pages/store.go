@@ -164,10 +164,10 @@ func (s *Store) Publish() *Snapshot {
 			old.pins = append(old.pins, pin{n, was.epoch})
 		}
 		switch {
-		case fr.edits != nil && was.content == 0:
+		case fr.edits != nil && s.versions.frameOf(was).edits == nil:
 			s.warmth.edited = append(s.warmth.edited, n)
 		case fr.buf == nil:
-		case fr.isRewritten || fr.buf.IsOneRecord():
+		case fr.isRewritten:
 			cold = append(cold, p)
 		default:
 			if patching {

@@ -112,9 +112,7 @@ func (t *table) takeFrame(v *version) frame {
 
 // push adds a newest version.
 func (t *table) push(n uint32, epoch uint64, fr frame) {
-	for int(n/placesPerPage) >= t.chunks.Len() {
-		t.chunks.Append(chunk{})
-	}
+	t.chunks.Extend(int(n/placesPerPage) + 1)
 	head, next := t.newest(n), version{place: fr.place, epoch: epoch}
 	if head.epoch != 0 {
 		next.older = t.replaced.add(*head)

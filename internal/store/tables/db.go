@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/btree"
 	"tidewatch.example/tidewatch/internal/store/pages"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -19,12 +20,11 @@ type db struct {
 	conn       *pages.Conn
 	statements map[query]*sqlite3.Stmt
 	err        error
+	change     btree.Change
+	block      []byte // see rowCache.load
 
 	// Between begin and commit, SQLite is given a transaction only once it has work. Most steps leave it none.
 	isBegun, isBegunInSQLite bool
-	// hasWrittenBlocks says that SQLite's transaction has changed _tw_blocks, so only SQLite can read that.
-	hasWrittenBlocks bool
-	blocksRoot       uint32 // 0 until it is needed
 }
 
 // A query is a statement that can be looked up without being spelled.
@@ -60,7 +60,7 @@ func (d *db) yield() {
 	if d.isBegunInSQLite {
 		d.exec(literal(`COMMIT`))
 	}
-	d.isBegunInSQLite, d.hasWrittenBlocks = false, false
+	d.isBegunInSQLite = false
 }
 
 // enter precedes each use of SQLite, and reports whether there has been no error.
@@ -132,23 +132,16 @@ func (d *db) exec(q query, args ...op.Value) {
 	}
 }
 
-// execBlobs is exec for arguments that are all BLOBs but for a last one, id, unless that
-// is zero. It makes no garbage.
-func (d *db) execBlobs(q query, id int64, blobs ...[]byte) {
-	s := d.prepare(q)
-	if s == nil {
-		return
+// edit changes a row through package btree, and reports false if only SQLite can. See btree.Change.Set.
+func (d *db) edit(trees []btree.Tree, before, after []op.Value) bool {
+	if !d.change.Set(trees, before, after) {
+		return false
 	}
-	for i, b := range blobs {
-		d.ok(s.BindBlob(i+1, b))
+	if d.yield(); d.isInterrupted() {
+		return false
 	}
-	if id != 0 {
-		d.ok(s.BindInt64(len(blobs)+1, id))
-	}
-	if d.err == nil {
-		d.ok(s.Exec())
-		d.ok(s.ClearBindings())
-	}
+	isMade, err := d.conn.Make(&d.change)
+	return d.ok(err) && isMade
 }
 
 // each calls visit for every row of the result. Visit must not use d.

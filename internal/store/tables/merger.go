@@ -79,8 +79,9 @@ func (m *merger) decode(state []byte) *merge.Row {
 func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	o.loaded = o.cached == nil
 	if o.loaded {
-		o.hash, o.stored = m.fold.rows.load(m.db, index, o.key, o.spare)
-		o.spare = o.stored
+		o.hash, o.stored = m.fold.rows.load(m.db, index, o.key)
+		o.spare = append(o.spare[:0], o.stored...)
+		o.stored = o.spare
 	}
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))

@@ -17,7 +17,6 @@ type output struct {
 	rows   []outputRow
 	values []op.Value // by column: for each row those that it showed, if any, and then those that it shows
 	bytes  int        // of those values
-	change btree.Change
 }
 
 type outputRow struct {
@@ -63,14 +62,7 @@ func (f *fold) editTrees(t *table, before, after []op.Value) bool {
 	if !t.areTreesKnown {
 		t.trees, t.areTreesKnown = treesOf(f.db, t), true
 	}
-	if t.trees == nil || !f.output.change.Set(t.trees, before, after) {
-		return false
-	}
-	if f.db.yield(); f.db.isInterrupted() {
-		return false
-	}
-	isMade, err := f.db.conn.Make(&f.output.change)
-	return f.db.ok(err) && isMade
+	return t.trees != nil && f.db.edit(t.trees, before, after)
 }
 
 // execute changes a row through SQL.

@@ -120,7 +120,7 @@ func (f *fold) empty() {
 	for _, l := range f.layouts {
 		f.drop(l)
 	}
-	f.db.script(`DELETE FROM _tw_runs; DELETE FROM _tw_blocks; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
+	f.db.script(`DELETE FROM _tw_runs; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
 	f.db.script(`DELETE FROM _tw_retyped; DELETE FROM _tw_causes; DELETE FROM _tw_awaited; DELETE FROM _tw_resting`)
 	f.db.script(`DELETE FROM _tw_markers; DELETE FROM _tw_saved`)
 	f.rows.open(lsm.Index{}, f.options)

@@ -44,20 +44,19 @@ func (c *rowCache) find(key string) (_ *cachedRow, state []byte) {
 			return nil, nil
 		}
 		r = c.young.add(key, old.hash, c.old.read(old.state))
-		r.dirty, old.dirty = old.dirty, false
+		r.frees, r.dirty, old.dirty = old.frees, old.dirty, false
 	}
 	return r, c.young.read(r.state)
 }
 
 // get reads a row's state, and caches it.
 func (c *rowCache) get(key string) (*cachedRow, []byte) {
-	r, state := c.find(key)
+	r, _ := c.find(key)
 	if r == nil {
-		var hash lsm.Hash
-		hash, state = c.load(c.db, c.tree.Index(), key, nil)
+		hash, state := c.load(c.db, c.tree.Index(), key)
 		r = c.young.add(key, hash, state)
 	}
-	return r, state
+	return r, c.young.read(r.state)
 }
 
 // peek reads a row's state and leaves the cache as it is.
@@ -67,20 +66,24 @@ func (c *rowCache) peek(key string) []byte {
 			return g.read(r.state)
 		}
 	}
-	_, state := c.load(c.db, c.tree.Index(), key, nil)
-	return state
+	_, state := c.load(c.db, c.tree.Index(), key)
+	return bytes.Clone(state)
 }
 
-// load reads a row's state from d, which index must describe, and overwrites buf. The state is
+// load reads a row's state from d, which index must describe. The state is good until the next load from d, and is
 // empty if the row was never written. Load is safe on several goroutines.
-func (c *rowCache) load(d *db, index lsm.Index, key string, buf []byte) (lsm.Hash, []byte) {
+func (c *rowCache) load(d *db, index lsm.Index, key string) (lsm.Hash, []byte) {
 	hash := c.salt.hash([]byte(key))
-	state, err := index.Get(stateStorage{d}, buf[:0], hash, key)
+	state, err := index.Get(stateStorage{d}, &d.block, hash, key)
 	d.ok(asDamage(err))
 	return hash, state
 }
 
 func (c *rowCache) put(r *cachedRow, state []byte) {
+	const large = 1 << 10 // Smaller losses are made up by growth, as when history is archived.
+	if lost := int(r.state.size) - len(state); lost > large {
+		r.frees = max(r.frees, uint32(lost))
+	}
 	c.young.set(r, state)
 	r.dirty = true
 }
@@ -150,8 +153,8 @@ func (c *rowCache) write(q *writeQueue, n int) {
 		for ; q.left() > 0 && q.rows[q.done].hash <= end; q.done++ {
 			r := q.rows[q.done]
 			if r.dirty { // or else it has been written, or has moved to the young segment
-				entries = append(entries, lsm.Entry{Hash: r.hash, Key: r.in.read(r.key), Value: r.in.read(r.state)})
-				r.dirty = false
+				entries = append(entries, lsm.Entry{Hash: r.hash, Key: r.in.read(r.key), Value: r.in.read(r.state), Frees: int(r.frees)})
+				r.dirty, r.frees = false, 0
 			}
 		}
 		c.db.ok(asDamage(c.tree.Put(entries)))

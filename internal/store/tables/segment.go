@@ -37,6 +37,7 @@ const (
 type cachedRow struct {
 	key, state extent // the state is an encoded merge.Row; empty if the row was never written
 	hash       lsm.Hash
+	frees      uint32 // see lsm.Entry
 	dirty      bool
 }
 

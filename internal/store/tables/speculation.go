@@ -132,7 +132,8 @@ func (t *Tables) AdvanceFrom(r *Speculation, log *oplog.Reader, v ledger.View, f
 		f.log = log
 		_ = r.transact(context.Background(), func() { f.confirm(v) }) // an error is lasting
 	}
-	if d := t.fold.db; d.ok(r.fold.db.err) && d.ok(t.store.Adopt(r.conn)) {
+	if t.fold.db.ok(r.fold.db.err) {
+		t.store.Adopt(r.conn)
 		r.fold.workers.stop()
 		t.fold, t.flushed, r.conn = r.fold, false, nil
 		t.rowIDs = append(r.rowIDs.later(), t.rowIDs...)

@@ -9,23 +9,17 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/btree"
 	"tidewatch.example/tidewatch/internal/store/lsm"
-	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// The rows' merge states are in a log-structured merge tree, whose blocks are rows of
-// _tw_blocks. So they share the transactions, snapshots and checkpoints of the app's tables.
+// The rows' merge states are in a log-structured merge tree, whose blocks are in the page
+// store. So they share the transactions, snapshots and checkpoints of the app's tables.
 const (
-	getBlock   literal = `SELECT data FROM _tw_blocks WHERE id = ?`
-	putBlock   literal = `INSERT INTO _tw_blocks (data, id) VALUES (?, ?) ON CONFLICT DO UPDATE SET data = excluded.data`
 	putRun     literal = `INSERT INTO _tw_runs (summary, id) VALUES (?, ?)`
 	deleteRun  literal = `DELETE FROM _tw_runs WHERE id = ?`
 	selectRuns literal = `SELECT id, summary FROM _tw_runs ORDER BY id`
 )
-
-// blockBytes makes a block fill one of SQLite's pages. It is then replaced in place, and
-// never moves to another page.
-const blockBytes = pages.Size - 40
 
 // A keySalt is a secret of one file, so that no peer can make keys collide.
 type keySalt [16]byte
@@ -39,36 +33,21 @@ func (s *keySalt) hash(key []byte) lsm.Hash {
 // stateStorage is a connection as the lsm.Storage of the merge states.
 type stateStorage struct{ db *db }
 
-func (s stateStorage) ReadBlock(id lsm.BlockID, visit func([]byte)) error {
-	d := s.db
-	if d.blocksRoot == 0 {
-		d.blocksRoot = rootOf(d, "_tw_blocks")
+func (s stateStorage) AppendBlock(b []byte, id lsm.BlockID) ([]byte, error) {
+	if s.db.isInterrupted() {
+		return b, s.db.err
 	}
-	if !d.hasWrittenBlocks && !d.isInterrupted() {
-		if block, isFound, err := d.conn.LastField(d.blocksRoot, int64(id)); d.ok(err) && isFound {
-			visit(block)
-			return nil
-		}
-	}
-	found := false
-	s.db.each(getBlock, func(row *sqlite3.Stmt) {
-		found = true
-		visit(row.ColumnRawBlob(0))
-	}, op.Int(int64(id)))
-	if !found {
-		s.db.ok(fmt.Errorf("%w: block %d of the merge states is missing", ErrDamaged, id))
-	}
-	return s.db.err
+	return s.db.conn.AppendBlock(b, uint32(id))
 }
 
 func (s stateStorage) WriteBlock(id lsm.BlockID, block []byte) error {
-	s.db.hasWrittenBlocks = true
-	s.db.execBlobs(putBlock, int64(id), block)
-	return s.db.err
+	return s.db.conn.WriteBlock(uint32(id), block)
 }
 
+func (s stateStorage) FreeBlock(id lsm.BlockID) { s.db.conn.FreeBlock(uint32(id)) }
+
 func (s stateStorage) AddRun(id lsm.RunID, summary []byte) error {
-	s.db.execBlobs(putRun, int64(id), summary)
+	s.db.exec(putRun, op.Blob(summary), op.Int(int64(id)))
 	return s.db.err
 }
 
@@ -86,8 +65,9 @@ func (s stateStorage) loadIndex() lsm.Index {
 }
 
 const (
-	getChunk literal = `SELECT data FROM _tw_history WHERE id = ?`
-	putChunk literal = `INSERT INTO _tw_history (data) VALUES (?)`
+	getChunk  literal = `SELECT data FROM _tw_history WHERE id = ?`
+	putChunk  literal = `INSERT INTO _tw_history VALUES (?, ?)`
+	lastChunk literal = `SELECT max(id) FROM _tw_history`
 )
 
 // An archive is _tw_history as a merge.Archive. Chunks of all rows go to its
@@ -95,11 +75,23 @@ const (
 type archive struct {
 	db  *db
 	buf []byte
+
+	// These are set at the first Put.
+	trees []btree.Tree
+	last  int64
 }
 
 func (a *archive) Put(data []byte) (merge.Chunk, error) {
-	a.db.execBlobs(putChunk, 0, data)
-	return merge.Chunk(a.db.conn.LastInsertRowID()), a.db.err
+	d := a.db
+	if a.trees == nil {
+		a.trees = []btree.Tree{{Root: rootOf(d, "_tw_history"), Fields: []btree.Field{{Column: -1}, {Column: 1}}}}
+		d.each(lastChunk, func(s *sqlite3.Stmt) { a.last = s.ColumnInt64(0) })
+	}
+	a.last++
+	if row := []op.Value{op.Int(a.last), op.Blob(data)}; d.isBegunInSQLite || !d.edit(a.trees, nil, row) {
+		d.exec(putChunk, row...)
+	}
+	return merge.Chunk(a.last), d.err
 }
 
 func (a *archive) Get(c merge.Chunk) ([]byte, error) {

@@ -70,7 +70,7 @@ func (o Options) withDefaults() Options {
 		StepChanges:  cmp.Or(o.StepChanges, limit.TableStepChanges),
 		StepBytes:    cmp.Or(o.StepBytes, limit.TableStepBytes),
 		TailBytes:    cmp.Or(o.TailBytes, limit.TableTailBytes),
-		BlockBytes:   cmp.Or(o.BlockBytes, blockBytes),
+		BlockBytes:   cmp.Or(o.BlockBytes, pages.Size),
 		ShardBytes:   cmp.Or(o.ShardBytes, limit.TableShardBytes),
 		ParallelRows: cmp.Or(o.ParallelRows, limit.TableParallelRows),
 	}
