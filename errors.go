@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/node"
@@ -16,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 // A Code is a kind of failure, under the name that the HTTP API gives it. Test
@@ -118,6 +120,10 @@ var codes = []struct {
 	{context.DeadlineExceeded, ErrTimeout},
 	{context.Canceled, ErrTimeout},
 	{disk.ErrLocked, ErrLocked},
+	{values.ErrUnnamed, ErrNotFound},
+	{values.ErrUnreachable, ErrTimeout},
+	{values.ErrQuota, ErrAllowanceSpent},
+	{value.ErrMismatch, ErrBadRequest},
 	{crypt.ErrNeedsSecret, ErrNeedsSecret},
 	{crypt.ErrWrongSecret, ErrWrongSecret},
 	{crypt.ErrPlain, ErrBadRequest},

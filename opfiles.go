@@ -70,6 +70,9 @@ type ImportReport struct {
 	Refusals []Refusal `json:"refusals"`
 	// Warning says where the file's writer has stated that it lacks operations, if this replica lacks them too.
 	Warning string `json:"warning,omitempty"`
+	// Values counts the erasable values that were new here. ValuesSkipped counts those that no row here names, or that a quota kept out.
+	Values        int `json:"values,omitempty"`
+	ValuesSkipped int `json:"values_skipped,omitempty"`
 }
 
 // A Refusal says why an operation was not imported.
@@ -85,6 +88,7 @@ type VerifyReport struct {
 	StateHash  ID       `json:"state_hash"` // what the replica shows
 	Recomputed ID       `json:"recomputed"`
 	Problems   []string `json:"problems"`
+	Values     int      `json:"values,omitempty"` // erasable values that are sound
 }
 
 // Holdings sums up what this replica has, for another's Export.
@@ -110,12 +114,12 @@ func (db *DB) Import(ctx context.Context, r io.Reader, size int64, progress func
 		return db.node.Load().Import(ctx, r, size, tell)
 	})
 	refusals := mapped(report.Refusals, func(r replica.Refusal) Refusal { return Refusal(r) })
-	return ImportReport{report.Imported, report.Known, report.Refused, refusals, report.Warning}, db.wrap(err)
+	return ImportReport{report.Imported, report.Known, report.Refused, refusals, report.Warning, report.Values, report.ValuesSkipped}, db.wrap(err)
 }
 
 // Verify checks every signature, hash and rule in the history again, and
 // recomputes the state hash from nothing. Progress may be nil.
 func (db *DB) Verify(ctx context.Context, progress func(Progress)) (VerifyReport, error) {
 	report, err := withProgress(ctx, progress, db.node.Load().Verify)
-	return VerifyReport{report.OK, report.Ops, report.StateHash, report.Recomputed, report.Problems}, db.wrap(err)
+	return VerifyReport{report.OK, report.Ops, report.StateHash, report.Recomputed, report.Problems, report.Values}, db.wrap(err)
 }

@@ -41,6 +41,8 @@ type Status struct {
 
 	// Unacknowledged counts this device's operations that no peer has said that it saved.
 	Unacknowledged int `json:"unacknowledged"`
+	// Values is nil if the database has no erasable values.
+	Values *ValueStatus `json:"values,omitempty"`
 	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
 	LastSyncMs *int64 `json:"last_sync_ms"`
 
@@ -157,7 +159,7 @@ func statusOf(s node.Status) Status {
 		Position: s.Position, Cancelled: s.Cancelled, Waiting: s.Waiting, Orphans: s.Orphans, Heads: s.Heads, StateHash: s.StateHash,
 		Behind: s.Behind, SecondsLeft: s.SecondsLeft, LimitedBy: string(s.LimitedBy), LagMs: s.LagMs,
 		Unacknowledged: s.Unacknowledged, LastSyncMs: s.LastSyncMs, Rules: s.Rules, UpgradeNeeded: s.UpgradeNeeded,
-		Paused: s.Paused, Addrs: s.Addrs, Forked: s.Forked,
+		Values: (*ValueStatus)(s.Values), Paused: s.Paused, Addrs: s.Addrs, Forked: s.Forked,
 	}
 	status.Peers = mapped(s.Peers, func(p node.Peer) Peer {
 		return Peer{p.Key, "", p.Addr, p.BytesIn, p.BytesOut, p.Relayed, p.Member, p.CaughtUp, p.Behind, p.Rules, p.Refusal}

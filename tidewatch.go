@@ -35,6 +35,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 // An ID names an operation, a grant or a database. It is 32 bytes. Its method String
@@ -190,6 +191,8 @@ type Options struct {
 	// change policies without that. Set it only if the work is lost for good: it may be cancelled if it turns up,
 	// which is why this is off. The gain was not measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
+	// Values says which erasable values the device holds, and for how long.
+	Values ValueOptions
 	// Logger hears what the replica does. Nil discards it.
 	Logger *slog.Logger
 }
@@ -238,6 +241,9 @@ func Open(dir string, o Options) (*DB, error) {
 			return nil, errorf(ErrBadRequest, "%.130q cannot be a group's name; to follow every group, name none", group)
 		}
 	}
+	if err := o.Values.check(); err != nil {
+		return nil, err
+	}
 	folder, lock, signer, err := claim(dir)
 	if err != nil {
 		return nil, wrap(err)
@@ -257,6 +263,7 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
+		ValuesPath: filepath.Join(dir, valuesFolder), Values: values.Settings(o.Values),
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
 		GiveUpLostWork: o.GiveUpLostWork, TrustOldDisk: o.TrustOldDisk, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),

@@ -492,6 +492,68 @@ paths:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/values:
+    post:
+      operationId: putValue
+      summary: Store an erasable value of up to 32 MiB.
+      parameters:
+        - {name: group, in: query, description: The group of the row that will name the value., schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The value is on this device's disk.
+          content:
+            application/json:
+              schema: {type: object, required: [handle], properties: {handle: {type: string}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/values/{handle}:
+    get:
+      operationId: getValue
+      summary: Get an erasable value, from a peer if need be.
+      parameters:
+        - {name: handle, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The value's bytes.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/values/{handle}/info:
+    get:
+      operationId: valueInfo
+      summary: Say how much of an erasable value is here.
+      parameters:
+        - {name: handle, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: How the value stands on this device.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [size, received, here, shared]
+                properties:
+                  size: {type: integer, format: int64}
+                  received: {type: integer, format: int64}
+                  here: {type: boolean}
+                  shared: {type: boolean, description: "False for this device's own value, until a peer has it."}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/values/{handle}/evict:
+    post:
+      operationId: evictValue
+      summary: Free the room of a value that was fetched on demand.
+      parameters:
+        - {name: handle, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/groups/{group}:
     delete:
       operationId: dropGroup
@@ -1247,6 +1309,8 @@ components:
       required: [imported, known, refused, refusals]
       properties:
         imported: {type: integer, format: int64}
+        values: {type: integer, format: int64}
+        values_skipped: {type: integer, format: int64}
         known: {type: integer, format: int64}
         refused: {type: integer, format: int64}
         refusals: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
@@ -1270,6 +1334,7 @@ components:
         ok: {type: boolean}
         ops: {type: integer, format: int64}
         state_hash: {$ref: "#/components/schemas/Hex"}
+        values: {type: integer, format: int64}
         recomputed: {$ref: "#/components/schemas/Hex"}
         problems: {type: array, items: {type: string}}
 
@@ -1303,6 +1368,17 @@ components:
         seconds_left: {type: number}
         lag_ms: {type: integer, format: int64, description: "How late it takes operations in, while it is not keeping up."}
         limited_by: {type: string, enum: [processor, disk, link], description: "Why it is not keeping up. Absent if it is."}
+        values:
+          type: object
+          description: Absent if the database has no erasable values.
+          required: [held, bytes, unshared, missing, over_quota, traffic]
+          properties:
+            held: {type: integer, format: int64}
+            bytes: {type: integer, format: int64}
+            unshared: {type: integer, format: int64}
+            missing: {type: integer, format: int64}
+            traffic: {type: integer, format: int64}
+            over_quota: {type: integer, format: int64}
         unacknowledged: {type: integer, format: int64, description: "This device's writes that no peer has saved."}
         last_sync_ms: {type: integer, nullable: true, format: int64, description: "When it was last synced."}
         addrs: {type: array, items: {type: string}}

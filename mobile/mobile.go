@@ -13,6 +13,7 @@
 package mobile
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -70,6 +71,10 @@ type Options struct {
 	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
 	// journal/catching-up-and-repair.md.
 	Stale bool
+	// ValueCacheMiB bounds the large values of others that are kept once they have been asked for. Zero means 256.
+	// ValueQuotaMiB bounds what is held for each author, and EraseAfterSeconds is how long a value is kept
+	// that no row names. Their zeros are as in tidewatch.ValueOptions.
+	ValueCacheMiB, ValueQuotaMiB, EraseAfterSeconds int32
 }
 
 // NewOptions returns the defaults.
@@ -100,6 +105,10 @@ func Open(dir string, options *Options) (*Replica, error) {
 		Follow:      strings.FieldsFunc(options.Follow, func(r rune) bool { return r == '\n' }),
 		NoDiscovery: options.NoDiscovery, Offline: options.Paused,
 		Copied: options.Copied, AcceptOldDisk: options.AcceptOldDisk, GiveUpLostWork: options.GiveUpLostWork,
+		Values: tidewatch.ValueOptions{
+			EraseAfter: time.Duration(options.EraseAfterSeconds) * time.Second,
+			QuotaBytes: int64(options.ValueQuotaMiB) << 20, CacheBytes: int64(cmp.Or(options.ValueCacheMiB, defaultCacheMiB)) << 20,
+		},
 	}
 	var err error
 	if options.Database != "" {

@@ -118,6 +118,9 @@ func (s *server) readRoutes() []route {
 		{"POST /v1/streams", s.openShared},
 		{"POST /v1/streams/{stream}", call(s.editShared)},
 
+		{"GET /v1/values/{handle}", bodiless(s.getValue)},
+		{"GET /v1/values/{handle}/info", get(s.valueInfo)},
+
 		{"GET /v1/schema", get(s.schema)},
 		{"GET /v1/names", get(s.named)},
 		{"GET /v1/catalog", get(s.catalog)},
@@ -155,6 +158,8 @@ func (s *server) writeRoutes() []route {
 	return []route{
 		{"POST /v1/execute", call(retrying(s, s.execute))},
 		{"POST /v1/settlements", call(retrying(s, s.settle))},
+		{"POST /v1/values", s.putValue},
+		{"POST /v1/values/{handle}/evict", get(s.evictValue)},
 
 		{"POST /v1/grants", call(retrying(s, s.grant))},
 		{"POST /v1/top-ups", call(retrying(s, s.topUp))},

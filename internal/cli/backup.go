@@ -9,7 +9,10 @@ import (
 	"io"
 	"os"
 
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
@@ -25,6 +28,8 @@ type oldBackup struct {
 	unmatched map[op.ID]origin
 	// partitions is those of which the new export has had an operation.
 	partitions map[string]bool
+	// values is the file's erasable values that the new export has not had yet.
+	values map[value.Handle]bool
 	// isUnread says that part of the file is damaged, or in an older format, and so cannot be compared.
 	isUnread bool
 }
@@ -42,7 +47,7 @@ func readOldBackup(ctx context.Context, path string, self op.Key, keys ageFlags)
 	if err != nil || !info.Mode().IsRegular() {
 		return &oldBackup{path: path, read: info}, nil
 	}
-	b := &oldBackup{path: path, read: info, self: self, unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, isUnread: true}
+	b := &oldBackup{path: path, read: info, self: self, unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, values: map[value.Handle]bool{}, isUnread: true}
 	f, err := os.Open(path)
 	if err != nil {
 		return b, nil
@@ -59,7 +64,10 @@ func readOldBackup(ctx context.Context, path string, self op.Key, keys ageFlags)
 	for file := opfile.NewReader(contents); ctx.Err() == nil; {
 		o, err := file.Next()
 		if err != nil {
-			b.isUnread = !errors.Is(err, io.EOF)
+			b.isUnread = !errors.Is(err, io.EOF) || file.Values(func(h value.Handle, _ []byte) error {
+				b.values[h] = true
+				return nil
+			}) != nil
 			return b, nil
 		}
 		b.add(o)
@@ -86,6 +94,16 @@ func (b *oldBackup) compare(o *op.Op) {
 	}
 }
 
+// forgetErased leaves only the values that a row still names, so that an erasure does not have every old backup kept.
+func (b *oldBackup) forgetErased(ctx context.Context, c *client.Client) {
+	for h := range b.values {
+		if _, err := client.Get[tidewatch.ValueInfo](ctx, c, "/v1/values/"+h.String()+"/info"); !errors.Is(err, tidewatch.ErrNotFound) {
+			return
+		}
+		delete(b.values, h)
+	}
+}
+
 // giveWay is called once the new export is whole. It fails if the device has lost writes that the old file would
 // bring back. If that may have anything else that the new one lacks, such as a dropped group, it gets another name.
 func (b *oldBackup) giveWay(notes io.Writer) error {
@@ -94,7 +112,7 @@ func (b *oldBackup) giveWay(notes io.Writer) error {
 			return fmt.Errorf("%s has writes of this device that this folder lacks, and was left alone; import it first, or name another file", b.path)
 		}
 	}
-	if len(b.unmatched) == 0 && !b.isUnread && !b.isReplaced() {
+	if len(b.unmatched)+len(b.values) == 0 && !b.isUnread && !b.isReplaced() {
 		return nil
 	}
 	kept := b.path + ".kept-" + rand.Text()[:8]

@@ -17,7 +17,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
-	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
@@ -162,7 +162,7 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 	defer body.Close()
 	var ops int64
 	fill := g.age.encrypted(func(w io.Writer) (err error) {
-		ops, err = copyOps(w, body, old.compare)
+		ops, err = copyOps(w, body, old)
 		return err
 	})
 	if g.secret != nil && len(g.age.recipients) == 0 {
@@ -176,6 +176,7 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 		if err := fill(w); err != nil {
 			return err
 		}
+		old.forgetErased(ctx, c)
 		return old.giveWay(g.notes)
 	})
 	if err != nil {
@@ -187,18 +188,21 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 	return g.showf(client.Object{"file": file, "ops": ops}, "Wrote %s to %s.\n", terminal.Count(ops, "operation"), file)
 }
 
-// copyOps reads what it copies, so a file that it completes is whole. It calls see with each operation.
-func copyOps(w io.Writer, r io.Reader, see func(*op.Op)) (ops int64, err error) {
+// copyOps reads what it copies, so a file that it completes is whole. It compares each operation and value with the old backup.
+func copyOps(w io.Writer, r io.Reader, old *oldBackup) (ops int64, err error) {
 	bar := terminal.NewBar("exporting")
 	defer bar.Clear()
 	for file := opfile.NewReader(io.TeeReader(r, w)); ; ops++ {
 		o, err := file.Next()
 		if err == io.EOF {
-			return ops, nil
+			return ops, file.Values(func(h value.Handle, _ []byte) error {
+				delete(old.values, h)
+				return nil
+			})
 		} else if err != nil {
 			return ops, fmt.Errorf("the export broke off: %w", err)
 		}
-		see(o)
+		old.compare(o)
 		if ops%20_000 == 19_999 {
 			bar.Show(ops+1, 0, 0)
 		}
@@ -286,6 +290,9 @@ func (g *globals) imported(r *tidewatch.ImportReport, failure error) error {
 	}
 	return errors.Join(failure, g.show(r, func() {
 		g.printf("Imported %s; %s already here.\n", terminal.Count(r.Imported, "operation"), terminal.Number(r.Known))
+		if r.Values+r.ValuesSkipped > 0 {
+			g.printf("Imported %s; skipped %s that no row here names, or that exceed a quota.\n", terminal.Count(r.Values, "value"), terminal.Number(r.ValuesSkipped))
+		}
 		t := terminal.NewTable()
 		for _, refusal := range r.Refusals[:min(len(r.Refusals), sampleOps)] {
 			t.Add("refused", refusal.Op.Short(), refusal.Reason)
@@ -309,7 +316,11 @@ nothing. It needs about as much free disk as the replica takes.`,
 				return err
 			}
 			if r.OK {
-				return g.showf(r, "Checked %s. All is well, and the state hash is %s.\n", terminal.Count(r.Ops, "operation"), r.StateHash)
+				checked := terminal.Count(r.Ops, "operation")
+				if r.Values > 0 {
+					checked += " and " + terminal.Count(r.Values, "value")
+				}
+				return g.showf(r, "Checked %s. All is well, and the state hash is %s.\n", checked, r.StateHash)
 			}
 			return errors.Join(fmt.Errorf("found %s", terminal.Count(len(r.Problems), "problem")), g.show(r, func() {
 				for _, problem := range r.Problems {

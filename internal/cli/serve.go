@@ -66,6 +66,7 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
 	// journal/peer-selection.md.
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
+	valueFlags(cmd, &f.options.Values)
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	// This leaves no orphan when a parent dies. It is off because a service has no standard input, and would stop at

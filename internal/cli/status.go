@@ -52,6 +52,9 @@ func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 	if s.Unacknowledged > 0 {
 		t.Add("only here", fmt.Sprintf("%s of this device's writes", terminal.Number(s.Unacknowledged)))
 	}
+	if s.Values != nil {
+		t.Add("values", describeValues(*s.Values))
+	}
 	if !s.Synced && s.LastSyncMs != nil {
 		t.Add("last synced", time.UnixMilli(*s.LastSyncMs).Format(time.DateTime))
 	}

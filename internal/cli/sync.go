@@ -42,6 +42,7 @@ It fails if nothing moves for as long as --wait.`,
 	}
 	cmd.Flags().StringArrayVar(&peers, "peer", nil, "another peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	followFlag(cmd, &options)
+	valueFlags(cmd, &options.Values)
 	return cmd
 }
 
@@ -52,6 +53,9 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 		}
 	}
 	s, err := awaitLevel(ctx, c, g.wait, peers)
+	if err == nil && s.Values != nil {
+		s, err = g.awaitValues(ctx, c)
+	}
 	if err != nil {
 		return err
 	}

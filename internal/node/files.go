@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,11 +12,13 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/transfer"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 // Holdings sums up what this replica has.
@@ -73,7 +76,14 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if err != nil {
 		return err
 	}
-	return export.Write(ctx, w)
+	if err := export.Write(ctx, w); err != nil {
+		return err
+	}
+	return n.values.use(func(keeper *values.Keeper) error {
+		return keeper.Export(ctx, w, func(v values.Naming) bool {
+			return except.IsZero() || export.Gives(v.Group) && export.HasWritten(replica.Pos(v.Written))
+		})
+	})
 }
 
 // Import saves the operations in an export file, whose size may be 0 if unknown.
@@ -82,6 +92,38 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	// A read from r may never return, and so is waited for only after the node's files are let go.
 	ops := transfer.ReadOps(r, opfile.NewReader)
 	defer ops.Close()
+	report, err := importOps(ctx, n, ops, size, progress)
+	if err != nil {
+		return report, err
+	}
+	isSwept := false
+	var damage error // One damaged value does not keep out the rest.
+	err = ops.Values(func(h value.Handle, body []byte) error {
+		isNew, err := WithValues(ctx, n, func(ctx context.Context, keeper *values.Keeper) (bool, error) {
+			if !isSwept {
+				isSwept = true
+				if err := keeper.Sweep(ctx); err != nil {
+					return false, err
+				}
+			}
+			return keeper.Import(ctx, h, body)
+		})
+		switch {
+		case isNew:
+			report.Values++
+		case errors.Is(err, values.ErrQuota), errors.Is(err, values.ErrUnnamed), errors.Is(err, ErrNoValues):
+			report.ValuesSkipped++
+		case errors.Is(err, value.ErrMismatch):
+			damage = cmp.Or(damage, err)
+		default:
+			return err
+		}
+		return nil
+	})
+	return report, cmp.Or(err, damage)
+}
+
+func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
@@ -163,6 +205,15 @@ func (n *Node) Verify(ctx context.Context, progress func(replica.Progress)) (rep
 		if s := n.readiness.get(); s.damaged || s.strandedOwn > 0 {
 			report.OK, report.Problems = false, append(report.Problems, errDamaged.Error())
 		}
+		if err != nil || !report.OK {
+			return report, err
+		}
+		err = n.values.use(func(keeper *values.Keeper) (err error) {
+			var problems []string
+			report.Values, problems, err = keeper.Verify(ctx)
+			report.OK, report.Problems = len(problems) == 0, append(report.Problems, problems...)
+			return err
+		})
 		return report, err
 	})
 }

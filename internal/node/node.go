@@ -58,6 +58,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 var (
@@ -91,6 +92,9 @@ type Config struct {
 	Congestion    string
 	Follow        []string // if not empty, the only groups to follow
 	LeaveOutParts bool     // if Follow is empty, and only a narrowed run could answer, narrow this one
+
+	ValuesPath string // the folder for erasable values, which is made when it is needed; empty if the node is to keep none
+	Values     values.Settings
 
 	Copied bool // the folder may be an old copy
 
@@ -175,6 +179,7 @@ type Node struct {
 	sizes       partitionSizes
 	alerts      reporter
 	voucher     voucher
+	values      valueHost
 	verifying   sync.Mutex
 
 	// isCopyUnsaved is set if the start has failed to save what follows from Config.Copied, until SaveCopied has.
@@ -262,6 +267,8 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names,
 		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer,
 	}
+	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}
+	r.SetValueReader(n.values.contents)
 	n.members.update(r.Ledger)
 	host := enrolling{n, watched{n}}
 	host.noteTickets(c.enrolments...)
@@ -295,6 +302,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.saver)
 	n.busy.Go(n.speculator.showCostly)
 	n.busy.Go(n.scrub)
+	n.busy.Go(n.values.watch)
 	n.busy.Go(n.alerts.logAlerts)
 	n.busy.Go(n.floor.keepSaved)
 	n.busy.Go(n.notary.keepSaved)

@@ -40,6 +40,7 @@ func (r *querier) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapsh
 // runOn is run on the snapshot that take gives.
 func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Snapshot, error)) (Rows, func(*replica.Snapshot) bool, error) {
 	covered := r.coverage() // before the snapshot is taken, so that it holds for it
+	valueChanges := r.shown.valueChanges.Load()
 	snapshot, err := take()
 	if err != nil {
 		return Rows{}, nil, err
@@ -55,6 +56,8 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 	covered.Synced = covered.Synced && !reads.Unsynced
 	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
 		switch {
+		case reads.HasValues && r.shown.valueChanges.Load() != valueChanges:
+			return true
 		case s.Position() <= position:
 			return false
 		case len(q.At) > 0 && !s.View().Following.HasSameGroups(following):

@@ -20,6 +20,8 @@ type shown struct {
 	watchers map[*watcher]struct{}
 
 	streams atomic.Int64 // how many calls of follow are waiting
+	// valueChanges counts the times that a small erasable value has come or gone.
+	valueChanges atomic.Uint64
 }
 
 // A watcher waits for the first snapshot that it wants. The publisher asks, so
@@ -35,16 +37,29 @@ func (s *shown) publish(next *replica.Snapshot) {
 	s.mu.Lock()
 	old := s.latest
 	s.latest = next
-	for w := range s.watchers {
-		if w.wants(next) {
-			delete(s.watchers, w)
-			w.got <- next.Retain()
-		}
-	}
+	s.wakeWatchers()
 	s.mu.Unlock()
 	if old != nil {
 		old.Release()
 	}
+}
+
+// wakeWatchers needs s.mu.
+func (s *shown) wakeWatchers() {
+	for w := range s.watchers {
+		if w.wants(s.latest) {
+			delete(s.watchers, w)
+			w.got <- s.latest.Retain()
+		}
+	}
+}
+
+// noteValues wakes the live queries that have read erasable values.
+func (s *shown) noteValues() {
+	s.valueChanges.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeWatchers()
 }
 
 // current returns the latest snapshot, which the caller releases.

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 // A Status describes a replica. Position, Cancelled, Heads and StateHash are of
@@ -44,6 +45,8 @@ type Status struct {
 
 	// Unacknowledged counts this device's operations that no peer has said that it saved.
 	Unacknowledged int
+	// Values is nil if the replica keeps no erasable values.
+	Values *values.Status
 	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
 	LastSyncMs *int64
 
@@ -84,6 +87,9 @@ func (n *Node) Status() (Status, error) {
 			s.Reason = errDamaged.Error()
 		} else {
 			s.Reason = n.readiness.get().awaited
+		}
+		if keeper, err := n.values.open(); err == nil {
+			s.Values = new(keeper.Status(ctx))
 		}
 		n.mu.Lock()
 		now := time.Now()

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -74,6 +75,9 @@ func (o *OpReader) Import(ctx context.Context, ownDB func() op.ID, size int64, m
 		}
 	}
 }
+
+// Values calls take with each erasable value that follows the operations, once Import has succeeded.
+func (o *OpReader) Values(take func(value.Handle, []byte) error) error { return o.file.Values(take) }
 
 // checkDB refuses a file that says it is of another database.
 func checkDB(stated, own op.ID) error {

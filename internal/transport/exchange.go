@@ -37,6 +37,9 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 	}
 	d := m.discovery
 	switch {
+	case len(note) > 0 && note[0] == noteValues && m.config.Values != nil: // The link's meter bounds these, as it does frames.
+		l.valuesAt.Store(int64(time.Since(l.opened)))
+		m.config.Values(l, note[1:])
 	case !l.notes.Allow():
 		return errNoteFlood
 	case len(note) == 0: // a beat

@@ -6,7 +6,7 @@ import (
 
 const (
 	// A link is not held while it is new or busy, since then the two ends may
-	// be waiting for each other.
+	// be waiting for each other. Nor is it while it carries values, whose pace depends on exact delays.
 	holdAfterTime = 3 * time.Second
 	holdBytes     = 32 << 10
 )
@@ -28,7 +28,7 @@ func (m *Mesh) Hold(soon bool) {
 		}
 		in := l.in.Load()
 		busy := in-l.inAtHold >= holdBytes || l.meter.unpaid.Load() > 0
-		hold := soon && !busy && now.Sub(l.opened) > holdAfterTime
+		hold := soon && !busy && now.Sub(l.opened)-time.Duration(l.valuesAt.Load()) > holdAfterTime
 		if hold != l.held {
 			l.pipe.socket.Hold(hold)
 		}

@@ -75,7 +75,8 @@ type Link struct {
 	handling   atomic.Bool  // in Handler.Received, so not listening
 	closing    atomic.Bool
 	useless    atomic.Bool
-	challenged atomic.Bool // the peer has asked for our credentials
+	challenged atomic.Bool  // the peer has asked for our credentials
+	valuesAt   atomic.Int64 // when a message about values last came, as a time.Duration since opened
 	meter      meter
 	exchangeState
 
@@ -156,6 +157,9 @@ func (l *Link) SendCopy(frame []byte) {
 		l.send(message{body: frame}, true)
 	}
 }
+
+// SendValues sends a message of less than limit.NoteBytes to the peer's Config.Values.
+func (l *Link) SendValues(message []byte) { l.sendNote(append([]byte{noteValues}, message...)) }
 
 func (l *Link) sendNote(note []byte) { l.send(message{note, true}, false) }
 

@@ -20,6 +20,7 @@ const (
 	notePass                   // I have read the database: see pass.go
 	noteChallenge              // so have I; show your credentials
 	noteCredentials            // here is a part of them, or with nothing more, that was all
+	noteValues                 // a message about erasable values: see Config.Values
 )
 
 const (

@@ -86,6 +86,8 @@ type Config struct {
 	// AwaitTurn, if set, may hold a call back before it becomes a link, while the handler is behind.
 	// The call keeps its place in the lobby meanwhile. An error ends it.
 	AwaitTurn func(context.Context) error
+	// Values, if set, hears what a peer has given to Link.SendValues, on the link's goroutine. It may keep the message, and must not block.
+	Values func(l *Link, message []byte)
 	// Enrol answers RequestEnrolment from anyone at all, on any goroutine.
 	// Requests and replies have at most limit.EnrolBytes.
 	Enrol func(peer op.Key, request []byte) (reply []byte)

@@ -5,6 +5,8 @@ import { read, SharedStream } from "./shared.js";
 import { backOff, type Connection, failure, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
 
+const maxValueBytes = 32 << 20;
+
 const segment = encodeURIComponent;
 
 // A page that is not served over HTTPS or from localhost has no crypto.randomUUID.
@@ -208,6 +210,41 @@ export class Tidewatch {
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement: T.Revocation & T.NamedRole & T.TicketOptions, { after, ...options }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
+  }
+
+  /**
+   * Stores a photo or personal data outside the log, for a row of a group. It resolves with the
+   * handle to write into a column of the type `ERASABLE TEXT`, once the bytes are on the replica's disk.
+   */
+  async putValue(contents: Blob | string | Uint8Array<ArrayBuffer>, { group, signal }: T.CallOptions & { group?: string } = {}): Promise<T.Handle> {
+    const file = new Blob([contents]);
+    if (file.size > maxValueBytes) throw new TidewatchError("too_large", "a value may have 32 MiB");
+    return (await this.#transport.call<{ handle: T.Handle }>({ method: "POST", path: "/v1/values", query: { group }, signal }, file)).handle;
+  }
+
+  /**
+   * Gives the bytes that a handle names, and fetches them from a peer if need be. If no peer in reach has them, it
+   * fails with `timeout`, and a later call goes on from there. Any member may have chosen them: never give the blob the type of a page.
+   */
+  async getValue(handle: T.Handle, { signal, onProgress }: T.CallOptions & { onProgress?: (info: T.ValueInfo) => void } = {}): Promise<Blob> {
+    const report = (info: T.ValueInfo) => onProgress?.(info);
+    const timer = onProgress && setInterval(() => this.valueInfo(handle, { signal }).then(report, () => {}), 300);
+    try {
+      return await this.#transport.transfer({ method: "GET", path: `/v1/values/${segment(handle)}`, signal });
+    } finally {
+      clearInterval(timer);
+      onProgress = undefined;
+    }
+  }
+
+  /** Says how much of a value is here, and whether a peer has it. It fetches nothing. */
+  valueInfo(handle: T.Handle, options?: T.CallOptions): Promise<T.ValueInfo> {
+    return this.#get(`/v1/values/${segment(handle)}/info`, options);
+  }
+
+  /** Frees the room of a value that was fetched on demand. That erases nothing: to erase a value, remove its handle from the rows. */
+  async evictValue(handle: T.Handle, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: `/v1/values/${segment(handle)}/evict`, signal });
   }
 
   /** Gives every operation here as a file, the cancelled ones too. */

@@ -115,7 +115,8 @@ export class Transport {
   /** Tries a request once that sends or fetches a file. */
   async transfer(request: Request, file?: Blob): Promise<Blob> {
     try {
-      return await (await this.#send(request, file ?? encode(request.body ?? {}))).blob();
+      const body = request.method === "GET" ? undefined : file ?? encode(request.body ?? {});
+      return await (await this.#send(request, body)).blob();
     } catch (cause) {
       throw classify(cause, request.signal);
     }
@@ -127,9 +128,9 @@ export class Transport {
   }
 
   /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
-  async call<T>(request: Request): Promise<T> {
+  async call<T>(request: Request, file?: Blob): Promise<T> {
     const { retryForMs = 30_000, onRetry } = this.#connection;
-    const body = request.body && encode(request.body);
+    const body = file ?? (request.body && encode(request.body));
     const deadline = performance.now() + retryForMs;
     let maybeSaved = false;
     for (let failures = 0; ; failures++) {

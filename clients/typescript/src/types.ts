@@ -382,6 +382,8 @@ export interface Status extends Required<Conditions> {
   seconds_left: number;
   /** This device's writes that no peer has saved. */
   unacknowledged: number;
+  /** It is absent if the database has no erasable values. */
+  values?: ValueStatus;
   /** Why the replica is not keeping up. It is absent if it is. */
   limited_by?: "processor" | "disk" | "link";
   /** About how late it then takes operations in. */
@@ -435,4 +437,29 @@ export interface IssuedTicket extends Required<Omit<Invitation, keyof TicketOpti
   issued: string;
   expires: string;
   status: "open" | "used" | "expired" | "void";
+}
+
+/** What a column of the type `ERASABLE TEXT` holds in place of a value's bytes. */
+export type Handle = string;
+
+export interface ValueInfo {
+  size: number;
+  /** How many of those bytes have come. */
+  received: number;
+  here: boolean;
+  /** It is false for a value of this device's own, until a peer has said that it has it. */
+  shared: boolean;
+}
+
+export interface ValueStatus {
+  held: number;
+  bytes: number;
+  /** This device's own values that no peer has yet. */
+  unshared: number;
+  /** The values that this device is trying to fetch. */
+  missing: number;
+  /** The values that their authors' quotas keep it from fetching. */
+  over_quota: number;
+  /** The bytes of values that the replica has sent or received since it started. */
+  traffic: number;
 }

@@ -2,8 +2,13 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 )
 
 // A Statement is SQL and its parameters.
@@ -45,4 +50,15 @@ func (c *Client) Schema(ctx context.Context) (string, error) {
 // Catalog outlines the schema's tables and roles.
 func (c *Client) Catalog(ctx context.Context) (tidewatch.Catalog, error) {
 	return Get[tidewatch.Catalog](ctx, c, "/v1/catalog")
+}
+
+// PutValue stores an erasable value, whose size may be 0 if it is unknown.
+func (c *Client) PutValue(ctx context.Context, group string, contents io.Reader, size int64) (stored api.StoredValue, err error) {
+	body, err := c.send(ctx, http.MethodPost, "/v1/values?group="+url.QueryEscape(group), contents, size)
+	if err != nil {
+		return stored, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&stored)
+	return stored, err
 }

@@ -25,6 +25,7 @@ import (
 
 const (
 	sectorBytes = 512
+	readTries   = 8
 	// pieceBytes bounds the buffer of one read or write.
 	pieceBytes = 256 << 10
 )
@@ -202,8 +203,10 @@ func (f *file) writeSectors(b []byte, offset, size int64) error {
 		sector := sectors[at-from:][:sectorBytes]
 		if isPartly := at < offset || at+sectorBytes > end; isPartly {
 			kept := min(max(size-at, 0), sectorBytes)
-			if kept > 0 {
-				if err := f.readSectors(sector, at); err != nil {
+			for tries := 1; kept > 0; tries++ { // A passing fault of a read would not fail a plain file's write.
+				if err := f.readSectors(sector, at); err == nil {
+					break
+				} else if tries == readTries {
 					return err
 				}
 			}

@@ -216,10 +216,15 @@ func (r *Reader) Notes() Notes { return r.notes }
 
 // end refuses bytes after the end mark, or of two files joined into one the
 // second would be dropped in silence.
+var errMoreAfterEnd = fmt.Errorf("%w: there is more after the end mark; import one file at a time", ErrMalformed)
+
 func (r *Reader) end() error {
+	if beginsValues(r.r) {
+		return io.EOF
+	}
 	_, err := r.r.ReadByte()
 	if err == nil {
-		return fmt.Errorf("%w: there is more after the end mark; import one file at a time", ErrMalformed)
+		return errMoreAfterEnd
 	}
 	return err
 }

@@ -163,6 +163,8 @@ type Export struct {
 	last Pos
 	// introduced is this device's own grants that the file has besides, with their ancestors, so that its reader will serve this device.
 	introduced []Pos
+	// written is the operations that Write has put in the file.
+	written denseSet
 }
 
 // PlanExport begins an export of all the saved operations that a replica with
@@ -230,6 +232,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	introduction := e.withAncestors(ctx, e.introduced, upto)
+	e.written = make(denseSet, e.log.Len()/8+1)
 	out := opfile.NewStatedWriter(w, e.log.DB(), e.signer, e.Statement)
 	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
 		if held.has(p) || !introduction.has(p) && !e.mayHave(p, e.log.PartitionOf(record.Author)) {
@@ -242,12 +245,16 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 		if err := out.Write(o); err != nil {
 			return err
 		}
+		e.written.add(p)
 	}
 	if err := cmp.Or(e.log.Err(), ctx.Err()); err != nil {
 		return err
 	}
 	return out.Close()
 }
+
+// HasWritten reports whether Write has put the operation at p in the file.
+func (e *Export) HasWritten(p Pos) bool { return p <= e.log.Len() && e.written.has(p) }
 
 // withAncestors is some operations, and those of their ancestors that come after a position.
 func (e *Export) withAncestors(ctx context.Context, positions []Pos, after Pos) denseSet {

@@ -26,6 +26,8 @@ type ImportReport struct {
 	Refusals []Refusal `json:"refusals"`
 	// Warning is for the caller to set, from what the file states.
 	Warning string `json:"warning,omitempty"`
+	// So are these counts of erasable values.
+	Values, ValuesSkipped int
 }
 
 // A Refusal says why an operation was not accepted.

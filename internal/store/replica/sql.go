@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
@@ -22,6 +23,7 @@ var errNotSoleFounder = fmt.Errorf("%w: only a sole founder can change the schem
 type sqlRunner struct {
 	*sandbox.Box
 	key         op.Key
+	readValue   func(value.Handle) []byte // see Replica.SetValueReader
 	soleFounder atomic.Bool
 	lacksGroup  atomic.Bool     // see Replica.SetLacksGroup
 	noted       *schema.Catalog // the last that noteFounders has taken in; only the Replica uses this
@@ -33,6 +35,7 @@ type sqlDevice struct {
 	finder         *tables.WriteFinder // nil until it is needed
 	allowances     *ledger.Allowances  // likewise
 	readMergeState bool
+	readValues     bool
 	askedSpent     bool
 	// askedElsewhere is set once HoldsElsewhere has had grants to look through, and foundElsewhere once one has fitted.
 	askedElsewhere, foundElsewhere bool
@@ -124,7 +127,7 @@ func (s *Snapshot) query(ctx context.Context, st sandbox.Statement, run queryRun
 	if d.askedSpent || d.askedElsewhere {
 		reads = sandbox.Reads{} // Those are in no page.
 	}
-	reads.Unsynced = d.foundElsewhere
+	reads.Unsynced, reads.HasValues = d.foundElsewhere, d.readValues
 	return result, reads, err
 }
 

@@ -25,6 +25,8 @@ type VerifyReport struct {
 	StateHash  op.ID    `json:"state_hash"` // what the replica shows
 	Recomputed op.ID    `json:"recomputed"`
 	Problems   []string `json:"problems"`
+	// Values is for the caller to set. It counts the erasable values that are sound.
+	Values int
 	// Damage is set if the replica can repair what is wrong by being opened again.
 	Damage error `json:"-"`
 }

@@ -25,6 +25,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
@@ -80,6 +81,8 @@ type Device interface {
 	Spent(grant int64) int64
 	// Allowance is what such a grant, which is of that role, may spend in each group.
 	Allowance(grant int64, role schema.RoleID) int64
+	// Contents returns a small erasable value, or nil if that is not here.
+	Contents(value.Handle) []byte
 
 	// These are called only by a query outside a transaction, which fails with their error.
 	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)
@@ -95,6 +98,8 @@ type Reads struct {
 
 	// Unsynced is set if it rests on a grant in a group that is not followed, and so may be out of date.
 	Unsynced bool
+	// HasValues is set if it rests on which erasable values are here, which Stale does not know.
+	HasValues bool
 }
 
 // Stale reports whether the query may give another result on v. It errs only

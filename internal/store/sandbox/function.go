@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/sqlvalue"
 )
 
@@ -76,6 +78,7 @@ func (c *conn) defineFunctions() (err error) {
 		copy(role[:], args[1].Text())
 		return op.Int(c.device.Allowance(args[0].Int(), role)), nil
 	})
+	define("contents", 1, c.contents)
 	define("has_role", 1, c.hasRole)
 	define("has_role", 2, c.hasRole)
 	define("tidewatch_author", -1, func(args arguments) (op.Value, error) { return c.lastWrite(args, authorOf) })
@@ -120,6 +123,25 @@ func (c *conn) hasRole(args []op.Value) (op.Value, error) {
 		return op.Int(1), nil
 	}
 	return op.Int(0), nil
+}
+
+// contents reads a small erasable value, as text if it is UTF-8. It gives NULL for a value that is not here.
+func (c *conn) contents(args []op.Value) (op.Value, error) {
+	if c.scratch != nil {
+		return op.Value{}, fmt.Errorf("%w: only a query outside a transaction can use contents(), since a write could copy the value to where it cannot be erased", ErrSyntax)
+	}
+	h, isHandle := value.Of(args[0])
+	if !isHandle || !h.IsSmall() {
+		return op.Value{}, nil
+	}
+	switch contents := c.device.Contents(h); {
+	case contents == nil:
+		return op.Value{}, nil
+	case utf8.Valid(contents) && !slices.Contains(contents, 0):
+		return op.Text(string(contents)), nil
+	default:
+		return op.Blob(contents), nil
+	}
 }
 
 // A LastWrite is the last live write to a row, in the order of merging.

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 )
 
 var (
@@ -407,6 +408,9 @@ func (s *Scratch) edits(sparesDeletes bool) (edits []merge.Edit, err error) {
 	}
 	for i := range edits {
 		if err := s.catalog.Validate(&edits[i].Change); err != nil {
+			return nil, err
+		}
+		if err := value.CheckWrite(s.catalog.TableByNumber(edits[i].Table), &edits[i].Change); err != nil {
 			return nil, err
 		}
 		edits[i].RemovedEarlier = edits[i].Verb == op.Insert && s.wasRemovedEarlier(&edits[i].Change)

@@ -1,0 +1,246 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/crypt"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/transport"
+	"tidewatch.example/tidewatch/internal/values"
+)
+
+// ErrNoValues means that the database has no use for erasable values.
+var ErrNoValues = fmt.Errorf("%w: the schema has no column of the type ERASABLE TEXT, so no row can name a value", replica.ErrBadRequest)
+
+// A valueHost is the node as a values.Host. It opens a keeper only once the schema has an
+// erasable column or the folder has values, so that other databases pay nothing.
+type valueHost struct {
+	node     *Node
+	path     string
+	settings values.Settings
+
+	opening sync.Mutex
+	// keeper is nil until it is needed.
+	keeper atomic.Pointer[values.Keeper]
+
+	// Only Census uses the rest. Its last result holds for the snapshot counted, and its last thorough one for swept.
+	counted, swept *replica.Snapshot
+	named          map[value.Handle]values.Naming
+	inConflicts    replica.Namings
+}
+
+// WithValues is call for an f that uses a node's values. It fails with ErrNoValues if the node keeps none.
+func WithValues[T any](ctx context.Context, n *Node, f func(context.Context, *values.Keeper) (T, error)) (T, error) {
+	return call(ctx, n, func(ctx context.Context) (none T, _ error) {
+		keeper, err := n.values.open()
+		if err != nil {
+			return none, err
+		}
+		return f(ctx, keeper)
+	})
+}
+
+// PutValue stores a value of a group that the node follows.
+func PutValue(ctx context.Context, n *Node, group string, contents []byte) (value.Handle, error) {
+	return WithValues(ctx, n, func(_ context.Context, keeper *values.Keeper) (value.Handle, error) {
+		view := n.shown.last().View()
+		isGroup := view.Catalog != nil && view.Catalog.Partitioned() && schema.IsGroupName(group)
+		if group != schema.Root && (!isGroup || !view.Following.Has(group)) {
+			return value.Handle{}, fmt.Errorf("%w: this device follows no group %.130q", replica.ErrBadRequest, group)
+		}
+		return keeper.Put(group, contents)
+	})
+}
+
+// open returns the keeper, which it starts if need be. The caller is counted in Node.busy.
+func (v *valueHost) open() (*values.Keeper, error) {
+	v.opening.Lock()
+	defer v.opening.Unlock()
+	if keeper := v.keeper.Load(); keeper != nil {
+		return keeper, nil
+	}
+	n := v.node
+	catalog := n.shown.last().View().Catalog
+	if catalog == nil || v.path == "" {
+		return nil, errors.Join(ErrNoValues, n.CatchingUp())
+	}
+	if _, err := os.Stat(v.path); err != nil && !slices.ContainsFunc(catalog.Tables, value.HasColumn) {
+		return nil, ErrNoValues
+	}
+	plain, err := disk.Dir(v.path)
+	if err != nil {
+		return nil, err
+	}
+	keeper, err := values.Open(crypt.Like(n.folder, plain), v, n.key, v.settings, n.logger)
+	if err == nil {
+		v.keeper.Store(keeper)
+		n.busy.Go(func() { keeper.Run(n.life) })
+	}
+	return keeper, err
+}
+
+// use calls f with the keeper, unless the node keeps no values.
+func (v *valueHost) use(f func(*values.Keeper) error) error {
+	keeper, err := v.open()
+	if err == nil {
+		return f(keeper)
+	} else if errors.Is(err, ErrNoValues) {
+		return nil
+	}
+	return err
+}
+
+// watch opens the keeper when the schema calls for one, and then tells it of changes to the rows.
+func (v *valueHost) watch() {
+	const gap = 50 * time.Millisecond
+	for n := v.node; n.life.Err() == nil; {
+		seen, pause := n.shown.last(), gap
+		switch keeper, err := v.open(); {
+		case errors.Is(err, ErrNoValues):
+			catalog := seen.View().Catalog
+			_ = n.shown.await(n.life, func(s *replica.Snapshot) bool { return s.View().Catalog != catalog })
+		case err != nil:
+			n.logger.Warn("cannot open the values; will try again", "error", err)
+			pause = 100 * gap
+		default:
+			keeper.Nudge()
+			_ = n.shown.await(n.life, func(s *replica.Snapshot) bool { return s != seen })
+		}
+		select {
+		case <-n.life.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// receive is transport.Config.Values.
+func (v *valueHost) receive(link *transport.Link, message []byte) {
+	if keeper := v.keeper.Load(); keeper != nil {
+		keeper.Receive(link, message)
+	}
+}
+
+// contents serves the SQL function of that name.
+func (v *valueHost) contents(h value.Handle) []byte {
+	keeper, err := v.open()
+	if err != nil {
+		return nil
+	}
+	return keeper.Contents(h)
+}
+
+// Changed implements values.Host.
+func (v *valueHost) Changed() { v.node.shown.noteValues() }
+
+// Census implements values.Host.
+func (v *valueHost) Census(ctx context.Context, isThorough bool) (map[value.Handle]values.Naming, error) {
+	n := v.node
+	switch latest := n.shown.last(); {
+	case v.swept == nil:
+		isThorough = true
+	case latest.MayNameMore(v.counted):
+	case !isThorough || latest.Position() == v.swept.Position():
+		v.counted = latest
+		return nil, nil
+	}
+	return call(ctx, n, func(ctx context.Context) (map[value.Handle]values.Naming, error) {
+		s, err := betweenSaves(n.locks, n.projector.flushed)
+		if err != nil {
+			return nil, err
+		}
+		defer s.Release()
+		inConflicts := v.inConflicts
+		shown, err := s.ShownValues(ctx)
+		if err == nil && isThorough {
+			inConflicts, err = s.ConflictValues(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		found := maps.Clone(inConflicts)
+		maps.Copy(found, shown)
+		named, err := v.attribute(s, found)
+		if err != nil {
+			return nil, err
+		}
+		if v.counted, v.named, v.inConflicts = s, named, inConflicts; isThorough {
+			v.swept = s
+		}
+		return named, nil
+	})
+}
+
+// attribute finds who made the write that named each value. It reads only the writes that are new since the last census.
+func (v *valueHost) attribute(s *replica.Snapshot, found replica.Namings) (map[value.Handle]values.Naming, error) {
+	named := make(map[value.Handle]values.Naming, len(found))
+	for h, at := range found {
+		naming, isKnown := v.named[h]
+		if !isKnown || naming.Written != uint32(at.Written) {
+			o, err := s.Log().Op(max(at.Written, 1)) // A value whose write is not known counts as the first founder's.
+			if err != nil {
+				return nil, err
+			}
+			v.node.mu.Lock()
+			sponsor := v.node.replica.Ledger.Roster().SponsorOf(o)
+			v.node.mu.Unlock()
+			naming = values.Naming{Group: at.Group, Author: o.Author, Sponsor: sponsor.Key, Written: uint32(at.Written)}
+		}
+		named[h] = naming
+	}
+	return named, nil
+}
+
+// Standing implements values.Host.
+func (v *valueHost) Standing(group string) values.Standing {
+	n := v.node
+	view := n.shown.last().View()
+	n.mu.Lock()
+	isClear := n.floor.IsClear(group) && n.floor.IsClear(schema.Root)
+	n.mu.Unlock()
+	switch s := n.readiness.get(); {
+	case !s.waited || s.isCut() || view.UpgradeNeeded():
+		return values.Followed
+	case !view.Following.Has(group):
+		return values.Left
+	case !isClear:
+		return values.Followed
+	case !n.rootSynced() || group != schema.Root && !n.following.Load().isSynced(group):
+		return values.Whole
+	}
+	return values.Synced
+}
+
+// Peers implements values.Host.
+func (v *valueHost) Peers() (peers []values.Peer) {
+	n := v.node
+	view := n.shown.last().View()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, p := range n.engine.Peers() {
+		link := n.links[p.Link]
+		if !p.Member || link == nil {
+			continue
+		}
+		access := n.history.Access(p.Key, limit.Rules, nil)
+		mayRead := wire.Scope{All: access.Member && access.All}
+		// Under rules 1 a grant may be revoked inside its group, where only a follower would see that.
+		if access.Member && !access.All && view.Rules() > 1 {
+			mayRead.Groups = slices.Sorted(slices.Values(access.Groups))
+		}
+		peers = append(peers, values.Peer{Link: link, Key: p.Key, Reads: p.Reads, MayRead: mayRead})
+	}
+	return peers
+}

@@ -1,0 +1,326 @@
+// Package vault stores erasable values, one in each file of a folder, so that to erase a value is to remove a file.
+//
+// A file has a label and then the value's body. Its name ends in ".part" until all of the body has been verified and
+// fsynced. A file that turns out to be damaged gets that name back, and so is mended as a cut transfer is resumed.
+package vault
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+// ErrAbsent means that the vault does not have the whole of a value.
+var ErrAbsent = errors.New("the value is not on this device")
+
+const partSuffix = ".part"
+
+// A Label is what this device knows about a value that it holds.
+type Label struct {
+	Group string
+	// Author and Sponsor are those whose quotas the value counts against.
+	Author, Sponsor op.Key
+	// IsShared says that a peer is known to have had the value.
+	IsShared bool
+}
+
+// A label is stored as the two keys, a flag, the group's length, the padded group and a CRC-32.
+const (
+	groupAt    = 2*len(op.Key{}) + 2
+	checksumAt = groupAt + limit.NameBytes
+	labelBytes = checksumAt + crc32.Size
+)
+
+func (l Label) encode() []byte {
+	b := slices.Concat(l.Author[:], l.Sponsor[:], []byte{0, byte(len(l.Group))}, []byte(l.Group), make([]byte, limit.NameBytes-len(l.Group)))
+	if l.IsShared {
+		b[groupAt-2] = 1
+	}
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+// decodeLabel gives the zero Label for one that is damaged.
+func decodeLabel(b []byte) Label {
+	if binary.BigEndian.Uint32(b[checksumAt:]) != crc32.ChecksumIEEE(b[:checksumAt]) || int(b[groupAt-1]) > limit.NameBytes {
+		return Label{}
+	}
+	return Label{Group: string(b[groupAt:][:b[groupAt-1]]), Author: op.Key(b), Sponsor: op.Key(b[len(op.Key{}):]), IsShared: b[groupAt-2] == 1}
+}
+
+// An Entry describes one file.
+type Entry struct {
+	Label
+	IsWhole bool
+}
+
+// A Vault is safe for concurrent use, if each value has at most one Writer, and is not removed while it has.
+type Vault struct {
+	folder disk.FS
+	// naming is held to rename or remove a file, and is shared by those who have a whole one open.
+	naming sync.RWMutex
+
+	mu      sync.Mutex
+	entries map[value.Handle]Entry
+}
+
+// Open reads the label of each value in a folder.
+func Open(folder disk.FS) (*Vault, error) {
+	v := &Vault{folder: folder, entries: map[value.Handle]Entry{}}
+	names, err := folder.List()
+	for _, name := range names {
+		text, isPart := strings.CutSuffix(name, partSuffix)
+		h, isValue := value.Parse(value.Prefix + text)
+		if !isValue {
+			continue
+		}
+		if v.entries[h].IsWhole { // A crash has kept both names.
+			err = errors.Join(err, folder.Remove(name))
+			continue
+		}
+		label := make([]byte, labelBytes)
+		err = errors.Join(err, v.withFile(h, !isPart, func(f disk.File) error {
+			_, _ = f.ReadAt(label, 0) // What cannot be read fails the checksum.
+			return nil
+		}))
+		v.entries[h] = Entry{decodeLabel(label), !isPart}
+	}
+	return v, errors.Join(err, folder.Sync()) // A process that was killed may have left names that are not durable.
+}
+
+func fileName(h value.Handle, isWhole bool) string {
+	name := strings.TrimPrefix(h.String(), value.Prefix)
+	if !isWhole {
+		name += partSuffix
+	}
+	return name
+}
+
+func (v *Vault) withFile(h value.Handle, isWhole bool, use func(disk.File) error) error {
+	f, err := v.folder.Open(fileName(h, isWhole))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return use(f)
+}
+
+// Entry describes a value's file, if there is one.
+func (v *Vault) Entry(h value.Handle) (e Entry, found bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	e, found = v.entries[h]
+	return e, found
+}
+
+// Has reports whether the whole of a value is here.
+func (v *Vault) Has(h value.Handle) bool {
+	e, _ := v.Entry(h)
+	return e.IsWhole
+}
+
+// Entries returns a copy of all the entries.
+func (v *Vault) Entries() map[value.Handle]Entry {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return maps.Clone(v.entries)
+}
+
+func (v *Vault) setEntry(h value.Handle, e Entry) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.entries[h] = e
+}
+
+// Remove deletes some values, durably.
+func (v *Vault) Remove(handles ...value.Handle) (err error) {
+	if len(handles) == 0 {
+		return nil
+	}
+	v.naming.Lock()
+	defer v.naming.Unlock()
+	for _, h := range handles {
+		if err := errors.Join(v.folder.Remove(fileName(h, false)), v.folder.Remove(fileName(h, true))); err != nil {
+			return err
+		}
+		v.mu.Lock()
+		delete(v.entries, h)
+		v.mu.Unlock()
+	}
+	return v.folder.Sync()
+}
+
+// Relabel changes a whole value's label. A crash may undo that.
+func (v *Vault) Relabel(h value.Handle, label Label) error {
+	return v.withWhole(h, func(f disk.File) error {
+		v.setEntry(h, Entry{label, true})
+		_, err := f.WriteAt(label.encode(), 0)
+		return err
+	})
+}
+
+// withWhole calls use with a whole value's file. If use finds damage, the file becomes a part again.
+func (v *Vault) withWhole(h value.Handle, use func(disk.File) error) error {
+	err := ErrAbsent
+	v.naming.RLock()
+	if v.Has(h) {
+		err = v.withFile(h, true, use)
+	}
+	v.naming.RUnlock()
+	if !errors.Is(err, value.ErrMismatch) {
+		return err
+	}
+	v.naming.Lock()
+	defer v.naming.Unlock()
+	if e, _ := v.Entry(h); e.IsWhole && v.folder.Rename(fileName(h, true), fileName(h, false)) == nil {
+		v.setEntry(h, Entry{Label: e.Label})
+	}
+	return fmt.Errorf("the file of the value %s is damaged: %w", h, err)
+}
+
+// Read returns a range of a value's body. It verifies each segment that begins in the range.
+func (v *Vault) Read(h value.Handle, from, to int) (b []byte, err error) {
+	err = v.withWhole(h, func(f disk.File) error {
+		lastFrom, end := h.Segment(to - 1)
+		if lastFrom < from {
+			b, err = readBody(f, from, to)
+			return err
+		}
+		manifest, err := readSegment(f, h, 0, nil)
+		if err == nil {
+			b, err = readBody(f, from, end)
+		}
+		for at := from; at < end && err == nil; {
+			begin, next := h.Segment(at)
+			if begin == at {
+				err = h.Verify(at, b[at-from:next-from], manifest)
+			}
+			at = next
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b[:to-from], nil
+}
+
+// readBody counts what cannot be read as damage.
+func readBody(f disk.File, from, to int) ([]byte, error) {
+	b := make([]byte, to-from)
+	if n, err := f.ReadAt(b, int64(labelBytes+from)); n < len(b) {
+		return nil, fmt.Errorf("%w: %v", value.ErrMismatch, err)
+	}
+	return b, nil
+}
+
+func readSegment(f disk.File, h value.Handle, from int, manifest []byte) ([]byte, error) {
+	_, to := h.Segment(from)
+	segment, err := readBody(f, from, to)
+	if err != nil {
+		return nil, err
+	}
+	return segment, h.Verify(from, segment, manifest)
+}
+
+// A Writer takes in a value's body from Offset on, and stores each segment once it has verified it.
+type Writer struct {
+	vault  *Vault
+	handle value.Handle
+	label  Label
+	file   disk.File
+
+	// verified is the length of the body's sound beginning in the file. It is at the boundary of a segment.
+	verified int
+	// manifest is nil until the first segment has been verified.
+	manifest []byte
+	// begun has the bytes so far of the next segment.
+	begun []byte
+}
+
+// Resume begins to store a value that is not whole, after whatever sound beginning is here. The caller must Close the Writer.
+func (v *Vault) Resume(h value.Handle, label Label) (*Writer, error) {
+	f, err := v.folder.Open(fileName(h, false))
+	if err != nil {
+		return nil, err
+	}
+	v.setEntry(h, Entry{Label: label})
+	w := &Writer{vault: v, handle: h, label: label, file: f}
+	for !w.IsComplete() {
+		segment, err := readSegment(f, h, w.verified, w.manifest)
+		if err != nil {
+			break
+		}
+		w.advance(segment)
+	}
+	if _, err := f.WriteAt(label.encode(), 0); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return w, nil
+}
+
+func (w *Writer) advance(segment []byte) {
+	if w.verified == 0 {
+		w.manifest = slices.Clone(segment)
+	}
+	w.verified += len(segment)
+}
+
+// Offset is the place in the body of the next byte to write.
+func (w *Writer) Offset() int { return w.verified + len(w.begun) }
+
+// IsComplete reports whether all of the body has been verified.
+func (w *Writer) IsComplete() bool { return w.verified == w.handle.BodyBytes() }
+
+// Write fails with value.ErrMismatch if it completes a wrong segment. After any failure, only Close may be called.
+func (w *Writer) Write(b []byte) (n int, err error) {
+	for n < len(b) && !w.IsComplete() {
+		_, end := w.handle.Segment(w.verified)
+		taken := min(len(b)-n, end-w.Offset())
+		w.begun, n = append(w.begun, b[n:n+taken]...), n+taken
+		if w.Offset() < end {
+			break
+		}
+		if err := w.handle.Verify(w.verified, w.begun, w.manifest); err != nil {
+			return n, err
+		}
+		if _, err := w.file.WriteAt(w.begun, int64(labelBytes+w.verified)); err != nil {
+			return n, err
+		}
+		w.advance(w.begun)
+		w.begun = w.begun[:0]
+	}
+	if n < len(b) {
+		return n, io.ErrShortWrite
+	}
+	return n, nil
+}
+
+// Close makes a complete value durable and whole. It leaves an incomplete one for the next Resume.
+func (w *Writer) Close() error {
+	v, part, whole := w.vault, fileName(w.handle, false), fileName(w.handle, true)
+	if !w.IsComplete() {
+		return w.file.Close()
+	}
+	if err := w.file.Sync(); err != nil {
+		return errors.Join(err, w.file.Uncache(), w.file.Close()) // The next Resume must see what the disk has.
+	}
+	if err := errors.Join(w.file.Close(), v.folder.Rename(part, whole)); err != nil {
+		return err
+	}
+	if err := v.folder.Sync(); err != nil {
+		return errors.Join(err, v.folder.Rename(whole, part))
+	}
+	v.setEntry(w.handle, Entry{w.label, true})
+	return nil
+}

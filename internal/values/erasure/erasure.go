@@ -1,0 +1,115 @@
+// Package erasure decides when a value that no row names has waited long enough to be erased. It has no clock and does no I/O.
+//
+// A wrong clock must not hasten an erasure, so the calendar alone counts for nothing. What counts is running
+// time, which a replica measures with its monotonic clock. But a phone that runs for minutes a day would then keep a value
+// for years. So a peer's running time counts too, between two readings that this replica took during the wait, and as
+// far as this replica's calendar agrees. To hasten an erasure thus takes both a wrong clock and a lying peer.
+package erasure
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+)
+
+const (
+	// cohortsInWait bounds the cohorts that begin during one wait. So a wait begins late by at most that share of its length.
+	cohortsInWait = 100
+	// mostWitnesses bounds the peers that a cohort remembers.
+	mostWitnesses = 32
+)
+
+// A Moment is what a replica's two clocks read.
+type Moment struct {
+	// Running is how long the replica has run in all. A crash may take some of it back.
+	Running time.Duration
+	// CalendarMs is the time of day in Unix milliseconds, which may be wrong.
+	CalendarMs int64
+}
+
+// A Countdown has the values that wait to be erased. Its JSON is all of its state.
+type Countdown struct {
+	// Cohorts are in the order in which they began. None is empty, and no value is in two.
+	Cohorts []*cohort
+}
+
+// A cohort is the values whose waits began together.
+type cohort struct {
+	Began     Moment
+	Witnesses map[op.Key]readings
+	Values    map[value.Handle]bool
+}
+
+// readings are a peer's running time as a cohort first heard it, and as it last did.
+type readings struct{ First, Last time.Duration }
+
+func (r readings) span() time.Duration { return r.Last - r.First }
+
+func (c *cohort) byCalendar(now Moment) time.Duration {
+	return time.UnixMilli(now.CalendarMs).Sub(time.UnixMilli(c.Began.CalendarMs))
+}
+
+// Update takes in which held values no row names now. Each is true in unnamed if that is sure, and false if the replica may lack
+// rows. Update ends the wait of every other value, and begins one for the sure ones that have none. It reports whether it has changed anything.
+func (c *Countdown) Update(now Moment, wait time.Duration, unnamed map[value.Handle]bool) (changed bool) {
+	fresh := maps.Clone(unnamed)
+	maps.DeleteFunc(fresh, func(_ value.Handle, isSure bool) bool { return !isSure })
+	c.Cohorts = slices.DeleteFunc(c.Cohorts, func(each *cohort) bool {
+		for h := range each.Values {
+			if _, isUnnamed := unnamed[h]; !isUnnamed {
+				delete(each.Values, h)
+				changed = true
+			}
+			delete(fresh, h)
+		}
+		return len(each.Values) == 0
+	})
+	if len(fresh) == 0 {
+		return changed
+	}
+	if n := len(c.Cohorts); n > 0 {
+		if last := c.Cohorts[n-1]; max(now.Running-last.Began.Running, last.byCalendar(now).Abs()) < wait/cohortsInWait {
+			return changed
+		}
+	}
+	c.Cohorts = append(c.Cohorts, &cohort{now, map[op.Key]readings{}, fresh})
+	return true
+}
+
+// Hear takes in a peer's running time.
+func (c *Countdown) Hear(peer op.Key, running time.Duration) {
+	for _, each := range c.Cohorts {
+		r, isKnown := each.Witnesses[peer]
+		if !isKnown && len(each.Witnesses) == mostWitnesses {
+			bySpan := func(a, b op.Key) int { return cmp.Compare(each.Witnesses[a].span(), each.Witnesses[b].span()) }
+			delete(each.Witnesses, slices.MinFunc(slices.Collect(maps.Keys(each.Witnesses)), bySpan))
+		}
+		if !isKnown {
+			r.First = running
+		}
+		r.Last = running
+		each.Witnesses[peer] = r
+	}
+}
+
+// Due lists the surely unnamed values that have waited long enough. A peer's time counts only for a value whose
+// group is synced, since a replica that has slept may have yet to hear of a revocation that names the value again.
+func (c *Countdown) Due(now Moment, wait time.Duration, unnamed map[value.Handle]bool, isSynced func(value.Handle) bool) (due []value.Handle) {
+	for _, each := range c.Cohorts {
+		var witnessed time.Duration
+		for _, r := range each.Witnesses {
+			witnessed = max(witnessed, r.span())
+		}
+		hasRun, isWitnessed := now.Running-each.Began.Running >= wait, min(witnessed, each.byCalendar(now)) >= wait
+		for h := range each.Values {
+			if unnamed[h] && (hasRun || isWitnessed && isSynced(h)) {
+				due = append(due, h)
+			}
+		}
+	}
+	return due
+}

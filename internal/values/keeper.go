@@ -1,0 +1,359 @@
+// Package values keeps a replica's erasable values in step with its rows.
+//
+// The rows decide everything. A census lists the values that they name, and whose write named each (census.go). The Keeper
+// fetches what is named and missing, within each author's quota, and erases what has long been unnamed. Each link to a
+// member has a session, which serves the peer (session.go) and pulls from it (pull.go), at a pace that builds no queue (pace.go).
+//
+// No operation ever waits for a value, and nothing here bears on validity or the state hash.
+package values
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/vault"
+	"tidewatch.example/tidewatch/internal/values/erasure"
+)
+
+const (
+	defaultEraseAfter = 14 * 24 * time.Hour
+	defaultQuota      = 512 << 20
+
+	// quotasOfSponsor is how many authors' quotas a sponsor and all whom it has enrolled may fill together.
+	// It is lower on a device with a cache, where only small values count.
+	quotasOfSponsor, quotasOfSponsorWithCache = 16, 2
+	// fileBytes is what a value costs beyond its size, so that a quota bounds the number of files too.
+	fileBytes = 8 << 10
+	// getPatience is how long Get waits while nothing of its value arrives.
+	getPatience = 20 * time.Second
+)
+
+var (
+	// ErrUnnamed means that a value is not here, and will not be fetched.
+	ErrUnnamed = errors.New("the value is not on this device, and no row here names it; it may have been erased")
+	// ErrUnreachable means that a row names a value, and that no linked peer has given it.
+	ErrUnreachable = errors.New("the value is not on this device yet, and no peer in reach has given it")
+	// ErrQuota means that a value would put its author over the quota.
+	ErrQuota = errors.New("the quota for one author's values is used up")
+)
+
+// Settings are the owner's choices. tidewatch.ValueOptions describes them. A zero stands for the last run's choice.
+type Settings struct {
+	EraseAfter time.Duration
+	QuotaBytes int64
+	CacheBytes int64
+}
+
+// A Host is the replica, as its Keeper sees it.
+type Host interface {
+	// Census lists the values that the rows name. It returns nil if those are as at the last call. A quick census
+	// may miss that a row has ceased to name a value. A thorough one does not, and includes the listed conflicts.
+	Census(ctx context.Context, isThorough bool) (map[value.Handle]Naming, error)
+	// Standing says how well the replica knows a group's rows.
+	Standing(group string) Standing
+	// Peers describes the links to members.
+	Peers() []Peer
+	// Changed hears that a small value has come or gone.
+	Changed()
+}
+
+// A Naming says whose write has put a value's handle in a row.
+type Naming struct {
+	Group           string
+	Author, Sponsor op.Key
+	Written         uint32 // the write's position in the log
+}
+
+// A Standing is how well a replica knows the rows of a group. Each implies those before it, but for Left.
+type Standing int
+
+const (
+	Left     Standing = iota // The replica does not follow the group.
+	Followed                 // It may lack rows that it has had, or has yet to get them.
+	Whole                    // It lacks nothing that it knows of.
+	Synced                   // It is level with a peer there.
+)
+
+// A Keeper looks after one replica's values. Its methods are safe on any goroutine.
+type Keeper struct {
+	Settings
+	host   Host
+	self   op.Key
+	logger *slog.Logger
+	folder disk.FS
+	vault  *vault.Vault
+
+	// The replica had run for ranBefore at the time started.
+	ranBefore time.Duration
+	started   time.Time
+
+	// reviewing is held for the whole of a review, and guards savedAt. It comes before mu.
+	reviewing sync.Mutex
+	savedAt   time.Time
+	// isCensusSlow is set if the last census took longer than a client should wait.
+	isCensusSlow atomic.Bool
+	// traffic counts the bytes of values that have been sent or received.
+	traffic atomic.Int64
+	// nudged holds a token if Run should look at the rows and the peers.
+	nudged chan struct{}
+	// sessions has the session of each link to a member. Only Run replaces it.
+	sessions atomic.Pointer[map[Link]*session]
+
+	// mu guards the rest, and each session's queue.
+	mu    sync.Mutex
+	named map[value.Handle]Naming
+	// wants has the values that are being sought or stored. Only its writer may write a value's file.
+	wants map[value.Handle]*want
+	// used has the bytes that each account is charged, for values that are held or wanted.
+	used map[account]int64
+	// overQuota counts the named values that are not sought for that reason.
+	overQuota int
+	// readAt is when each cached value was last read in this run.
+	readAt map[value.Handle]time.Time
+	// disowned has others' values in groups that the device has left, of which a follower has said that no row names them.
+	disowned  map[value.Handle]bool
+	countdown erasure.Countdown
+}
+
+// A want is a value that the replica is trying to get.
+type want struct {
+	handle value.Handle
+	label  vault.Label
+	// isClaimed is set while a session, a Put or an import is writing the value.
+	isClaimed bool
+	// waiters are the sessions that came to the value while it was claimed. Each tries it once the claim ends.
+	waiters map[*session]bool
+	// getters counts the calls of Get that wait for the value.
+	getters int
+	// received is how much of the body is here.
+	received atomic.Int64
+	// done is closed when the want leaves Keeper.wants.
+	done chan struct{}
+}
+
+// Open reads what a folder of values has. The caller goes on with Run.
+func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logger) (*Keeper, error) {
+	v, err := vault.Open(folder)
+	if err != nil {
+		return nil, fmt.Errorf("opening the values: %w", err)
+	}
+	k := &Keeper{
+		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(), nudged: make(chan struct{}, 1),
+		wants: map[value.Handle]*want{}, used: map[account]int64{}, readAt: map[value.Handle]time.Time{}, disowned: map[value.Handle]bool{},
+	}
+	k.sessions.Store(new(map[Link]*session))
+	k.loadCountdown()
+	k.plan()
+	return k, nil
+}
+
+// Nudge says that the rows have changed.
+func (k *Keeper) Nudge() { signal(k.nudged) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Put stores a new value of a group, and returns its handle once it is durable.
+func (k *Keeper) Put(group string, contents []byte) (value.Handle, error) {
+	if len(contents) > value.MaxBytes {
+		return value.Handle{}, value.ErrTooLarge
+	}
+	h, manifest := value.New(group, contents)
+	label := vault.Label{Group: group, Author: k.self, Sponsor: k.self}
+	k.mu.Lock()
+	if !k.tryCharge(h, label) {
+		k.mu.Unlock()
+		return value.Handle{}, fmt.Errorf("%w: this device's values may take %d MiB until some are erased", ErrQuota, k.QuotaBytes>>20)
+	}
+	w := k.addWant(h, label)
+	w.isClaimed = true
+	k.mu.Unlock()
+
+	err := k.store(h, label, manifest, contents)
+	if err != nil {
+		_ = k.vault.Remove(h) // No row will name what is left, so it is erased in time.
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.endWant(w)
+	if err != nil {
+		k.plan()
+		return value.Handle{}, fmt.Errorf("storing a value: %w", err)
+	}
+	return h, nil
+}
+
+// store writes the whole body of a value that the caller has claimed, which is given in pieces.
+func (k *Keeper) store(h value.Handle, label vault.Label, body ...[]byte) error {
+	writer, err := k.vault.Resume(h, label)
+	if err != nil {
+		return err
+	}
+	present := writer.Offset()
+	for _, piece := range body {
+		skipped := min(present, len(piece))
+		if present -= skipped; err == nil {
+			_, err = writer.Write(piece[skipped:])
+		}
+	}
+	return errors.Join(err, writer.Close())
+}
+
+// Get returns a value's contents. If a row names the value and it is not here, Get fetches it.
+func (k *Keeper) Get(ctx context.Context, h value.Handle) ([]byte, error) {
+	contents, err := k.read(h, h.ManifestBytes(), h.BodyBytes())
+	if !errors.Is(err, vault.ErrAbsent) && !errors.Is(err, value.ErrMismatch) {
+		return contents, err
+	}
+	if err := k.findNaming(ctx, h); err != nil {
+		return nil, err
+	}
+	w, err := k.demand(h)
+	if err != nil {
+		return nil, err
+	}
+	if w != nil {
+		defer k.endDemand(w)
+		if err := k.await(ctx, w); err != nil {
+			return nil, err
+		}
+	}
+	if contents, err = k.read(h, h.ManifestBytes(), h.BodyBytes()); errors.Is(err, vault.ErrAbsent) {
+		err = ErrUnreachable
+	}
+	return contents, err
+}
+
+func (k *Keeper) naming(h value.Handle) (n Naming, isNamed bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	n, isNamed = k.named[h]
+	return n, isNamed
+}
+
+// findNaming fails with ErrUnnamed unless a row names a value. Its caller may have read a row that is newer than the last census.
+func (k *Keeper) findNaming(ctx context.Context, h value.Handle) error {
+	for tries := 0; ; tries++ {
+		if _, isNamed := k.naming(h); isNamed {
+			return nil
+		} else if tries == 2 {
+			return ErrUnnamed
+		}
+		if err := k.review(ctx, tries == 1); err != nil {
+			return err
+		}
+	}
+}
+
+// await waits for a wanted value for as long as some of it keeps coming, or a peer has yet to answer.
+func (k *Keeper) await(ctx context.Context, w *want) error {
+	const gap, mostIdleLooks = 100 * time.Millisecond, 10 // A link that has just been made has no session yet.
+	received, movedAt := w.received.Load(), time.Now()
+	for idleLooks := 0; idleLooks < mostIdleLooks && time.Since(movedAt) < getPatience; idleLooks++ {
+		select {
+		case <-w.done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(gap):
+		}
+		if now := w.received.Load(); now != received {
+			received, movedAt = now, time.Now()
+		}
+		if k.isSought(w) {
+			idleLooks = 0
+		}
+	}
+	return ErrUnreachable
+}
+
+// read is vault.Read, but also notes the use of a cached value, and seeks a value again that turns out to be damaged.
+func (k *Keeper) read(h value.Handle, from, to int) ([]byte, error) {
+	b, err := k.vault.Read(h, from, to)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if errors.Is(err, value.ErrMismatch) {
+		k.logger.Error("a value is damaged; fetching it again from peers", "value", h.String())
+		k.plan()
+	} else if err == nil && from == h.ManifestBytes() && k.CacheBytes > 0 && !h.IsSmall() {
+		k.readAt[h] = time.Now()
+	}
+	return b, err
+}
+
+// Contents returns a value's contents if they are here, and otherwise nil.
+func (k *Keeper) Contents(h value.Handle) []byte {
+	contents, _ := k.read(h, h.ManifestBytes(), h.BodyBytes())
+	return contents
+}
+
+// Info says how one value stands on this device.
+type Info struct {
+	Size     int64 `json:"size"`
+	Received int64 `json:"received"`
+	Here     bool  `json:"here"`
+	Shared   bool  `json:"shared"`
+}
+
+// Info fails with ErrUnnamed for a value that is neither here nor named.
+func (k *Keeper) Info(ctx context.Context, h value.Handle) (Info, error) {
+	size := int64(h.Size)
+	if e, _ := k.vault.Entry(h); e.IsWhole {
+		return Info{size, size, true, e.IsShared}, nil
+	}
+	if err := k.findNaming(ctx, h); err != nil {
+		return Info{}, err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	info := Info{Size: size, Shared: true}
+	if w := k.wants[h]; w != nil {
+		info.Received = max(w.received.Load()-int64(h.ManifestBytes()), 0)
+	}
+	return info, nil
+}
+
+// Status counts a replica's values. tidewatch.ValueStatus describes the fields.
+type Status struct {
+	Held      int
+	Bytes     int64
+	Unshared  int
+	Missing   int
+	OverQuota int
+	Traffic   int64
+}
+
+// Status is as of the last census. It takes one first if there has been none, or if those are cheap.
+func (k *Keeper) Status(ctx context.Context) (s Status) {
+	if !k.isCensusSlow.Load() {
+		_ = k.review(ctx, false) // Run reports a failure.
+	}
+	for h, e := range k.vault.Entries() {
+		if e.IsWhole {
+			s.Held, s.Bytes = s.Held+1, s.Bytes+int64(h.Size)
+			if _, isNamed := k.naming(h); k.isUnshared(e) && (isNamed || k.hasLeft(e.Group)) {
+				s.Unshared++
+			}
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s.Missing, s.OverQuota, s.Traffic = len(k.wants), k.overQuota, k.traffic.Load()
+	return s
+}
+
+func (k *Keeper) isUnshared(e vault.Entry) bool { return e.Author == k.self && !e.IsShared }
+
+func (k *Keeper) hasLeft(group string) bool { return k.host.Standing(group) == Left }

@@ -1,0 +1,65 @@
+package values
+
+import (
+	"encoding/binary"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/value"
+)
+
+// A kind says what a message means. docs/protocol.md has the table.
+type kind byte
+
+const (
+	kindOpen    kind = iota // I am listening, or what you may read has changed: ask me for what you lack.
+	kindGet                 // Send me length bytes of this value's body, from offset.
+	kindData                // Here is the answer to the request with that number. No data means that I cannot give it.
+	kindHave                // I hold this value, for now.
+	kindSpare               // I follow this value's group and keep the value, so you need not.
+	kindUnnamed             // I am synced in this value's group, and no row names the value.
+	kindOffer               // I hold this value of the group in the data, and want to know when you do.
+	kindAskTime             // Tell me your running time.
+	kindTime                // My running time is that number of milliseconds.
+)
+
+// A message is a kind, three varints, a handle unless it is a kindData, and then any data.
+type message struct {
+	kind           kind
+	number         uint64
+	offset, length int
+	handle         value.Handle
+	data           []byte
+}
+
+func (m message) encode() []byte {
+	b := append(make([]byte, 0, 64+len(m.data)), byte(m.kind))
+	for _, n := range []uint64{m.number, uint64(m.offset), uint64(m.length)} {
+		b = binary.AppendUvarint(b, n)
+	}
+	if m.kind != kindData {
+		b = m.handle.Append(b)
+	}
+	return append(b, m.data...)
+}
+
+func decode(b []byte) (m message, ok bool) {
+	if len(b) == 0 {
+		return m, false
+	}
+	m.kind, b = kind(b[0]), b[1:]
+	var numbers [3]uint64
+	for i := range numbers {
+		n, size := binary.Uvarint(b)
+		if size <= 0 || i > 0 && n > 2*value.MaxBytes {
+			return m, false
+		}
+		numbers[i], b = n, b[size:]
+	}
+	m.number, m.offset, m.length = numbers[0], int(numbers[1]), int(numbers[2])
+	if m.kind == kindData {
+		m.data = b
+		return m, true
+	}
+	m.handle, m.data, ok = value.Cut(b)
+	return m, ok && len(m.data) <= limit.NameBytes
+}

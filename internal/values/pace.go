@@ -1,0 +1,105 @@
+package values
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// Rates are in bytes a second.
+	leastRate, firstRate, mostRate = 4 << 10, 16 << 10, 1 << 30
+	// A slice takes about sliceTime on its path, which is as long as it can delay an operation. The least fits one packet.
+	sliceTime                       = 5 * time.Millisecond
+	leastSliceBytes, mostSliceBytes = 1200, 8000
+	// overheadBytes is about what a slice takes on the wire beyond its data.
+	overheadBytes = 100
+	// queueTime is the delay, above the least that the path has shown, that is taken for a queue.
+	queueTime = 10 * time.Millisecond
+	// lateInARow is how many late answers show a queue. One is late whenever a packet is lost.
+	lateInARow = 3
+	// leastRound is the least time between two rises of the rate.
+	leastRound = 5 * time.Millisecond
+)
+
+// A pace spaces a link's requests so that values use only the capacity that operations leave. It watches the delay, as
+// LEDBAT (RFC 6817) does, since a socket hides the queues beyond it. If several answers in a row come late, a
+// queue stands somewhere, and the rate falls. Otherwise the rate rises with each round trip. The zero pace is that of a new link.
+type pace struct {
+	// rate is zero until it first changes.
+	rate float64
+	// ceiling is the rate at which a queue was last seen, or zero. The rate rises slowly near it, and steeply elsewhere.
+	ceiling float64
+	// nextAt is when the next request may be sent.
+	nextAt time.Time
+	// inFlight is the bytes that have been asked for, and not answered.
+	inFlight int
+	// baseDelay is the least time that an answer has taken, or zero before the first. That answer had baseLength bytes.
+	baseDelay  time.Duration
+	baseLength int
+	// lastCameAt is when the latest answer came, and late counts the late answers up to that one.
+	lastCameAt time.Time
+	late       int
+	// changedAt is when the rate was last reviewed, and cutAt when it last fell. bytes has come since changedAt.
+	changedAt, cutAt time.Time
+	bytes            int
+}
+
+func (p *pace) bytesIn(d time.Duration) int { return int(cmp.Or(p.rate, firstRate) * d.Seconds()) }
+
+func (p *pace) sliceBytes() int {
+	return min(max(p.bytesIn(sliceTime), leastSliceBytes), mostSliceBytes)
+}
+
+// hasRoom keeps requests from piling up while answers are held back, as behind a lost packet.
+func (p *pace) hasRoom() bool {
+	return p.inFlight <= p.bytesIn(p.baseDelay+2*queueTime)+leastSliceBytes
+}
+
+func (p *pace) asked(now time.Time, length int) {
+	p.inFlight += length + overheadBytes
+	if earliest := now.Add(-sliceTime); p.nextAt.Before(earliest) {
+		p.nextAt = earliest
+	}
+	p.nextAt = p.nextAt.Add(time.Duration(float64(length+overheadBytes) / cmp.Or(p.rate, firstRate) * float64(time.Second)))
+}
+
+// answered takes in the answer to a request. A refusal is short, and so says nothing about the path.
+func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
+	p.inFlight -= length + overheadBytes
+	if !isGiven {
+		return
+	}
+	p.bytes += length + overheadBytes
+	rate, delay := cmp.Or(p.rate, firstRate), max(cameAt.Sub(sentAt), time.Microsecond)
+	if p.baseDelay == 0 || delay < p.baseDelay {
+		p.baseDelay, p.baseLength = delay, length
+	}
+	// The answers that have waited behind a lost packet come all at once, and count as one.
+	isInBurst := p.bytesIn(cameAt.Sub(p.lastCameAt)) < length/4
+	p.lastCameAt = cameAt
+	ownTime := time.Duration(float64(max(length-p.baseLength, 0)) / rate * float64(time.Second)) // A longer answer takes longer by itself.
+	if delay <= p.baseDelay+ownTime+queueTime {
+		p.late = 0
+	} else if !isInBurst && sentAt.After(p.cutAt) {
+		p.late++
+	}
+	switch lasted := cameAt.Sub(p.changedAt); {
+	case p.late == lateInARow && rate == leastRate: // The delay is not ours, so the path has changed.
+		p.baseDelay, p.baseLength, p.ceiling, p.late = delay, length, 0, 0
+	case p.late == lateInARow:
+		if p.changedAt.After(p.cutAt) { // A second cut in a row only drains the queue.
+			p.ceiling = rate
+		}
+		rate, p.cutAt, p.late = rate*0.75, cameAt, 0
+	case p.late > 0 || lasted < max(leastRound, p.baseDelay) || sentAt.Before(p.cutAt):
+		return
+	case p.bytes < p.bytesIn(lasted)/2: // A rate that is not used is not proved.
+	case p.ceiling*0.8 < rate && rate < p.ceiling*1.2:
+		rate *= 1.01
+	case p.ceiling > 0:
+		rate *= 1.08
+	default:
+		rate *= 1.2
+	}
+	p.rate, p.changedAt, p.bytes = min(max(rate, leastRate), mostRate), cameAt, 0
+}

@@ -1,0 +1,314 @@
+package values
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/vault"
+)
+
+const (
+	// mostRequests bounds the requests on one link that have no answer yet.
+	mostRequests = 64
+	// answerTime is how long a peer may take over a request before its values are sought elsewhere.
+	answerTime = 8 * time.Second
+	// turnTime is how long one peer may keep a value from others that have yet to be asked.
+	turnTime = 10 * time.Second
+	// After a silence, a wrong answer or a failure of the disk, a peer is asked nothing for so long. Each further one doubles that.
+	leastPause, mostPause = time.Second, time.Minute
+)
+
+var errSilent = errors.New("the peer does not answer")
+
+// A queue has the values to ask one peer for. It serves its lanes in turn, so that
+// neither one sponsor's values nor large ones can hold up the rest.
+type queue struct {
+	lanes map[lane][]*want
+	// turns has each lane that is not empty, by class, in the order in which they are served.
+	turns [classes][]lane
+	has   map[*want]bool
+	// added holds a token if the queue may have grown.
+	added chan struct{}
+}
+
+// A link fetches one value of each class at a time.
+const (
+	classDemanded = iota
+	classSmall
+	classLarge
+	classes
+)
+
+type lane struct {
+	class   int
+	sponsor op.Key
+}
+
+func newQueue() queue {
+	return queue{lanes: map[lane][]*want{}, has: map[*want]bool{}, added: make(chan struct{}, 1)}
+}
+
+func (q *queue) add(w *want) {
+	l := lane{classLarge, w.label.Sponsor}
+	switch {
+	case w.getters > 0 && !slices.Contains(q.lanes[lane{}], w):
+		l = lane{class: classDemanded}
+	case q.has[w]:
+		return
+	case w.handle.IsSmall():
+		l.class = classSmall
+	}
+	if len(q.lanes[l]) == 0 {
+		q.turns[l.class] = append(q.turns[l.class], l)
+	}
+	q.lanes[l], q.has[w] = append(q.lanes[l], w), true
+	signal(q.added)
+}
+
+// next returns nil if the class has nothing.
+func (q *queue) next(class int) *want {
+	for len(q.turns[class]) > 0 {
+		l := q.turns[class][0]
+		w, rest := q.lanes[l][0], q.lanes[l][1:]
+		q.turns[class] = q.turns[class][1:]
+		if delete(q.lanes, l); len(rest) > 0 {
+			q.lanes[l], q.turns[class] = rest, append(q.turns[class], l)
+		}
+		if q.has[w] {
+			delete(q.has, w)
+			return w
+		}
+	}
+	return nil
+}
+
+// A puller fetches values from one peer, in slices. A peer that lacks a value is not asked
+// for it again, since it announces each value that it gets.
+type puller struct {
+	*session
+	pace pace
+	// asking has the transfer of each class that has slices left to ask for, or nil.
+	asking [classes]*transfer
+	// lastClass is the class of the latest request.
+	lastClass int
+	// requests have no answer yet. They are in the order in which they were sent, and so will be answered.
+	requests []request
+	// sent counts the requests, and so numbers them.
+	sent uint64
+	// pause is how long the next failure stops the puller for, or zero for the least.
+	pause time.Duration
+}
+
+// A transfer is a claim on a value, for as long as it comes from one peer.
+type transfer struct {
+	*want
+	began time.Time
+	// writer is nil until some of the value is here, so that a handle which names nothing makes no file.
+	writer *vault.Writer
+	// asked is the offset in the body up to which requests have been sent.
+	asked    int
+	hasEnded bool
+}
+
+type request struct {
+	*transfer
+	number uint64
+	length int
+	sentAt time.Time
+}
+
+type reply struct {
+	message
+	cameAt time.Time
+}
+
+func (p *puller) run(ctx context.Context) {
+	select {
+	case <-p.opened:
+	case <-ctx.Done():
+	}
+	defer p.endAll()
+	timer := time.NewTimer(0)
+	for ctx.Err() == nil {
+		wait, err := p.askWhatIsDue()
+		if timer.Reset(wait); err == nil {
+			select {
+			case <-ctx.Done():
+			case <-p.queue.added:
+			case r := <-p.replies:
+				err = p.take(r)
+			case <-timer.C:
+			}
+		}
+		if err == nil && len(p.requests) > 0 && time.Since(p.requests[0].sentAt) > answerTime {
+			err = errSilent
+		}
+		if err != nil {
+			p.keeper.logger.Info("cannot fetch a value; will try again", "peer", p.peer.Load().Key, "error", err)
+			p.endAll()
+			p.pace, p.pause = pace{}, min(max(2*p.pause, leastPause), mostPause)
+			sleep(ctx, p.pause)
+		}
+	}
+}
+
+// askWhatIsDue sends as many requests as the pace allows, and says how long to wait if nothing happens.
+func (p *puller) askWhatIsDue() (wait time.Duration, err error) {
+	for len(p.requests) < mostRequests && p.pace.hasRoom() {
+		now := time.Now()
+		if wait := p.pace.nextAt.Sub(now); wait > 0 {
+			return wait, nil
+		}
+		t, err := p.nextTransfer()
+		if err != nil {
+			return 0, err
+		} else if t == nil {
+			break
+		}
+		p.sent++
+		length := min(p.pace.sliceBytes(), t.handle.BodyBytes()-t.asked)
+		p.send(message{kind: kindGet, number: p.sent, handle: t.handle, offset: t.asked, length: length})
+		p.requests = append(p.requests, request{t, p.sent, length, time.Now()})
+		p.pace.asked(now, length)
+		t.asked += length
+	}
+	if len(p.requests) == 0 {
+		return time.Hour, nil
+	}
+	return answerTime / 8, nil
+}
+
+// nextTransfer takes the classes in turn. It returns nil if there is nothing to ask for.
+func (p *puller) nextTransfer() (*transfer, error) {
+	for range classes {
+		p.lastClass = (p.lastClass + 1) % classes
+		t := p.asking[p.lastClass]
+		for t == nil || t.hasEnded || t.asked == t.handle.BodyBytes() {
+			t = p.claim(p.lastClass)
+			if p.asking[p.lastClass] = t; t == nil {
+				break
+			}
+			if _, isBegun := p.keeper.vault.Entry(t.handle); isBegun {
+				if err := p.write(t, nil); err != nil {
+					return nil, err
+				}
+				t.asked = t.writer.Offset()
+			}
+		}
+		if t != nil {
+			return t, nil
+		}
+	}
+	return nil, nil
+}
+
+// claim takes the next value of a class that nobody else is writing, or returns nil.
+func (p *puller) claim(class int) *transfer {
+	p.keeper.mu.Lock()
+	defer p.keeper.mu.Unlock()
+	for {
+		switch w := p.queue.next(class); {
+		case w == nil:
+			return nil
+		case p.keeper.wants[w.handle] != w:
+		case !w.isClaimed:
+			w.isClaimed = true
+			return &transfer{want: w, began: time.Now()}
+		case w.waiters == nil:
+			w.waiters = map[*session]bool{p.session: true}
+		default:
+			w.waiters[p.session] = true
+		}
+	}
+}
+
+// take handles the answer to the oldest request, and ignores any other.
+func (p *puller) take(r reply) error {
+	if len(p.requests) == 0 || r.number != p.requests[0].number {
+		return nil
+	}
+	asked := p.requests[0]
+	p.pace.answered(asked.sentAt, r.cameAt, asked.length, len(r.data) == asked.length)
+	p.link.Earn(min(len(r.data), asked.length) + overheadBytes)
+	switch t := asked.transfer; {
+	case t.hasEnded:
+	case len(r.data) != asked.length:
+		p.end(t)
+	default:
+		if err := p.write(t, r.data); err != nil {
+			return err
+		}
+		if !t.hasEnded && p.shouldYield(t) {
+			p.end(t)
+		}
+	}
+	p.requests = p.requests[1:]
+	return nil
+}
+
+// shouldYield reports whether a transfer is to stop, since the value is not wanted any more, or since
+// it is another peer's turn. This peer then comes to the value again, after the others have had time to claim it.
+func (p *puller) shouldYield(t *transfer) bool {
+	p.keeper.mu.Lock()
+	defer p.keeper.mu.Unlock()
+	delete(t.waiters, p.session)
+	if len(t.waiters) > 0 && time.Since(t.began) > turnTime {
+		time.AfterFunc(leastRest, func() { p.askFor(t.handle) })
+		return true
+	}
+	return !p.keeper.isStillWanted(t.want)
+}
+
+// write adds a slice to a value, and ends the transfer once the value is whole.
+func (p *puller) write(t *transfer, slice []byte) (err error) {
+	if t.writer == nil {
+		if t.writer, err = p.keeper.vault.Resume(t.handle, t.label); err != nil {
+			return err
+		}
+	}
+	if _, err := t.writer.Write(slice); err != nil {
+		return err
+	}
+	p.keeper.traffic.Add(int64(len(slice)))
+	t.received.Store(int64(t.writer.Offset()))
+	if !t.writer.IsComplete() {
+		return nil
+	}
+	if err := p.end(t); err != nil {
+		p.askFor(t.handle)
+		return err
+	}
+	p.pause /= 2
+	if !p.peer.Load().Reads.Has(t.label.Group) { // The peer has left the group, and hears no announcements.
+		p.answerOffer(t.handle, t.label.Group)
+	}
+	return nil
+}
+
+// end gives up a transfer's claim. It fails only if a complete value cannot be made durable.
+func (p *puller) end(t *transfer) (err error) {
+	if t.writer != nil {
+		err = t.writer.Close()
+	}
+	t.hasEnded = true
+	p.keeper.release(t.want)
+	return err
+}
+
+// endAll ends every transfer, and queues its value again.
+func (p *puller) endAll() {
+	transfers := p.asking[:]
+	for _, r := range p.requests {
+		transfers = append(transfers, r.transfer)
+	}
+	for _, t := range transfers {
+		if t != nil && !t.hasEnded {
+			p.end(t)
+			p.askFor(t.handle)
+		}
+	}
+	p.requests = nil
+}

@@ -1,0 +1,266 @@
+package values
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+const (
+	// inboxMessages bounds the requests and announcements that wait for a session.
+	inboxMessages = 512
+	// queuedBytes is the link's queue beyond which a session answers nothing. An honest peer never asks for so much.
+	queuedBytes = 1 << 20
+	// A session makes offersAtOnce offers each offerGap, until it has made all.
+	offersAtOnce = 16
+	offerGap     = 100 * time.Millisecond
+)
+
+// A Link carries messages to one peer, in order. None of its methods blocks.
+type Link interface {
+	SendValues(message []byte)
+	// Queued is the number of bytes that wait to be sent.
+	Queued() int
+	// Earn says that so many of the bytes received were of use.
+	Earn(n int)
+}
+
+// A Peer is a member at the other end of a link.
+type Peer struct {
+	Link Link
+	Key  op.Key
+	// Reads is the groups that both ends follow, of those that the peer may read.
+	Reads wire.Scope
+	// MayRead is the groups in which the peer is known to have a live grant, whether or not this replica follows them.
+	MayRead wire.Scope
+}
+
+func (p *Peer) mayRead(group string) bool { return p.Reads.Has(group) || p.MayRead.Has(group) }
+
+// A session is the trade in values on one link. One of its goroutines answers the peer, and the other pulls.
+type session struct {
+	keeper *Keeper
+	link   Link
+	peer   atomic.Pointer[Peer]
+	end    context.CancelFunc
+
+	// replies has the messages of kindData, and inbox the others.
+	inbox   chan message
+	replies chan reply
+	// hasDropped is set when a message finds the inbox full, until the peer is asked for everything again.
+	hasDropped atomic.Bool
+	// reminded holds a token if the offers are to be made again.
+	reminded chan struct{}
+	// opened is closed once the peer has said that it listens.
+	opened chan struct{}
+
+	// queue has the values to ask the peer for. Keeper.mu guards it.
+	queue queue
+}
+
+// reviewPeers starts and ends sessions, and tells each peer whose rights have changed.
+func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
+	before, now := *k.sessions.Load(), map[Link]*session{}
+	var changed []*session
+	for _, p := range k.host.Peers() {
+		s := before[p.Link]
+		if s == nil {
+			s = &session{
+				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
+				reminded: make(chan struct{}, 1), opened: make(chan struct{}), queue: newQueue(),
+			}
+		}
+		now[p.Link] = s
+		if was := s.peer.Swap(&p); was == nil || !was.Reads.Equal(p.Reads) || !was.MayRead.Equal(p.MayRead) {
+			changed = append(changed, s)
+		}
+	}
+	k.sessions.Store(&now)
+	for link, s := range before {
+		if now[link] == nil {
+			s.end()
+		}
+	}
+	for _, s := range changed {
+		if s.end == nil {
+			life, end := context.WithCancel(ctx)
+			s.end = end
+			running.Go(func() { s.answer(life) })
+			running.Go(func() { (&puller{session: s}).run(life) })
+		}
+		s.askForAll()
+		s.send(message{kind: kindOpen})
+	}
+}
+
+// Receive takes in a message from a link, and may keep it. It does not block.
+func (k *Keeper) Receive(link Link, encoded []byte) {
+	s := (*k.sessions.Load())[link]
+	m, ok := decode(encoded)
+	switch {
+	case s == nil || !ok:
+	case m.kind == kindData:
+		select {
+		case s.replies <- reply{m, time.Now()}:
+		default: // It was not asked for.
+		}
+	default:
+		select {
+		case s.inbox <- m:
+		default:
+			s.hasDropped.Store(true)
+		}
+	}
+}
+
+func (s *session) send(m message) { s.link.SendValues(m.encode()) }
+
+// askForAll queues every value that the peer may have.
+func (s *session) askForAll() {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	for _, w := range s.keeper.wants {
+		if s.peer.Load().Reads.Has(w.label.Group) {
+			s.queue.add(w)
+		}
+	}
+}
+
+// remind has the offers made again, and may ask for the peer's running time.
+func (s *session) remind(asksTime bool) {
+	signal(s.reminded)
+	if asksTime {
+		s.send(message{kind: kindAskTime})
+	}
+}
+
+// answer handles the peer's requests and announcements, and makes this replica's offers.
+func (s *session) answer(ctx context.Context) {
+	var offers []value.Handle
+	var offersDue <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case m := <-s.inbox:
+			if s.link.Queued() < queuedBytes {
+				s.handle(m)
+			} else {
+				s.hasDropped.Store(true)
+			}
+			if m.kind == kindOpen || len(s.inbox) == 0 && s.hasDropped.Swap(false) {
+				s.askForAll()
+				sleep(ctx, leastRest) // That costs as much as there are wants, so a peer may not cause it often.
+			}
+		case <-s.reminded:
+			if len(offers) == 0 {
+				offers, offersDue = s.listOffers(), time.After(0)
+			}
+		case <-offersDue:
+			count := min(len(offers), offersAtOnce)
+			for _, h := range offers[:count] {
+				e, _ := s.keeper.vault.Entry(h)
+				s.send(message{kind: kindOffer, handle: h, data: []byte(e.Group)})
+			}
+			if offers = offers[count:]; len(offers) > 0 {
+				offersDue = time.After(offerGap)
+			}
+		}
+	}
+}
+
+// listOffers lists the values that wait for this peer's word: the device's
+// own that no peer is known to have, and those of others in groups that the device has left.
+func (s *session) listOffers() (offers []value.Handle) {
+	k, peer := s.keeper, s.peer.Load()
+	for h, e := range k.vault.Entries() {
+		if !e.IsWhole || !h.IsOf(e.Group) || !peer.mayRead(e.Group) {
+			continue
+		}
+		if k.isUnshared(e) || e.Author != k.self && !peer.Reads.Has(e.Group) && k.hasLeft(e.Group) {
+			offers = append(offers, h)
+		}
+	}
+	return offers
+}
+
+func (s *session) handle(m message) {
+	k, h, peer := s.keeper, m.handle, s.peer.Load()
+	e, _ := k.vault.Entry(h)
+	isReadable := e.IsWhole && h.IsOf(e.Group) && peer.mayRead(e.Group)
+	switch m.kind {
+	case kindOpen:
+		select {
+		case <-s.opened:
+		default: // The peer may not have been listening when it was first told.
+			close(s.opened)
+			s.send(message{kind: kindOpen})
+			s.remind(true)
+		}
+	case kindGet:
+		var data []byte
+		if isReadable && 0 < m.length && m.length <= mostSliceBytes && m.offset+m.length <= h.BodyBytes() {
+			data, _ = k.read(h, m.offset, m.offset+m.length)
+		}
+		k.traffic.Add(int64(len(data)))
+		s.send(message{kind: kindData, number: m.number, data: data})
+	case kindHave:
+		s.askFor(h)
+		if isReadable && k.isUnshared(e) {
+			e.IsShared = true
+			_ = k.vault.Relabel(h, e.Label) // If that is lost, the value is offered again.
+		}
+	case kindOffer:
+		s.askFor(h)
+		s.answerOffer(h, string(m.data))
+	case kindSpare, kindUnnamed:
+		if !isReadable || e.Author == k.self || !k.hasLeft(e.Group) {
+			return
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if k.disowned[h] = true; m.kind == kindSpare {
+			_ = k.remove(h) // If that fails, the value is offered again.
+		}
+	case kindAskTime:
+		s.send(message{kind: kindTime, number: uint64(k.now().Running.Milliseconds())})
+	case kindTime:
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.countdown.Hear(peer.Key, time.Duration(m.number)*time.Millisecond)
+	}
+}
+
+// askFor queues a value that the peer says it has, if that is wanted.
+func (s *session) askFor(h value.Handle) {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	if w := s.keeper.wants[h]; w != nil {
+		s.queue.add(w)
+	}
+}
+
+// answerOffer says whether a value is here, and whether the peer's copy can be spared. Only a replica that
+// follows the group says that it can, so two devices that leave together do not release each other.
+func (s *session) answerOffer(h value.Handle, group string) {
+	k := s.keeper
+	e, _ := k.vault.Entry(h)
+	if peer := s.peer.Load(); e.IsWhole && (peer.mayRead(e.Group) || peer.Key == e.Author) {
+		s.send(message{kind: kindHave, handle: h})
+	}
+	if s.peer.Load().Reads.Has(group) || !h.IsOf(group) {
+		return
+	}
+	_, isNamed := k.naming(h)
+	isKept := e.IsWhole && !k.isCached(h, e.Label)
+	if standing := k.host.Standing(group); isKept && standing != Left {
+		s.send(message{kind: kindSpare, handle: h})
+	} else if !isNamed && standing == Synced {
+		s.send(message{kind: kindUnnamed, handle: h})
+	}
+}

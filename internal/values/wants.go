@@ -1,0 +1,229 @@
+package values
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/vault"
+)
+
+// This file decides which values the replica holds: quotas, the cache, and who may write each file.
+
+// An account is an author's, or that of a sponsor with all whom it has enrolled.
+type account struct {
+	key       op.Key
+	isSponsor bool
+}
+
+// isCached reports whether a value is fetched only on demand. The cache bounds such values, in place of a quota.
+func (k *Keeper) isCached(h value.Handle, label vault.Label) bool {
+	return k.CacheBytes > 0 && !h.IsSmall() && label.Author != k.self
+}
+
+// charge counts a value against its accounts. The caller holds k.mu, as for all below that do not take it.
+func (k *Keeper) charge(h value.Handle, label vault.Label) {
+	if !k.isCached(h, label) {
+		k.used[account{label.Author, false}] += int64(h.Size) + fileBytes
+		k.used[account{label.Sponsor, true}] += int64(h.Size) + fileBytes
+	}
+}
+
+// tryCharge is charge if both accounts have room.
+func (k *Keeper) tryCharge(h value.Handle, label vault.Label) bool {
+	cost, quotas := int64(h.Size)+fileBytes, int64(quotasOfSponsor)
+	if k.CacheBytes > 0 {
+		quotas = quotasOfSponsorWithCache
+	}
+	fits := k.used[account{label.Author, false}]+cost <= k.QuotaBytes && (k.used[account{label.Sponsor, true}]+cost)/quotas <= k.QuotaBytes
+	if fits {
+		k.charge(h, label)
+	}
+	return fits
+}
+
+func (n Naming) label() vault.Label {
+	return vault.Label{Group: n.Group, Author: n.Author, Sponsor: n.Sponsor, IsShared: true}
+}
+
+// plan works out afresh what each account uses, and which values to seek. A value that
+// no row names counts until it is erased, so a thief gains nothing by replacing its values.
+func (k *Keeper) plan() {
+	clear(k.used)
+	held := k.vault.Entries()
+	for h, e := range held {
+		k.charge(h, e.Label)
+	}
+	for h, w := range k.wants {
+		if _, isNamed := k.named[h]; !isNamed && !w.isClaimed {
+			k.endWant(w)
+		} else if _, isHeld := held[h]; !isHeld {
+			k.charge(h, w.label)
+		}
+	}
+	var missing []value.Handle
+	for h, n := range k.named {
+		if !held[h].IsWhole && k.wants[h] == nil && n.Written != 0 && !k.isCached(h, n.label()) {
+			missing = append(missing, h)
+		}
+	}
+	slices.SortFunc(missing, func(a, b value.Handle) int { return cmp.Compare(k.named[a].Written, k.named[b].Written) })
+	k.overQuota = 0
+	for _, h := range missing {
+		label := k.named[h].label()
+		if _, isCharged := held[h]; isCharged || k.tryCharge(h, label) {
+			k.seek(k.addWant(h, label))
+		} else {
+			k.overQuota++
+		}
+	}
+}
+
+func (k *Keeper) addWant(h value.Handle, label vault.Label) *want {
+	k.wants[h] = &want{handle: h, label: label, done: make(chan struct{})}
+	return k.wants[h]
+}
+
+func (k *Keeper) endWant(w *want) {
+	if k.wants[w.handle] == w {
+		delete(k.wants, w.handle)
+		close(w.done)
+	}
+}
+
+// seek has each peer that reads a value's group asked for it.
+func (k *Keeper) seek(w *want) {
+	for _, s := range *k.sessions.Load() {
+		if s.peer.Load().Reads.Has(w.label.Group) {
+			s.queue.add(w)
+		}
+	}
+}
+
+// isSought reports whether some peer is being asked for a value, or is yet to be.
+func (k *Keeper) isSought(w *want) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, s := range *k.sessions.Load() {
+		if s.queue.has[w] {
+			return true
+		}
+	}
+	return w.isClaimed
+}
+
+// demand puts a named value ahead of those that nobody waits for. It returns nil if the value is here.
+// Otherwise the caller must call endDemand.
+func (k *Keeper) demand(h value.Handle) (*want, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	w := k.wants[h]
+	switch n, isNamed := k.named[h]; {
+	case w != nil:
+	case k.vault.Has(h):
+		return nil, nil
+	case !isNamed:
+		return nil, ErrUnnamed
+	case !k.isCached(h, n.label()) && !k.tryCharge(h, n.label()):
+		return nil, fmt.Errorf("%w: this device takes no more from %s", ErrQuota, n.Author.Short())
+	default:
+		w = k.addWant(h, n.label())
+		k.makeRoom()
+	}
+	if w.getters++; w.getters == 1 {
+		k.seek(w)
+	}
+	return w, nil
+}
+
+// endDemand gives up a cached value that nobody waits for any more. What has come of it stays for the next try.
+func (k *Keeper) endDemand(w *want) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if w.getters--; !w.isClaimed && !k.isStillWanted(w) {
+		k.endWant(w)
+	}
+}
+
+func (k *Keeper) isStillWanted(w *want) bool {
+	_, isNamed := k.named[w.handle]
+	return isNamed && !k.vault.Has(w.handle) && (w.getters > 0 || !k.isCached(w.handle, w.label))
+}
+
+// release ends a claim. If the value is whole by now, the peers that may read it are told.
+func (k *Keeper) release(w *want) {
+	k.mu.Lock()
+	w.isClaimed = false
+	if k.isStillWanted(w) {
+		for s := range w.waiters {
+			s.queue.add(w)
+		}
+		clear(w.waiters)
+	} else {
+		k.endWant(w)
+	}
+	k.mu.Unlock()
+	if !k.vault.Has(w.handle) {
+		return
+	}
+	if w.handle.IsSmall() {
+		k.host.Changed()
+	}
+	for _, s := range *k.sessions.Load() {
+		if s.peer.Load().Reads.Has(w.label.Group) {
+			s.send(message{kind: kindHave, handle: w.handle})
+		}
+	}
+}
+
+// makeRoom evicts the cached values that were read longest ago, until the rest and those that are wanted fit the cache.
+func (k *Keeper) makeRoom() {
+	var cached []value.Handle
+	excess := -k.CacheBytes
+	for h, w := range k.wants {
+		if k.isCached(h, w.label) {
+			excess += int64(h.Size)
+		}
+	}
+	for h, e := range k.vault.Entries() {
+		if k.isEvictable(h, e) && k.wants[h] == nil {
+			cached, excess = append(cached, h), excess+int64(h.Size)
+		}
+	}
+	slices.SortFunc(cached, func(a, b value.Handle) int { return k.readAt[a].Compare(k.readAt[b]) })
+	count := 0
+	for ; excess > 0 && count < len(cached); count++ {
+		excess -= int64(cached[count].Size)
+	}
+	if err := k.remove(cached[:count]...); err != nil {
+		k.logger.Warn("cannot evict values", "error", err)
+	}
+}
+
+// isEvictable is false for a value whose label is damaged, since that may be the device's own.
+func (k *Keeper) isEvictable(h value.Handle, e vault.Entry) bool {
+	return k.isCached(h, e.Label) && e.Author != op.Key{}
+}
+
+// remove deletes those of some values that are not being written.
+func (k *Keeper) remove(handles ...value.Handle) error {
+	return k.vault.Remove(slices.DeleteFunc(handles, func(h value.Handle) bool {
+		delete(k.readAt, h)
+		delete(k.disowned, h)
+		return k.wants[h] != nil && k.wants[h].isClaimed
+	})...)
+}
+
+// Evict deletes this device's copy of a cached value, if it has one.
+func (k *Keeper) Evict(h value.Handle) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if e, isHeld := k.vault.Entry(h); isHeld && !k.isEvictable(h, e) {
+		return fmt.Errorf("%w: only others' large values can be evicted, on a device that fetches them on demand; "+
+			"to erase a value, remove its handle from the rows", schema.ErrConstraint)
+	}
+	return k.remove(h)
+}

@@ -1,0 +1,96 @@
+package tidewatch
+
+import (
+	"context"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/values"
+)
+
+// MaxValueBytes is the most that an erasable value may have.
+const MaxValueBytes = value.MaxBytes
+
+// ValueOptions says which erasable values a device holds, and for how long.
+// The folder remembers each setting, and a zero leaves it as it was.
+type ValueOptions struct {
+	// EraseAfter is how long a value is kept once no row names it. Within that time, revoking a thief
+	// brings back the values of the rows that it deleted. It is 14 days at first, and the least is a second.
+	EraseAfter time.Duration
+	// QuotaBytes bounds the values that the device holds for each author, itself included. It is 512 MiB at first.
+	QuotaBytes int64
+	// CacheBytes, if it is positive, has the device fetch others' values of over 16 KiB only when they are
+	// asked for, and keep at most so many bytes of those. If it is negative, as at first, the device fetches all.
+	//
+	// That spares a phone's disk and link. It is off because such a device passes on only what it has looked at, so each group
+	// needs one that fetches all. Package mobile turns it on. The gain was not measured. See journal/erasable-values.md.
+	CacheBytes int64
+}
+
+func (o ValueOptions) check() error {
+	if o.EraseAfter != 0 && o.EraseAfter < time.Second || o.QuotaBytes < 0 {
+		return errorf(ErrBadRequest, "values must be kept for at least a second, and their quota cannot be negative")
+	}
+	return nil
+}
+
+// ValueStatus counts a device's erasable values.
+type ValueStatus struct {
+	Held  int   `json:"held"`
+	Bytes int64 `json:"bytes"` // of those
+	// Unshared counts this device's own values that no peer has said that it has.
+	Unshared int `json:"unshared"`
+	// Missing counts the values that the device is trying to fetch, and OverQuota those that a quota keeps it from fetching.
+	Missing   int `json:"missing"`
+	OverQuota int `json:"over_quota"`
+	// Traffic counts the bytes of values that have been sent or received in this run.
+	Traffic int64 `json:"traffic"`
+}
+
+// ValueInfo says how one erasable value stands on this device.
+type ValueInfo struct {
+	Size     int64 `json:"size"`
+	Received int64 `json:"received"` // how many of those bytes have come
+	Here     bool  `json:"here"`
+	// Shared is false for a value of this device's own, until a peer has said that it has it.
+	Shared bool `json:"shared"`
+}
+
+// PutValue stores bytes outside the log, such as a photo or personal data, and returns their handle once they are on this
+// device's disk. Write the handle into a column of the type ERASABLE TEXT, in a row of that group. The group is "" for a table
+// without groups. The value then travels to those who may read the row, and is erased once no row has named it for a time.
+func (db *DB) PutValue(ctx context.Context, group string, contents []byte) (handle string, err error) {
+	h, err := node.PutValue(ctx, db.node.Load(), group, contents)
+	if err != nil {
+		return "", db.wrap(err)
+	}
+	return h.String(), nil
+}
+
+// GetValue returns the bytes that a handle names, and fetches them first if need be. It fails with [ErrTimeout] if no peer in
+// reach gives them, and a later call goes on from there. It fails with [ErrNotFound] if they are not here and no row names them.
+func (db *DB) GetValue(ctx context.Context, handle string) ([]byte, error) {
+	return withValue(ctx, db, handle, (*values.Keeper).Get)
+}
+
+// ValueInfo says how far a value has come, without fetching it.
+func (db *DB) ValueInfo(ctx context.Context, handle string) (ValueInfo, error) {
+	info, err := withValue(ctx, db, handle, (*values.Keeper).Info)
+	return ValueInfo(info), err
+}
+
+// EvictValue frees the room of a value that was fetched on demand. It fails
+// with [ErrConstraint] for any other, and above all for the device's own.
+func (db *DB) EvictValue(ctx context.Context, handle string) error {
+	_, err := withValue(ctx, db, handle, func(k *values.Keeper, _ context.Context, h value.Handle) (any, error) { return nil, k.Evict(h) })
+	return err
+}
+
+func withValue[T any](ctx context.Context, db *DB, handle string, f func(*values.Keeper, context.Context, value.Handle) (T, error)) (out T, err error) {
+	var h value.Handle
+	if err = h.UnmarshalText([]byte(handle)); err == nil {
+		out, err = node.WithValues(ctx, db.node.Load(), func(ctx context.Context, k *values.Keeper) (T, error) { return f(k, ctx, h) })
+	}
+	return out, db.wrap(err)
+}
