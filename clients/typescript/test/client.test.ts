@@ -420,3 +420,18 @@ test("a stranded write is told to its writer, listed and applied", async (t) => 
   assert.equal(await stock(a.db), 1);
   assert.deepEqual(await a.db.conflicts(), []);
 });
+
+test("a photo reaches another replica, and is never served as a page", async (t) => {
+  const a = await Replica.found(t, schema.replace("photo BLOB", "photo ERASABLE TEXT")), b = await a.enrol();
+  const page = "<script>alert(1)</script>".repeat(9000);
+  const handle = await a.db.putValue(page);
+  assert.deepEqual(await a.db.valueInfo(handle), { size: page.length, received: page.length, here: true, shared: false });
+  const { op } = await a.db.execute("INSERT INTO items (org, id, photo) VALUES ('north', 1, ?)", [handle]);
+  await b.db.query("SELECT 1", [], { after: op! });
+  assert.equal(await (await b.db.getValue(handle, { onProgress: ({ size }) => assert.equal(size, page.length) })).text(), page);
+
+  const { headers } = await fetch(`${b.url}/v1/values/${handle}`, { method: "HEAD", headers: { Authorization: `Bearer ${b.token}` } });
+  assert.deepEqual(["Content-Type", "Content-Disposition", "X-Content-Type-Options"].map((name) => headers.get(name)), ["application/octet-stream", "attachment", "nosniff"]);
+  assert.equal((await failureOf(a.db.putValue(new Uint8Array((32 << 20) + 1)))).code, "too_large");
+  assert.equal((await failureOf(a.db.evictValue(handle))).code, "constraint");
+});

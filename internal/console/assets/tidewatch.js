@@ -216,7 +216,8 @@ var Transport = class {
   /** Tries a request once that sends or fetches a file. */
   async transfer(request, file) {
     try {
-      return await (await this.#send(request, file ?? encode(request.body ?? {}))).blob();
+      const body = request.method === "GET" ? void 0 : file ?? encode(request.body ?? {});
+      return await (await this.#send(request, body)).blob();
     } catch (cause) {
       throw classify(cause, request.signal);
     }
@@ -226,9 +227,9 @@ var Transport = class {
     this.#connection.onRetry?.(error);
   }
   /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
-  async call(request) {
+  async call(request, file) {
     const { retryForMs = 3e4, onRetry } = this.#connection;
-    const body = request.body && encode(request.body);
+    const body = file ?? (request.body && encode(request.body));
     const deadline = performance.now() + retryForMs;
     let maybeSaved = false;
     for (let failures = 0; ; failures++) {
@@ -413,6 +414,7 @@ async function* read(stream, inbox, signal) {
 }
 
 // src/client.ts
+var maxValueBytes = 32 << 20;
 var segment = encodeURIComponent;
 var newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 async function* acrossLogs(from, follow) {
@@ -577,6 +579,38 @@ var Tidewatch = class {
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement, { after, ...options } = {}) {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
+  }
+  /**
+   * Stores a photo or personal data outside the log, for a row of a group. It resolves with the
+   * handle to write into a column of the type `ERASABLE TEXT`, once the bytes are on the replica's disk.
+   */
+  async putValue(contents, { group, signal } = {}) {
+    const file = new Blob([contents]);
+    if (file.size > maxValueBytes) throw new TidewatchError("too_large", "a value may have 32 MiB");
+    return (await this.#transport.call({ method: "POST", path: "/v1/values", query: { group }, signal }, file)).handle;
+  }
+  /**
+   * Gives the bytes that a handle names, and fetches them from a peer if need be. If no peer in reach has them, it
+   * fails with `timeout`, and a later call goes on from there. Any member may have chosen them: never give the blob the type of a page.
+   */
+  async getValue(handle, { signal, onProgress } = {}) {
+    const report = (info) => onProgress?.(info);
+    const timer = onProgress && setInterval(() => this.valueInfo(handle, { signal }).then(report, () => {
+    }), 300);
+    try {
+      return await this.#transport.transfer({ method: "GET", path: `/v1/values/${segment(handle)}`, signal });
+    } finally {
+      clearInterval(timer);
+      onProgress = void 0;
+    }
+  }
+  /** Says how much of a value is here, and whether a peer has it. It fetches nothing. */
+  valueInfo(handle, options) {
+    return this.#get(`/v1/values/${segment(handle)}/info`, options);
+  }
+  /** Frees the room of a value that was fetched on demand. That erases nothing: to erase a value, remove its handle from the rows. */
+  async evictValue(handle, { signal } = {}) {
+    await this.#transport.call({ method: "POST", path: `/v1/values/${segment(handle)}/evict`, signal });
   }
   /** Gives every operation here as a file, the cancelled ones too. */
   exportOps({ signal } = {}) {
