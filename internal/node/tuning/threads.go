@@ -65,19 +65,23 @@ func (g *governor) needed(cores float64) width {
 	return twoThreads
 }
 
-// governThreads sets GOMAXPROCS for as long as the process runs. It returns at once on a
+// govern sets GOMAXPROCS, and perhaps GOGC, for as long as the process runs. It returns at once on a
 // system that does not say how much processor time a process has used.
-func governThreads() {
+func govern(tunesGarbage bool) {
 	used, known := processorTime()
 	if !known {
 		return
 	}
 	g, looked := governor{width: twoThreads}, time.Now()
 	runtime.GOMAXPROCS(int(g.width))
+	garbage := collector{percent: leastGCPercent}
 	for range looks() {
 		now, was := time.Now(), g.width
 		usedNow, _ := processorTime()
 		g.look(usedNow-used, now.Sub(looked))
+		if tunesGarbage {
+			garbage.look(usedNow-used, now.Sub(looked))
+		}
 		looked, used = now, usedNow
 		switch {
 		case g.width == was:

@@ -11,10 +11,6 @@ import (
 	"sync"
 )
 
-// gcPercent is how much garbage may gather, as a percentage of the live heap. Go's own
-// 100 saves a few percent of the processor, and takes a third more memory.
-const gcPercent = 40
-
 // Apply makes the settings. GOGC and GOMAXPROCS, if they are set, still hold.
 func Apply() { once.Do(apply) }
 
@@ -22,10 +18,11 @@ var once sync.Once
 
 func apply() {
 	loosenTimers()
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+	tunesGarbage := os.Getenv("GOGC") == ""
+	if tunesGarbage {
+		debug.SetGCPercent(leastGCPercent)
 	}
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > 1 {
-		go governThreads()
+		go govern(tunesGarbage)
 	}
 }
