@@ -62,6 +62,7 @@ type Copy struct {
 	Of        *Op
 	Author    op.Key
 	Partition string
+	Tag       wire.Tag // of the two
 	// ID is set when the copy is built, which may be on another goroutine. It stays zero if the copy is malformed.
 	ID op.ID
 }

@@ -32,7 +32,7 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 
 	// Anyone can grind a key whose chain has another's name. Such an operation must not settle
 	// the entries of the links that mean the other.
-	tag := wire.TagOf(a.copy.Author, a.copy.Partition)
+	tag := a.copy.Tag
 	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
 	// A bad signature would spoil a whole batch. But if the link gave the id, that is the last thing it does.
 	checkAlone := impostor || s.list.Doubted(now) && a.ID == nil
@@ -80,7 +80,8 @@ func (p *Pool) assembleFull(a *arrival) bool {
 		a.source.park(a, forHead)
 		return false
 	}
-	a.copy = &missing.Copy{Of: a.Op, Author: a.form.Author, Partition: a.form.Partition, ID: a.form.ID}
+	o := a.form
+	a.copy = &missing.Copy{Of: a.Op, Author: o.Author, Partition: o.Partition, Tag: wire.TagOf(o.Author, o.Partition), ID: o.ID}
 	return true
 }
 
@@ -109,7 +110,9 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 	}
 	a.parentage = p.newParentage(1 + len(r.Far) + len(r.Near))
 	found := search{arrival: a, pool: p, end: p.History.Len()}
-	found.author, found.partition = r.Author, r.Partition
+	if a.Seq == 1 {
+		found.author, found.partition, found.tag = r.Author, r.Partition, wire.TagOf(r.Author, r.Partition)
+	}
 	found.all(r)
 	switch {
 	case found.hopeless && found.oldParents >= freeOldParents:
@@ -142,7 +145,7 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		p.db = new(db)
 	}
 	p.open.ids, a.heldIDs = ids, ids[from:]
-	a.copy = &missing.Copy{Of: a.Op, Author: found.author, Partition: found.partition}
+	a.copy = &missing.Copy{Of: a.Op, Author: found.author, Partition: found.partition, Tag: found.tag}
 	a.rest, a.depth, a.db = r.Rest, r.Depth, p.db
 	return true
 }
@@ -188,6 +191,7 @@ type search struct {
 	// These name the record's chain.
 	author    op.Key
 	partition string
+	tag       wire.Tag
 
 	oldParents int
 	lacking    *missing.Op // the first parent that has not been assembled
@@ -276,8 +280,10 @@ func (f *search) addPrev(r *wire.Record) (blocked bool) {
 	case i != 0:
 		chain := history.Entry(i).Author
 		f.author, f.partition = history.KeyOf(chain), history.PartitionOf(chain)
+		f.pool.Directory.Update()
+		f.tag, _ = f.pool.Directory.Unambiguous(chain)
 	case o != nil && o.Copy != nil:
-		f.author, f.partition = o.Copy.Author, o.Copy.Partition
+		f.author, f.partition, f.tag = o.Copy.Author, o.Copy.Partition, o.Copy.Tag
 	case o != nil && o.Stage == missing.Dropped:
 		o = nil // its id is not enough
 	}

@@ -2,8 +2,10 @@ package pending
 
 import (
 	"slices"
+	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/history"
@@ -28,10 +30,24 @@ type batch struct {
 	// arrivals are those that have yet to be offered. The pipeline owns them from start until it is done.
 	arrivals []*arrival
 	work     int
-	// ids has the memory of the arrivals' heldIDs.
-	ids []op.ID
+	// ids has the memory of the arrivals' heldIDs. In a backlog that is a room from idRooms.
+	ids  []op.ID
+	room *idRoom
 	// job is set once the batch is started, and until its results have been taken.
 	job *pipeline.Batch
+}
+
+// An idRoom holds the ids of any batch.
+type idRoom [mostBatchIDs + limit.Parents]op.ID
+
+var idRooms = sync.Pool{New: func() any { return new(idRoom) }}
+
+// giveBackRoom is for a batch whose arrivals have all been built.
+func (b *batch) giveBackRoom() {
+	if b.room != nil {
+		idRooms.Put(b.room)
+	}
+	b.ids, b.room = nil, nil
 }
 
 // gather adds an assembled arrival to the open batch, and starts that if it is full.
@@ -47,7 +63,8 @@ func (p *Pool) gather(a *arrival) {
 // start hands the open batch to the pipeline.
 func (p *Pool) start() {
 	b, arrivals := new(p.open), p.open.arrivals
-	p.open, p.spareIDs = batch{arrivals: make([]*arrival, 0, len(arrivals)), ids: p.spareIDs}, nil
+	p.open = batch{arrivals: make([]*arrival, 0, len(arrivals)), room: idRooms.Get().(*idRoom)}
+	p.open.ids = p.open.room[:0]
 	b.job = p.Pipeline.Start(func() []*op.Op {
 		var builder builder
 		return builder.unverified(arrivals)
@@ -85,7 +102,7 @@ func (p *Pool) closeOpen(now time.Time) {
 		p.offerFirst(now, a)
 	}
 	clear(arrivals)
-	p.open = batch{arrivals: arrivals[:0]}
+	p.open.arrivals, p.open.work = arrivals[:0], 0
 }
 
 // takeResults gives each arrival the verdict on its signatures. The results are for builder.unverified.
@@ -105,7 +122,8 @@ func (p *Pool) offerOldest(now time.Time, most int) (work int) {
 	if b.job != nil {
 		_, results := b.job.Wait()
 		p.takeResults(b.arrivals, results)
-		b.job, p.spareIDs = nil, b.ids[:0]
+		b.job = nil
+		b.giveBackRoom()
 	}
 	for count := 0; work < most && len(b.arrivals) > 0; b.arrivals, count = b.arrivals[1:], count+1 {
 		if count%history.WarmedOps == 0 {
@@ -118,7 +136,7 @@ func (p *Pool) offerOldest(now time.Time, most int) (work int) {
 		p.started = slices.Delete(p.started, 0, 1)
 	}
 	if len(p.started)+len(p.open.arrivals) == 0 {
-		p.open, p.spareIDs = batch{}, nil
+		p.open.giveBackRoom()
 	}
 	return work
 }

@@ -98,7 +98,6 @@ type Pool struct {
 	// The rest is scratch space.
 	record        wire.Record
 	builder       builder
-	spareIDs      []op.ID
 	spareParents  spares[parentage]
 	spareArrivals spares[*arrival]
 	warmed        [history.WarmedOps]*op.Op
@@ -322,13 +321,16 @@ func (p *Pool) stopWaiting(a *arrival) {
 	a.parent = nil
 }
 
+// These bound the arrivals and the parentages that are kept for use again, and the parents that those have room for.
+const mostSpares, mostSpareParents = 512, 48 << 10
+
 // release gives back the memory of an arrival that is finished with. The next to come may take its place.
 func (p *Pool) release(a *arrival) {
 	a.source.list.Hold(-a.bytes)
 	a.source.arrivals--
 	p.disassemble(a)
 	a.record, a.form, a.verified = nil, nil, op.Verified{}
-	p.spareArrivals.put(a)
+	p.spareArrivals.put(a, mostSpares)
 }
 
 // disassemble takes an arrival back to the state in which it came.
@@ -336,7 +338,7 @@ func (p *Pool) disassemble(a *arrival) {
 	if a.parents != nil {
 		clear(a.unheld)
 		clear(a.assumed)
-		p.spareParents.put(parentage{a.parents[:0], a.unheld[:0], a.assumed[:0]})
+		p.spareParents.put(parentage{a.parents[:0], a.unheld[:0], a.assumed[:0]}, min(mostSpares, mostSpareParents/(1+cap(a.parents))))
 	}
 	a.copy, a.parentage, a.walk = nil, parentage{}, nil
 	if a.record != nil {
@@ -356,8 +358,7 @@ func (p *Pool) newParentage(count int) parentage {
 // spares keeps a few things for use again. Garbage costs a microsecond a kilobyte.
 type spares[T any] []T
 
-func (s *spares[T]) put(spare T) {
-	const most = 256
+func (s *spares[T]) put(spare T, most int) {
 	if len(*s) < most {
 		*s = append(*s, spare)
 	}

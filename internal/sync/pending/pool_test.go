@@ -229,7 +229,7 @@ func TestAChildIsNotAdmittedOnAnotherBranchOfItsParent(t *testing.T) {
 	branch := twin.Next(other)
 	f := newFixture([]op.Verified{other}, []op.Verified{parent, child})
 	named := f.delivery(0).Op
-	named.Copy = &missing.Copy{Of: named, Author: parent.Op().Author, ID: parent.Op().ID}
+	named.Copy = &missing.Copy{Of: named, Author: parent.Op().Author, Tag: wire.TagOf(parent.Op().Author, ""), ID: parent.Op().ID}
 	named.Stage, named.ID = missing.Assembled, parent.Op().ID // from another link's copy
 	f.send(1, nil)
 	f.admit()
