@@ -244,6 +244,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		stepWith: n.stepWith, turn: make(chan struct{}, 1),
 	}
 	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, lanes: newLiveLanes()}
+	n.querier.past = &pastViews{life: n.life, busy: &n.busy}
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.waitAside
 	n.history = history.New(r.Ledger, n.key, c.Folder)

@@ -21,12 +21,13 @@ type querier struct {
 	shown     *shown
 	projector *projector
 	coverage  func() Coverage
+	past      *pastViews
 	lanes     liveLanes
 }
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (r *querier) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
-	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.version(ctx, q) })
+	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
 	switch {
 	case !errors.Is(err, tables.ErrUnflushed):
 		return rows, outdated, err
@@ -37,11 +38,19 @@ func (r *querier) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapsh
 	return r.runOn(ctx, q, func() (*replica.Snapshot, error) { return betweenSaves(r.locks, r.projector.flushed) })
 }
 
-// runOn is run on the snapshot that take gives.
+// runOn is run with the latest snapshot, as take gives it.
 func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Snapshot, error)) (Rows, func(*replica.Snapshot) bool, error) {
 	covered := r.coverage() // before the snapshot is taken, so that it holds for it
 	valueChanges := r.shown.valueChanges.Load()
-	snapshot, err := take()
+	latest, err := take()
+	snapshot := latest
+	if err == nil && q.past() {
+		latest.Release()
+		err = whileAwake(ctx, limit.PastViewTime, func(ctx context.Context) (err error) {
+			snapshot, err = r.past.snapshotFor(ctx, q, latest, r.beginPast)
+			return err
+		})
+	}
 	if err != nil {
 		return Rows{}, nil, err
 	}
@@ -50,22 +59,18 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 	if err != nil {
 		return Rows{}, nil, err
 	}
-	position, generation := snapshot.Position(), snapshot.View().Generation
-	following := snapshot.View().Following
-	covered = covered.of(following).upTo(q.At, snapshot.Log())
+	position := max(latest.Position(), snapshot.Position())
+	covered = covered.of(snapshot.View().Following).upTo(q.At, snapshot.Log())
 	covered.Synced = covered.Synced && !reads.Unsynced
+	basis := basisOf(latest)
 	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
-		switch {
-		case reads.HasValues && r.shown.valueChanges.Load() != valueChanges:
+		if reads.HasValues && r.shown.valueChanges.Load() != valueChanges {
 			return true
-		case s.Position() <= position:
-			return false
-		case len(q.At) > 0 && !s.View().Following.HasSameGroups(following):
-			return true
-		case len(q.At) > 0:
-			return len(q.From) == 0 && s.View().Generation != generation
 		}
-		return q.past() || s.Affects(reads)
+		if q.past() {
+			return basis.isOutdatedFor(q, s)
+		}
+		return s.Position() > position && s.Affects(reads)
 	}, nil
 }
 
@@ -82,11 +87,8 @@ func (q *Query) timedOn(ctx context.Context, snapshot *replica.Snapshot) (result
 	return result, reads, err
 }
 
-// version returns the snapshot that q asks for.
-func (r *querier) version(ctx context.Context, q *Query) (*replica.Snapshot, error) {
-	if !q.past() {
-		return r.shown.current(), nil
-	}
+// beginPast begins the view that q asks for.
+func (r *querier) beginPast(ctx context.Context, q *Query) (*replica.PastView, error) {
 	var past *ledger.Past
 	latest, err := onceShown(r.locks, r.projector, func() (*replica.Snapshot, error) {
 		named, err := r.replica.Positions(slices.Concat(q.At, q.From))
@@ -102,10 +104,5 @@ func (r *querier) version(ctx context.Context, q *Query) (*replica.Snapshot, err
 		return nil, err
 	}
 	defer latest.Release()
-	var snapshot *replica.Snapshot
-	err = whileAwake(ctx, limit.PastViewTime, func(ctx context.Context) (err error) {
-		snapshot, err = latest.Past(ctx, past)
-		return err
-	})
-	return snapshot, err
+	return latest.Past(ctx, past)
 }

@@ -7,6 +7,9 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -30,6 +33,46 @@ type span struct {
 // they are few they run out, and then all the rest are outside without being read.
 func (s span) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
 	return s.outsideWithin(ctx, version, math.MaxUint64)
+}
+
+// upTo is the span that ends at an earlier position. Finding its heads reads all the later operations, on a few cores.
+func (s span) upTo(ctx context.Context, last Pos) (span, error) {
+	const readers, stretch = 4, 1 << 13
+	var mu sync.Mutex
+	heads := slices.DeleteFunc(slices.Clone(s.heads), func(p Pos) bool { return p > last })
+	var reading errgroup.Group
+	reading.SetLimit(readers)
+	for from := last + 1; from <= s.last && ctx.Err() == nil; from += stretch {
+		reading.Go(func() error {
+			var parents, found []Pos
+			for p, r := range s.log.Skim(from, min(from+stretch-1, s.last)) {
+				var isSound bool
+				if parents, isSound = r.LatestParents(parents, r.ParentCount); !isSound {
+					_, err := s.log.Read(p)
+					return err
+				}
+				if len(parents) > 0 && parents[0] <= last && !s.leftover.Has(p) {
+					found = append(found, through(parents, last)...)
+				}
+			}
+			slices.Sort(found)
+			mu.Lock()
+			defer mu.Unlock()
+			heads = append(heads, slices.Compact(found)...)
+			return s.log.Err()
+		})
+	}
+	err := cmp.Or(reading.Wait(), ctx.Err())
+	return span{s.log, last, heads, s.leftover.Minus(between(last, s.last))}, err
+}
+
+// between is the positions after one, up to and with another.
+func between(after, last Pos) bitmap.Set {
+	set := newDenseSet(last)
+	for p := after + 1; p <= last; p++ {
+		set.set(p)
+	}
+	return bitmap.FromBits(set)
 }
 
 var errLongWalk = errors.New("the walk would read too much")

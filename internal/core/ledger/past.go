@@ -101,7 +101,7 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	notAt, err := p.outside(ctx, p.at)
 	notFrom := notAt
 	if p.prefix != 0 {
-		notFrom = p.beyondPrefix()
+		notFrom = between(p.prefix, p.now.Len)
 	} else if err == nil && !slices.Equal(p.at, p.from) {
 		notFrom, err = p.outside(ctx, p.from)
 	}
@@ -139,20 +139,22 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	return v, nil
 }
 
-func (p *Past) beyondPrefix() bitmap.Set {
-	last := p.now.Len
-	beyond := newDenseSet(last)
-	for q := p.prefix + 1; q <= last; q++ {
-		beyond.set(q)
-	}
-	return bitmap.FromBits(beyond)
-}
-
 func (p *Past) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
 	if len(version) == 0 {
 		return bitmap.Set{}, nil
 	}
-	return p.span.outside(ctx, version)
+	// The walk soon ends for a version that has few ancestors. Otherwise most of it goes on what came later.
+	const early = 32
+	latest := slices.Max(version)
+	if latest < p.span.last/early {
+		return p.span.outside(ctx, version)
+	}
+	prefix, err := p.span.upTo(ctx, latest)
+	if err != nil {
+		return bitmap.Set{}, err
+	}
+	outside, err := prefix.outside(ctx, version)
+	return outside.Union(between(latest, p.span.last)), err
 }
 
 // judge has what the policy changes in from bar, where their marks have come.

@@ -50,6 +50,13 @@ func (s *Snapshot) successor(sh shape) *Snapshot {
 	return next
 }
 
+// Blank is an empty database in the same store, as a fork of s. The caller must Release it.
+func (s *Snapshot) Blank() *Snapshot {
+	blank := s.successor(shape{})
+	blank.parent = s.Retain()
+	return blank
+}
+
 // Store is the store that s belongs to.
 func (s *Snapshot) Store() *Store { return s.store }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -52,20 +51,6 @@ func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
 
 // HashOf is the state hash of some partitions.
 func (s *Snapshot) HashOf(partitions ...string) op.ID { return s.state.HashOf(partitions...) }
-
-// Past builds a past view's tables. S must come from Flush, at the position at
-// which the view was begun.
-func (s *Snapshot) Past(ctx context.Context, past *ledger.Past) (*Snapshot, error) {
-	view, err := past.View(ctx)
-	if err != nil {
-		return nil, err
-	}
-	state, err := tables.Past(ctx, s.state, s.log, view)
-	if err != nil {
-		return nil, err
-	}
-	return &Snapshot{state, view, s.log, nil, s.box}, nil
-}
 
 // A Status is where an operation stands on this replica.
 type Status string

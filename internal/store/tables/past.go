@@ -62,10 +62,15 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 //
 // It costs the lesser of what differs from s and what is live in v.
 func Past(ctx context.Context, s *State, log *oplog.Reader, v ledger.View) (*State, error) {
+	return buildPast(ctx, s, log, v, func(f *fold) { f.travel(ctx, v) })
+}
+
+// buildPast gives what some work makes of a private copy of a flushed state.
+func buildPast(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, work func(*fold)) (*State, error) {
 	var past *State
 	err := onFork(ctx, s, log, func(f *fold, conn *pages.Conn) {
 		f.db.begin()
-		f.travel(ctx, v)
+		work(f)
 		f.db.commit()
 		if f.db.ok(log.Err()) {
 			past = f.state(conn.Freeze())
@@ -81,15 +86,16 @@ func Past(ctx context.Context, s *State, log *oplog.Reader, v ledger.View) (*Sta
 	return past, nil
 }
 
+// Emptying the tables reads every page, which is about this much cheaper
+// than folding the operations that filled them.
+const emptying = 50
+
 func (f *fold) travel(ctx context.Context, v ledger.View) {
 	f.settlements.wake(f)
 	next := v.Cancelled
 	if v.Len < f.position {
 		next = next.With(span(v.Len, f.position), nil)
 	}
-	// Emptying the tables reads every page, which is about this much cheaper
-	// than folding the operations that filled them.
-	const emptying = 50
 	cancelled, revived := f.verdictChanges(next)
 	if live := int(max(v.Len, f.position)) - next.Len(); live+int(f.position)/emptying < len(cancelled)+len(revived) {
 		f.empty()

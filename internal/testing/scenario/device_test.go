@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -132,6 +134,12 @@ func (d *device) replace(s *replica.Snapshot) {
 
 // past is view(at, from), which the caller must release.
 func (d *device) past(at, from []op.ID) *replica.Snapshot {
+	view := d.beginPast(at, from)
+	defer view.Close()
+	return must(view.For(d.t.Context(), sandbox.Statement{}))
+}
+
+func (d *device) beginPast(at, from []op.ID) *replica.PastView {
 	d.replace(must(d.Flush(d.shown)))
 	past := must(d.Ledger.PastView(must(d.Positions(at)), must(d.Positions(from))))
 	return must(d.shown.Past(d.t.Context(), past))
@@ -166,8 +174,43 @@ func (r *referee) past(d *device, h *model.History, at, from []op.ID) *model.Vie
 	s, want := d.past(at, from), h.View(at, from)
 	defer s.Release()
 	r.compare(d, s, want)
+	compareSingleRows(d, d.beginPast(at, from), want, h.Current())
 	return want
 }
+
+// compareSingleRows asks a past view, key by key, for some of the rows that show then or now.
+func compareSingleRows(d *device, view *replica.PastView, want, now *model.View) {
+	defer view.Close()
+	if want.Catalog.Hash() != now.Catalog.Hash() {
+		return
+	}
+	view.RowBudget = math.MaxInt32
+	for i, table := range want.Tables {
+		t, rows := want.Catalog.Tables[i], slices.Concat(table.Rows, now.Tables[i].Rows)
+		for n := 0; n < len(rows); n += 1 + len(rows) / *pastRows {
+			var key []op.Value
+			for _, c := range t.Key {
+				key = append(key, rows[n][slices.Index(table.Columns, t.Columns[c].Name)])
+			}
+			st := sandbox.SelectKey(t, key)
+			st.SQL = "SELECT *" + st.SQL[strings.Index(st.SQL, " FROM "):]
+			if _, isSole := sandbox.SoleRow(want.Catalog, st); !isSole {
+				continue
+			}
+			wanted := slices.DeleteFunc(slices.Clone(table.Rows), func(row []op.Value) bool {
+				return !slices.EqualFunc(t.Key, key, func(c int, v op.Value) bool { return row[slices.Index(table.Columns, t.Columns[c].Name)] == v })
+			})
+			s := must(view.For(d.t.Context(), st))
+			got, _, err := s.Query(d.t.Context(), st)
+			s.Release()
+			if err != nil || !slices.EqualFunc(got.Rows, wanted, slices.Equal) {
+				panic(fmt.Sprintf("by itself, %s %v is %v (%v), and the model has %v", t.Name, key, got.Rows, err, wanted))
+			}
+		}
+	}
+}
+
+var pastRows = flag.Int("past-rows", 2, "how many rows of each table of a past view are also asked for by their keys")
 
 func (r *referee) compare(d *device, s *replica.Snapshot, want *model.View) {
 	for p := replica.Pos(1); p <= s.Position(); p++ {
