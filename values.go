@@ -52,6 +52,7 @@ type ValueStatus struct {
 type ValueInfo struct {
 	Size     int64 `json:"size"`
 	Received int64 `json:"received"` // how many of those bytes have come
+	Sent     int64 `json:"sent"`     // how many a peer has taken, until the value is shared
 	Here     bool  `json:"here"`
 	// Shared is false for a value of this device's own, until a peer has said that it has it.
 	Shared bool `json:"shared"`

@@ -536,10 +536,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [size, received, here, shared]
+                required: [size, received, sent, here, shared]
                 properties:
                   size: {type: integer, format: int64}
                   received: {type: integer, format: int64}
+                  sent: {type: integer, format: int64}
                   here: {type: boolean}
                   shared: {type: boolean, description: "False for this device's own value, until a peer has it."}
         default: {$ref: "#/components/responses/Failure"}

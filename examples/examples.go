@@ -13,3 +13,8 @@ var Flood string
 //
 //go:embed flood-groups.sql
 var FloodGroups string
+
+// Photos is a table to add to Flood, with a column of erasable values.
+//
+//go:embed photos.sql
+var Photos string

@@ -71,7 +71,7 @@ type Options struct {
 	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
 	// journal/catching-up-and-repair.md.
 	Stale bool
-	// ValueCacheMiB bounds the large values of others that are kept once they have been asked for. Zero means 256.
+	// ValueCacheMiB bounds the large values of others that are kept once they have been asked for. Zero means 256, and -1 fetches all.
 	// ValueQuotaMiB bounds what is held for each author, and EraseAfterSeconds is how long a value is kept
 	// that no row names. Their zeros are as in tidewatch.ValueOptions.
 	ValueCacheMiB, ValueQuotaMiB, EraseAfterSeconds int32

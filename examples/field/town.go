@@ -55,10 +55,10 @@ func (t *town) found() (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := mobile.Found(dir, examples.Flood); err != nil {
+	if _, err := mobile.Found(dir, examples.Flood+examples.Photos); err != nil {
 		return err
 	}
-	if t.hq, err = start(dir, ""); err != nil {
+	if t.hq, err = start(dir, "", true); err != nil {
 		return err
 	}
 	if err := t.hq.call("POST", "/v1/names", map[string]string{"key": t.hq.Key(), "name": "Headquarters"}, nil); err != nil {
@@ -83,8 +83,12 @@ func (t *town) found() (err error) {
 }
 
 // start opens a replica that stays on this machine.
-func start(dir, database string) (*phone, error) {
-	r, err := mobile.Open(dir, &mobile.Options{Database: database, Listen: "127.0.0.1:0", NoDiscovery: true, Stale: true})
+func start(dir, database string, keepsAllPhotos bool) (*phone, error) {
+	options := &mobile.Options{Database: database, Listen: "127.0.0.1:0", NoDiscovery: true, Stale: true}
+	if keepsAllPhotos {
+		options.ValueCacheMiB = -1
+	}
+	r, err := mobile.Open(dir, options)
 	return &phone{Replica: r}, err
 }
 
@@ -106,7 +110,7 @@ func (t *town) join(ticket, name string) (_ *phone, err error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := start(dir, database)
+	p, err := start(dir, database, false)
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,11 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/internal/values"
@@ -146,13 +148,13 @@ func (v *valueHost) contents(h value.Handle) []byte {
 func (v *valueHost) Changed() { v.node.shown.noteValues() }
 
 // Census implements values.Host.
-func (v *valueHost) Census(ctx context.Context, isThorough bool) (map[value.Handle]values.Naming, error) {
+func (v *valueHost) Census(ctx context.Context, depth values.Depth) (map[value.Handle]values.Naming, error) {
 	n := v.node
 	switch latest := n.shown.last(); {
 	case v.swept == nil:
-		isThorough = true
+		depth = values.Conflicts
 	case latest.MayNameMore(v.counted):
-	case !isThorough || latest.Position() == v.swept.Position():
+	case depth == values.Additions || latest.Position() == v.swept.Position():
 		v.counted = latest
 		return nil, nil
 	}
@@ -164,7 +166,7 @@ func (v *valueHost) Census(ctx context.Context, isThorough bool) (map[value.Hand
 		defer s.Release()
 		inConflicts := v.inConflicts
 		shown, err := s.ShownValues(ctx)
-		if err == nil && isThorough {
+		if err == nil && depth == values.Conflicts {
 			inConflicts, err = s.ConflictValues(ctx)
 		}
 		if err != nil {
@@ -176,7 +178,7 @@ func (v *valueHost) Census(ctx context.Context, isThorough bool) (map[value.Hand
 		if err != nil {
 			return nil, err
 		}
-		if v.counted, v.named, v.inConflicts = s, named, inConflicts; isThorough {
+		if v.counted, v.named, v.inConflicts = s, named, inConflicts; depth == values.Conflicts {
 			v.swept = s
 		}
 		return named, nil
@@ -230,17 +232,27 @@ func (v *valueHost) Peers() (peers []values.Peer) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, p := range n.engine.Peers() {
-		link := n.links[p.Link]
-		if !p.Member || link == nil {
-			continue
+		if link := n.links[p.Link]; p.Member && link != nil {
+			peer := valuePeer(p, n.history.Access(p.Key, limit.Rules, nil), view.Rules())
+			peer.Link = link
+			peers = append(peers, peer)
 		}
-		access := n.history.Access(p.Key, limit.Rules, nil)
-		mayRead := wire.Scope{All: access.Member && access.All}
-		// Under rules 1 a grant may be revoked inside its group, where only a follower would see that.
-		if access.Member && !access.All && view.Rules() > 1 {
-			mayRead.Groups = slices.Sorted(slices.Values(access.Groups))
-		}
-		peers = append(peers, values.Peer{Link: link, Key: p.Key, Reads: p.Reads, MayRead: mayRead})
 	}
 	return peers
+}
+
+// valuePeer says whose values a linked member may have. A value has no place in the history, so only a right without an end counts.
+func valuePeer(p engine.PeerStatus, access history.Access, rules uint32) values.Peer {
+	peer := values.Peer{Key: p.Key}
+	if !p.IsCutShort {
+		peer.Reads = p.Reads
+	}
+	switch {
+	case !access.Member || access.Until != 0:
+	case access.All:
+		peer.MayRead = wire.Everything
+	case rules > 1: // Under rules 1 a grant may be revoked inside its group, where only a follower would see that.
+		peer.MayRead.Groups = slices.Sorted(slices.Values(access.Groups))
+	}
+	return peer
 }

@@ -25,6 +25,8 @@ const (
 	// A sweep is a thorough review, which may erase. There are at least so many in one wait, and one each sweepGap if they are cheap.
 	sweepsInWait = 10
 	sweepGap     = time.Minute
+	// While values are coming, a census is due this often, so that the transfer of a deleted row's value stops.
+	pullingCensusGap = 2 * time.Second
 	// saveGap bounds the running time that a crash takes back.
 	saveGap = 10 * time.Minute
 )
@@ -88,11 +90,19 @@ func (k *Keeper) review(ctx context.Context, isSweep bool) error {
 			}
 		}
 	}
+	depth := Additions
+	if isSweep {
+		depth = Conflicts
+	} else if k.isPulling.Load() && time.Since(k.countedAt) > pullingCensusGap {
+		depth = Removals
+	}
 	began := time.Now()
-	named, err := k.host.Census(ctx, isSweep)
+	named, err := k.host.Census(ctx, depth)
 	if err != nil {
 		return err
 	} else if named != nil {
+		k.countedAt = time.Now()
+		k.isPulling.Store(false)
 		k.isCensusSlow.Store(time.Since(began) > leastRest)
 	}
 	for group, before := range standings {

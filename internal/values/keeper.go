@@ -54,9 +54,8 @@ type Settings struct {
 
 // A Host is the replica, as its Keeper sees it.
 type Host interface {
-	// Census lists the values that the rows name. It returns nil if those are as at the last call. A quick census
-	// may miss that a row has ceased to name a value. A thorough one does not, and includes the listed conflicts.
-	Census(ctx context.Context, isThorough bool) (map[value.Handle]Naming, error)
+	// Census lists the values that the rows name. It returns nil if those are as at the last call.
+	Census(context.Context, Depth) (map[value.Handle]Naming, error)
 	// Standing says how well the replica knows a group's rows.
 	Standing(group string) Standing
 	// Peers describes the links to members.
@@ -64,6 +63,15 @@ type Host interface {
 	// Changed hears that a small value has come or gone.
 	Changed()
 }
+
+// A Depth says what a census must not miss. Each implies those before it.
+type Depth int
+
+const (
+	Additions Depth = iota // A write has put a handle in a row.
+	Removals               // A row has ceased to name a value.
+	Conflicts              // A conflict that names a value has been listed or settled.
+)
 
 // A Naming says whose write has put a value's handle in a row.
 type Naming struct {
@@ -95,9 +103,11 @@ type Keeper struct {
 	ranBefore time.Duration
 	started   time.Time
 
-	// reviewing is held for the whole of a review, and guards savedAt. It comes before mu.
-	reviewing sync.Mutex
-	savedAt   time.Time
+	// reviewing is held for the whole of a review, and guards the times of the last save and census. It comes before mu.
+	reviewing          sync.Mutex
+	savedAt, countedAt time.Time
+	// isPulling is set if a part of a large value has come since the last census.
+	isPulling atomic.Bool
 	// isCensusSlow is set if the last census took longer than a client should wait.
 	isCensusSlow atomic.Bool
 	// traffic counts the bytes of values that have been sent or received.
@@ -118,6 +128,8 @@ type Keeper struct {
 	overQuota int
 	// readAt is when each cached value was last read in this run.
 	readAt map[value.Handle]time.Time
+	// sent is how far peers have fetched each of the device's own values that is not shared yet.
+	sent map[value.Handle]int
 	// disowned has others' values in groups that the device has left, of which a follower has said that no row names them.
 	disowned  map[value.Handle]bool
 	countdown erasure.Countdown
@@ -147,7 +159,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 	}
 	k := &Keeper{
 		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(), nudged: make(chan struct{}, 1),
-		wants: map[value.Handle]*want{}, used: map[account]int64{}, readAt: map[value.Handle]time.Time{}, disowned: map[value.Handle]bool{},
+		wants: map[value.Handle]*want{}, used: map[account]int64{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{}, disowned: map[value.Handle]bool{},
 	}
 	k.sessions.Store(new(map[Link]*session))
 	k.loadCountdown()
@@ -303,6 +315,7 @@ func (k *Keeper) Contents(h value.Handle) []byte {
 type Info struct {
 	Size     int64 `json:"size"`
 	Received int64 `json:"received"`
+	Sent     int64 `json:"sent"`
 	Here     bool  `json:"here"`
 	Shared   bool  `json:"shared"`
 }
@@ -311,7 +324,9 @@ type Info struct {
 func (k *Keeper) Info(ctx context.Context, h value.Handle) (Info, error) {
 	size := int64(h.Size)
 	if e, _ := k.vault.Entry(h); e.IsWhole {
-		return Info{size, size, true, e.IsShared}, nil
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		return Info{size, size, int64(k.sent[h]), true, e.IsShared}, nil
 	}
 	if err := k.findNaming(ctx, h); err != nil {
 		return Info{}, err

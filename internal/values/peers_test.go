@@ -59,7 +59,7 @@ func (d *device) Peers() []Peer {
 	return slices.Clone(d.peers)
 }
 
-func (d *device) Census(context.Context, bool) (map[value.Handle]Naming, error) {
+func (d *device) Census(context.Context, Depth) (map[value.Handle]Naming, error) {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
 	return maps.Clone(d.net.named), nil

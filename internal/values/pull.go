@@ -275,6 +275,7 @@ func (p *puller) write(t *transfer, slice []byte) (err error) {
 	p.keeper.traffic.Add(int64(len(slice)))
 	t.received.Store(int64(t.writer.Offset()))
 	if !t.writer.IsComplete() {
+		p.keeper.isPulling.Store(true)
 		return nil
 	}
 	if err := p.end(t); err != nil {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -19,6 +21,9 @@ const (
 	// A session makes offersAtOnce offers each offerGap, until it has made all.
 	offersAtOnce = 16
 	offerGap     = 100 * time.Millisecond
+	// A session handles messagesInSecond at most, since a short request can cost a read and a hash of 64 KiB.
+	// A message that may take the step's lock counts as several.
+	messagesInSecond, dearMessage = 4000, 16
 )
 
 // A Link carries messages to one peer, in order. None of its methods blocks.
@@ -141,6 +146,7 @@ func (s *session) remind(asksTime bool) {
 
 // answer handles the peer's requests and announcements, and makes this replica's offers.
 func (s *session) answer(ctx context.Context) {
+	allowance := rate.NewLimiter(messagesInSecond, mostRequests)
 	var offers []value.Handle
 	var offersDue <-chan time.Time
 	for {
@@ -148,7 +154,11 @@ func (s *session) answer(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case m := <-s.inbox:
-			if s.link.Queued() < queuedBytes {
+			cost := dearMessage
+			if m.kind == kindGet || m.kind == kindHave {
+				cost = 1
+			}
+			if allowance.WaitN(ctx, cost) == nil && s.link.Queued() < queuedBytes {
 				s.handle(m)
 			} else {
 				s.hasDropped.Store(true)
@@ -206,6 +216,11 @@ func (s *session) handle(m message) {
 		var data []byte
 		if isReadable && 0 < m.length && m.length <= mostSliceBytes && m.offset+m.length <= h.BodyBytes() {
 			data, _ = k.read(h, m.offset, m.offset+m.length)
+		}
+		if data != nil && k.isUnshared(e) {
+			k.mu.Lock()
+			k.sent[h] = max(k.sent[h], m.offset+m.length-h.ManifestBytes())
+			k.mu.Unlock()
 		}
 		k.traffic.Add(int64(len(data)))
 		s.send(message{kind: kindData, number: m.number, data: data})

@@ -212,6 +212,7 @@ func (k *Keeper) isEvictable(h value.Handle, e vault.Entry) bool {
 func (k *Keeper) remove(handles ...value.Handle) error {
 	return k.vault.Remove(slices.DeleteFunc(handles, func(h value.Handle) bool {
 		delete(k.readAt, h)
+		delete(k.sent, h)
 		delete(k.disowned, h)
 		return k.wants[h] != nil && k.wants[h].isClaimed
 	})...)

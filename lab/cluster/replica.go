@@ -33,6 +33,7 @@ type Node struct {
 	Listen  string   // IP:PORT, to dial from as well
 	Dial    []string // KEY@IP:PORT of the peers that this side dials
 	Peers   []int    // the numbers of those, and of the peers that dial this side
+	Flags   []string // further flags for serve
 	// Favoured gives the node's process a larger share of a crowded machine.
 	Favoured bool
 }
@@ -85,12 +86,19 @@ func (r *Replica) Start(ctx context.Context) error {
 	if err := os.Remove(r.path("api-addr")); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	encryptedToken, err := r.encrypt(ctx)
+	if err != nil {
+		return fmt.Errorf("encrypt %v: %w", r, err)
+	}
 	if err := r.spawn(); err != nil {
 		return fmt.Errorf("start %v: %w", r, err)
 	}
 	return Retry(ctx, 5*time.Millisecond, func() error {
 		addr, err1 := os.ReadFile(r.path("api-addr"))
 		token, err2 := os.ReadFile(r.path("api-token"))
+		if encryptedToken != nil {
+			token = encryptedToken
+		}
 		if len(addr) == 0 || len(token) == 0 {
 			return errors.Join(fmt.Errorf("%v has no API yet", r), err1, err2)
 		}
@@ -99,8 +107,20 @@ func (r *Replica) Start(ctx context.Context) error {
 	})
 }
 
+// encrypt encrypts the folder if the environment names a passphrase, which serve then finds too. In that case it returns the API's token.
+func (r *Replica) encrypt(ctx context.Context) (token []byte, err error) {
+	if os.Getenv("TIDEWATCH_PASSPHRASE_FILE") == "" {
+		return nil, nil
+	}
+	if err := exec.CommandContext(ctx, r.program.Binary, "encrypt", "--dir", r.Dir).Run(); err != nil {
+		return nil, err
+	}
+	return exec.CommandContext(ctx, r.program.Binary, "token", "--dir", r.Dir).Output()
+}
+
 func (r *Replica) spawn() error {
 	args := []string{"serve", "--dir", r.Dir, "--db", r.DB.String(), "--listen", r.Listen, "--api", "127.0.0.1:0"}
+	args = append(args, r.Flags...)
 	if !r.program.Discovery {
 		args = append(args, "--no-discovery")
 	}

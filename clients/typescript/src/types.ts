@@ -446,6 +446,8 @@ export interface ValueInfo {
   size: number;
   /** How many of those bytes have come. */
   received: number;
+  /** How many a peer has taken, until the value is shared. */
+  sent: number;
   here: boolean;
   /** It is false for a value of this device's own, until a peer has said that it has it. */
   shared: boolean;

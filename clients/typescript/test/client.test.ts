@@ -425,7 +425,7 @@ test("a photo reaches another replica, and is never served as a page", async (t)
   const a = await Replica.found(t, schema.replace("photo BLOB", "photo ERASABLE TEXT")), b = await a.enrol();
   const page = "<script>alert(1)</script>".repeat(9000);
   const handle = await a.db.putValue(page);
-  assert.deepEqual(await a.db.valueInfo(handle), { size: page.length, received: page.length, here: true, shared: false });
+  assert.deepEqual(await a.db.valueInfo(handle), { size: page.length, received: page.length, sent: 0, here: true, shared: false });
   const { op } = await a.db.execute("INSERT INTO items (org, id, photo) VALUES ('north', 1, ?)", [handle]);
   await b.db.query("SELECT 1", [], { after: op! });
   assert.equal(await (await b.db.getValue(handle, { onProgress: ({ size }) => assert.equal(size, page.length) })).text(), page);

@@ -17,6 +17,7 @@ const (
 	WriterSpillBytes    = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
 	ConnCacheBytes      = 2 << 20   // SQLite's cache in any other connection
 	ConnHeapBytes       = 64 << 20  // all of SQLite's memory there
+	ConfidentialBytes   = 32 << 20  // a temporary file of a query that has read erasable values, which never reaches the disk
 	ConnSpillBytes      = 4 << 20   // pages of an overlay or a temporary file kept in memory
 	OverlayBytes        = 2 << 30   // all of such an overlay or file
 	ReadSetPages        = 4096      // a query that reads more depends on every page

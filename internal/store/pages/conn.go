@@ -119,7 +119,11 @@ func (c *Conn) Detach() {
 		c.schema = 0
 	}
 	c.file.reset(nil)
+	c.file.isConfidential = false
 }
+
+// KeepOffDisk keeps the connection's temporary files in memory until Detach, so that what it sorts leaves no trace.
+func (c *Conn) KeepOffDisk() { c.file.isConfidential = true }
 
 // Freeze returns what the connection has committed, over its snapshot, as a
 // snapshot that the caller must Release. The connection stays attached to that.

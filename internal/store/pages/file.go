@@ -84,6 +84,10 @@ type file struct {
 	halter    *halter // the connection's
 	unspilled int     // pages that the writer failed to spill, and keeps in memory
 
+	// main is the connection's database, if this is a temporary file. That has isConfidential set from Conn.KeepOffDisk until Detach.
+	main           *file
+	isConfidential bool
+
 	pager     *pager // nil until it is needed
 	publishes bool   // this is the store's writer
 	// isCachedBySQLite says that SQLite has used the file since its cache was last emptied.
@@ -267,7 +271,7 @@ func (s system) Open(name string, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, e
 	switch {
 	case name == "" || flags&vfs.OPEN_MAIN_JOURNAL != 0:
 		t := tuning{spillBytes: limit.ConnSpillBytes, writer: s.main.writer}
-		return &file{slots: s.main.slots, tuning: t, temporary: true, fault: s.main.fault, halter: s.main.halter}, flags, nil
+		return &file{slots: s.main.slots, tuning: t, temporary: true, main: s.main, fault: s.main.fault, halter: s.main.halter}, flags, nil
 	case name == mainName && flags&vfs.OPEN_MAIN_DB != 0:
 		return s.main, flags, nil
 	}

@@ -82,6 +82,12 @@ func (f *file) makeRoom() error {
 		return ErrOverlayFull
 	}
 	buffered := f.pending.buffered + f.committed.buffered
+	if f.temporary && f.main.isConfidential {
+		if buffered > limit.ConfidentialBytes/Size {
+			return ErrOverlayFull
+		}
+		return nil
+	}
 	f.unspilled = min(f.unspilled, buffered)
 	if buffered-f.unspilled < f.spillBytes/Size {
 		return nil

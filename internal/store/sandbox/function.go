@@ -134,6 +134,7 @@ func (c *conn) contents(args []op.Value) (op.Value, error) {
 	if !isHandle || !h.IsSmall() {
 		return op.Value{}, nil
 	}
+	c.db.KeepOffDisk()
 	switch contents := c.device.Contents(h); {
 	case contents == nil:
 		return op.Value{}, nil

@@ -59,6 +59,8 @@ type PeerStatus struct {
 	Scope wire.Scope
 	// Reads is what it asks for of what it may read here, if it is a member.
 	Reads wire.Scope
+	// IsCutShort says that it may read those only up to some operation, such as its revocation there.
+	IsCutShort bool
 }
 
 // Peers describes every link.
@@ -90,7 +92,7 @@ func (l *link) status() PeerStatus {
 		Statement: l.statement, StatedUpTo: l.statedUpTo,
 	}
 	if l.permit.member {
-		status.Reads = l.permit.scope.Intersect(l.wants)
+		status.Reads, status.IsCutShort = l.permit.scope.Intersect(l.wants), l.permit.until != 0
 	}
 	if status.ProvedOwn {
 		status.Proof = *l.signed

@@ -41,6 +41,15 @@ func rejoinCommand() *cobra.Command {
 	})
 }
 
+func photosCommand() *cobra.Command {
+	r := newRunner("photos", "Time a photo's way between two phones, and other writes beside photos", 0, "phone")
+	length := 120 * time.Second
+	r.cmd.Flags().Var((*seconds)(&length), "seconds", "how long to write, both with and without photos")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		return bench.Photos{Common: c, Length: length}.Run(ctx)
+	})
+}
+
 func backlogCommand() *cobra.Command {
 	r := newRunner("backlog", "Time one device's backlog spreading to all its peers", 100_000, "field")
 	var b bench.Backlog

@@ -13,7 +13,7 @@ export function placeOf({ table, row }: RowChange, shelters: Shelter[]): string 
 }
 
 export function describeChange({ table, verb, row, sets }: RowChange): string {
-  const what = { shelters: "the shelter", supplies: String(row[3]), tasks: "a task", assignments: "an assignment" }[table] ?? "a name";
+  const what = { shelters: "the shelter", supplies: String(row[3]), tasks: "a task", assignments: "an assignment", photos: "a photo" }[table] ?? "a name";
   if (verb === "delete") return `Removed ${what}`;
   if (verb === "insert" && table !== "supplies") return `Added ${what}`;
   return sets.flatMap(({ column, value, add }) => {

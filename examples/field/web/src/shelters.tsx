@@ -4,6 +4,7 @@ import { useState } from "react";
 import { count, Empty, type Shelter, useRows, useWorld, useWrite } from "./data";
 import { kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
+import { Photos } from "./photos";
 
 function roomText(s: Shelter) {
   if (s.closed) return "Closed";
@@ -80,6 +81,7 @@ function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): vo
           </Form>
         )
         : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+      <Photos of="shelter" org={s.org} id={s.id} title={s.name} />
       <Stock shelter={s} />
       {me.holds("coordinator", s.org) && (
         <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => update("closed = ?", 1 - s.closed))}>

@@ -12,9 +12,12 @@ import { Meter, Sheet, useAttempt } from "./parts";
 
 const connected = (s: Status) => s.peers.filter((peer) => peer.member && !peer.refusal);
 
+/** Counts the writes and the photos that only this phone has. */
+const unsent = (s: Status) => s.unacknowledged + (s.values?.unshared ?? 0);
+
 function summary(s: Status, me: Me, isFailing: boolean) {
   if (!me.live) return { tone: "bad", Icon: CloudOff, text: "Shut out" };
-  const waiting = s.unacknowledged > 0 ? ` · ${s.unacknowledged} unsent` : "";
+  const waiting = unsent(s) > 0 ? ` · ${unsent(s)} unsent` : "";
   if (s.upgrade_needed) return { tone: "bad", Icon: TriangleAlert, text: "Update needed" };
   if (isFailing) return { tone: "bad", Icon: TriangleAlert, text: `Incomplete${waiting}` };
   if (connected(s).length === 0) return { tone: "warn", Icon: CloudOff, text: `Offline${waiting}` };
@@ -42,9 +45,9 @@ function SyncSheet({ onClose }: { onClose(): void }) {
   const lastSync = s.last_sync_ms === null ? "Never in sync yet" : `Last in sync ${ago(s.last_sync_ms)}`;
   return (
     <Sheet title={peers.length > 0 ? "Connected" : "You are offline"} note={s.synced ? undefined : lastSync} onClose={onClose}>
-      <p className={`banner ${s.unacknowledged > 0 ? "warn" : "good"}`}>
-        {s.unacknowledged > 0
-          ? `${count(s.unacknowledged, "change")} saved only on this phone. Keep working: they are sent as soon as another device is in reach.`
+      <p className={`banner ${unsent(s) > 0 ? "warn" : "good"}`}>
+        {unsent(s) > 0
+          ? `${count(unsent(s), "change")} saved only on this phone. Keep working: they are sent as soon as another device is in reach.`
           : "Everything you have changed is on another device too."}
       </p>
       {s.behind > 0 && <p>About {count(s.behind, "change")} still to fetch.</p>}

@@ -4,6 +4,7 @@ import { useTidewatch } from "tidewatch/react";
 
 import { Empty, nameOf, peopleSql, type Person, useRows, useWorld, useWrite } from "./data";
 import { Form, Sheet, useAttempt } from "./parts";
+import { Photos } from "./photos";
 
 interface Task {
   org: string;
@@ -62,6 +63,7 @@ export function Tasks() {
                 {task.status === "assigned" && <button onClick={() => answer(task, "declined")}>I can't</button>}
               </div>
             )}
+            <Photos of="task" org={task.org} id={task.id} title={task.title} />
           </article>
         );
       })}
@@ -97,6 +99,7 @@ function Board() {
             <button aria-label={`Assign: ${task.title}`} onClick={() => setAssigning(task)}>Assign</button>
             <button onClick={() => finish(task)}>Mark as done</button>
           </div>
+          <Photos of="task" org={task.org} id={task.id} title={task.title} />
         </article>
       ))}
       {assigning && <AssignSheet task={assigning === "new" ? undefined : assigning} onClose={() => setAssigning(undefined)} />}

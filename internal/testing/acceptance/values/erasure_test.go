@@ -177,3 +177,17 @@ func TestAnEncryptedFolderIsMendedAfterABadBitInAnyFile(t *testing.T) {
 		must(0, d.Close())
 	}
 }
+
+func TestALargeSortLeavesNoValueInTheTablesFile(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	hub.admit("north", "ana", photoOf("diabetes", 10_000))
+	const sort = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?)
+		SELECT count(DISTINCT i || contents(details)) FROM n, people`
+	if rows := must(hub.Query(t.Context(), sort, 1500)); rows.Rows[0][0].Int() != 1500 {
+		t.Errorf("the answer is %v", rows.Rows)
+	}
+	expectCode(t, "a sort that does not fit in memory", second(hub.Query(t.Context(), sort, 5000)), tidewatch.ErrTooLarge)
+	if names := hub.filesWith("diabetes"); len(names) != 1 {
+		t.Errorf("the value is in %v", names)
+	}
+}
