@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -36,7 +35,7 @@ func (r record) isBlank() bool {
 // A recordReader reads the records of RFC 4180, with any separator. Unlike encoding/csv, it keeps the bytes
 // of a quoted field as they are, and tells a quoted field from another. A copy reads on by itself.
 type recordReader struct {
-	rest      []byte
+	rest      string
 	separator string
 	fieldEnds string // the separator and lineEnd
 	lineEnd   string // LF, which may follow CRs, or else a lone CR
@@ -45,9 +44,9 @@ type recordReader struct {
 }
 
 // newRecordReader expects every line of a file to end as the first does.
-func newRecordReader(file []byte, separator string) recordReader {
+func newRecordReader(file string, separator string) recordReader {
 	r := recordReader{rest: file, separator: separator, lineEnd: "\n"}
-	if at := bytes.IndexAny(file, "\r\n"); at >= 0 && !bytes.HasPrefix(bytes.TrimLeft(file[at:], "\r"), []byte("\n")) {
+	if at := strings.IndexAny(file, "\r\n"); at >= 0 && !strings.HasPrefix(strings.TrimLeft(file[at:], "\r"), "\n") {
 		r.lineEnd = "\r"
 	}
 	r.fieldEnds = separator + r.lineEnd
@@ -56,15 +55,15 @@ func newRecordReader(file []byte, separator string) recordReader {
 
 func (r *recordReader) atEnd() bool { return len(r.rest) == 0 }
 
-func (r *recordReader) take(n int) []byte {
+func (r *recordReader) take(n int) string {
 	taken := r.rest[:n]
-	r.rest, r.lines = r.rest[n:], r.lines+bytes.Count(taken, []byte(r.lineEnd))
+	r.rest, r.lines = r.rest[n:], r.lines+strings.Count(taken, r.lineEnd)
 	return taken
 }
 
 // skip takes a text, if that comes next.
 func (r *recordReader) skip(text string) bool {
-	found := bytes.HasPrefix(r.rest, []byte(text))
+	found := strings.HasPrefix(r.rest, text)
 	if found {
 		r.take(len(text))
 	}
@@ -72,8 +71,8 @@ func (r *recordReader) skip(text string) bool {
 }
 
 // until takes all that comes before the first of some characters.
-func (r *recordReader) until(characters string) []byte {
-	n := bytes.IndexAny(r.rest, characters)
+func (r *recordReader) until(characters string) string {
+	n := strings.IndexAny(r.rest, characters)
 	if n < 0 {
 		n = len(r.rest)
 	}
@@ -101,31 +100,27 @@ func (r *recordReader) next() record {
 
 // field reads up to the next separator or line end. Spaces may stand around a field's quotes.
 func (r *recordReader) field() (field, error) {
-	if !bytes.HasPrefix(bytes.TrimLeft(r.rest, " "), []byte(`"`)) {
+	if !strings.HasPrefix(strings.TrimLeft(r.rest, " "), `"`) {
 		text := r.until(r.fieldEnds)
-		if bytes.ContainsRune(text, '"') {
+		if strings.ContainsRune(text, '"') {
 			return field{}, errBareQuote
 		}
-		if !bytes.HasPrefix(r.rest, []byte(r.separator)) {
-			text = bytes.TrimRight(text, "\r")
+		if !strings.HasPrefix(r.rest, r.separator) {
+			text = strings.TrimRight(text, "\r")
 		}
-		return field{text: string(text)}, nil
+		return field{text: text}, nil
 	}
 	r.until(`"`)
 	r.skip(`"`)
-	var text []byte
-	for {
-		text = append(text, r.until(`"`)...)
-		if !r.skip(`"`) {
+	text := r.rest
+	for isInside := true; isInside; isInside = r.skip(`"`) {
+		if r.until(`"`); !r.skip(`"`) {
 			return field{}, errBadQuote
 		}
-		if !r.skip(`"`) {
-			break
-		}
-		text = append(text, '"')
 	}
-	if after := r.until(r.fieldEnds); len(bytes.TrimSpace(after)) > 0 {
+	text = strings.ReplaceAll(text[:len(text)-len(r.rest)-1], `""`, `"`)
+	if after := r.until(r.fieldEnds); len(strings.TrimSpace(after)) > 0 {
 		return field{}, errBadQuote
 	}
-	return field{string(text), true}, nil
+	return field{text, true}, nil
 }

@@ -48,13 +48,13 @@ func readSheet(file []byte, table *schema.Table) (*sheet, error) {
 	if err := checkEncoding(file); err != nil {
 		return nil, err
 	}
-	file = bytes.TrimPrefix(file, []byte("\ufeff")) // spreadsheets begin with this mark
-	s := &sheet{table: table, size: len(file), decimalMark: "."}
+	text := strings.TrimPrefix(string(file), "\ufeff") // spreadsheets begin with this mark
+	s := &sheet{table: table, size: len(text), decimalMark: "."}
 	var titles []record
 	most := -1
 	for _, separator := range separators {
 		var above []record
-		for r := newRecordReader(file, separator); !r.atEnd() && len(above) < titleLines; {
+		for r := newRecordReader(text, separator); !r.atEnd() && len(above) < titleLines; {
 			next := r.next()
 			if next.isBlank() {
 				continue
