@@ -84,10 +84,11 @@ func (b *Box) ScratchFor(user User, v Version) (*Scratch, error) {
 // Close drops the fork. It may be called more than once.
 func (s *Scratch) Close() {
 	if s.conn != nil {
+		s.Undo()
 		s.conn.scratch = nil
 		s.box.scratches.put(s.conn)
 		s.box.forks[s.user].Add(-1)
-		s.conn, s.open = nil, false
+		s.conn = nil
 	}
 }
 
