@@ -2,9 +2,9 @@ package tidewatch
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"math"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -88,15 +88,8 @@ const progressGap = 200 * time.Millisecond
 // It has their indexes, views and triggers, and no history, roles or policies.
 // Whatever a plain SQLite cannot have with these rows is listed in its table tidewatch_omitted.
 func (db *DB) ExportSQLite(ctx context.Context, w io.Writer) error {
-	parent := filepath.Join(db.dir, scratchFolder)
-	if err := os.MkdirAll(parent, 0o700); err != nil {
-		return wrap(err)
-	}
-	scratch, err := os.MkdirTemp(parent, "exporting-")
-	if err != nil {
-		return wrap(err)
-	}
-	defer os.RemoveAll(scratch)
+	scratch := filepath.Join(db.dir, scratchFolder, "exporting-"+rand.Text())
+	defer disk.RemoveDir(scratch)
 	plain, err := disk.Dir(scratch)
 	if err != nil {
 		return wrap(err)

@@ -19,7 +19,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -233,7 +232,7 @@ type DB struct {
 // what they have, or has given up on them. [DB.Ready] waits for that. A folder
 // that has been copied or restored does not give up: see [Options.AcceptOldDisk].
 func Open(dir string, o Options) (*DB, error) {
-	if _, err := os.Stat(dir); err != nil && o.DB == (ID{}) {
+	if !disk.HasDir(dir) && o.DB == (ID{}) {
 		return nil, errorf(ErrNotFound, "there is no replica in %s: found a database, or give the id of one to fetch", dir)
 	}
 	for _, group := range o.Follow {
@@ -271,7 +270,7 @@ func Open(dir string, o Options) (*DB, error) {
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
 	}
-	os.RemoveAll(filepath.Join(dir, scratchFolder))
+	disk.RemoveDir(filepath.Join(dir, scratchFolder))
 	db.node.Store(n)
 	if !db.IsCopy() {
 		local.MarkOrigin(dir)

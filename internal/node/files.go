@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 
@@ -188,10 +187,10 @@ func (n *Node) Verify(ctx context.Context, progress func(replica.Progress)) (rep
 			return report, fmt.Errorf("%w: the history is already being verified", ErrOverloaded)
 		}
 		defer n.verifying.Unlock()
-		if err := os.RemoveAll(n.scratch); err != nil { // what a crash left
+		if err := disk.RemoveDir(n.scratch); err != nil { // what a crash left
 			return report, err
 		}
-		defer os.RemoveAll(n.scratch)
+		defer disk.RemoveDir(n.scratch)
 		scratch, err := disk.Dir(n.scratch)
 		if err != nil {
 			return report, err

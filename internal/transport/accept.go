@@ -19,8 +19,8 @@ import (
 // handshakeTime bounds everything from the first packet until a link is open.
 const handshakeTime = 10 * time.Second
 
-// listen binds an address, and returns the loop that accepts on it.
-func (m *Mesh) listen(s string) (loop func(), err error) {
+// listen binds an address, and returns the loops that accept on it.
+func (m *Mesh) listen(s string) (loops []func(), err error) {
 	a, err := ParseAddr(s)
 	if err != nil {
 		return nil, err
@@ -47,7 +47,8 @@ func (m *Mesh) listen(s string) (loop func(), err error) {
 		return nil, err
 	}
 	m.listening = append(m.listening, at)
-	return func() { m.acceptAll(l) }, nil
+	acceptTunnels := m.listenForWebTransport(family, l.Addr())
+	return []func(){func() { m.acceptAll(l) }, acceptTunnels}, nil
 }
 
 func (m *Mesh) acceptAll(l *sock.Listener) {
@@ -61,19 +62,27 @@ func (m *Mesh) acceptAll(l *sock.Listener) {
 			sleep(m.ctx, time.Second)
 			continue
 		}
-		from, _ := socket.RemoteAddr().(*net.TCPAddr)
-		ctx, leave := m.lobby.enter(m.ctx, from.AddrPort().Addr())
+		ctx, leave := m.enterLobby(socket.RemoteAddr())
 		if ctx == nil {
 			socket.Close()
 			continue
 		}
 		m.running.Go(func() {
 			defer leave()
-			if err := m.accept(ctx, socket); err != nil {
-				socket.Close()
-				m.log.Debug("connection refused", "addr", from, "err", err)
-			}
+			m.acceptOrClose(ctx, socket, m.acceptTCP)
 		})
+	}
+}
+
+func (m *Mesh) enterLobby(caller net.Addr) (_ context.Context, leave func()) {
+	from, _ := caller.(*net.TCPAddr)
+	return m.lobby.enter(m.ctx, from.AddrPort().Addr())
+}
+
+func (m *Mesh) acceptOrClose(ctx context.Context, socket *sock.Conn, accept func(context.Context, *sock.Conn) error) {
+	if err := accept(ctx, socket); err != nil {
+		socket.Close()
+		m.log.Debug("connection refused", "addr", socket.RemoteAddr(), "err", err)
 	}
 }
 
@@ -89,7 +98,6 @@ func (m *Mesh) accept(ctx context.Context, socket *sock.Conn) error {
 	if err != nil {
 		return err
 	}
-	m.sockets.Add(socket)
 	if proto == yamux.ID {
 		return m.host.Adopt(c.SecureConn)
 	}

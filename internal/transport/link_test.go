@@ -102,7 +102,7 @@ func TestALinkThatHasLostPartOfARecordEnds(t *testing.T) {
 		b := start(t, Config{Peers: []string{proxy(t, a.Addrs()[0])}})
 		far, l := a.await(b.key), b.await(a.key)
 		beginning := []byte{0xff, 0xff} // A Noise record begins with its length.
-		if _, err := far.pipe.socket.TCPConn.Write(beginning); err != nil {
+		if _, err := far.pipe.socket.Stream.Write(beginning); err != nil {
 			t.Fatal(err)
 		}
 		const ticks = 2 * silentTicks

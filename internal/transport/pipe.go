@@ -258,7 +258,7 @@ func (e *endpoint) connect(ctx context.Context, at ma.Multiaddr, sharePort bool)
 	if source.IsValid() && (sharePort || !source.Addr().IsUnspecified()) {
 		from = net.TCPAddrFromAddrPort(source)
 	}
-	socket, err := e.tuning.Dial(ctx, family, address, from)
+	socket, err := e.openSocket(ctx, family, address, from)
 	if err == nil {
 		e.sockets.Add(socket)
 	}

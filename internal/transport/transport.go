@@ -116,6 +116,7 @@ type Mesh struct {
 	host      *muxed.Host
 	discovery *discovery // nil if it is off
 	listeners []io.Closer
+	tunnels   []io.Closer // listeners that take their connections with them when they close
 	lobby     lobby
 	knocks    knocks
 
@@ -197,11 +198,11 @@ func (m *Mesh) start() (err error) {
 	}
 	var loops []func()
 	for _, s := range m.config.Listen {
-		loop, err := m.listen(s)
+		accepting, err := m.listen(s)
 		if err != nil {
 			return fmt.Errorf("listen on %s: %w", s, err)
 		}
-		loops = append(loops, loop)
+		loops = append(loops, accepting...)
 	}
 	if m.config.Carrier != nil {
 		loops = append(loops, m.acceptCarried)
@@ -431,6 +432,9 @@ func (m *Mesh) Close() error {
 		}
 		m.cancel()
 		m.running.Wait()
+		for _, l := range m.tunnels {
+			l.Close()
+		}
 		if m.host != nil {
 			m.host.Close()
 		}

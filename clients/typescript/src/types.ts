@@ -465,3 +465,10 @@ export interface ValueStatus {
   /** The bytes of values that the replica has sent or received since it started. */
   traffic: number;
 }
+
+/** The grant that a ticket came to. */
+export interface Enrolment extends Grant {
+  db: Id;
+  /** The operation that made the grant. Once it is visible, the device has all that its inviter had. */
+  op: Id;
+}

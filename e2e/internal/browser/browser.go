@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -37,12 +38,18 @@ func must[T any](v T, err error) T {
 // A Tab is one page of a real browser. It fails the test if the page throws, or
 // breaks its content security policy.
 type Tab struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
-// New starts Chromium, and returns its first tab.
+// New starts Chromium for a parallel test, and returns its first tab.
 func New(t *testing.T) *Tab {
+	t.Parallel()
+	return Start(t)
+}
+
+// Start starts a Chromium, and returns its first tab.
+func Start(t testing.TB, options ...chromedp.ExecAllocatorOption) *Tab {
 	var path string
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if found, err := exec.LookPath(name); err == nil && path == "" {
@@ -52,11 +59,10 @@ func New(t *testing.T) *Tab {
 	if path == "" {
 		t.Skip("this test drives a real browser, and there is no chromium on PATH")
 	}
-	t.Parallel()
 	starting.Lock()
 	defer starting.Unlock()
 	for attempt := 1; ; attempt++ {
-		ctx, err := startBrowser(t, path)
+		ctx, err := startBrowser(t, path, options)
 		if err == nil {
 			return (&Tab{t, ctx}).NewTab()
 		}
@@ -71,8 +77,8 @@ func New(t *testing.T) *Tab {
 // beside eight others, before it had loaded any page, and is then started again.
 var starting sync.Mutex
 
-func startBrowser(t *testing.T, path string) (context.Context, error) {
-	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+func startBrowser(t testing.TB, path string, options []chromedp.ExecAllocatorOption) (context.Context, error) {
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(slices.Concat(chromedp.DefaultExecAllocatorOptions[:], options),
 		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // as root, it does not start with one
 		chromedp.Flag("disable-component-update", true),
@@ -118,6 +124,9 @@ func (b *Tab) NewTab() *Tab {
 	})
 	return next
 }
+
+// Context is for commands of the DevTools protocol.
+func (b *Tab) Context() context.Context { return b.ctx }
 
 // Front brings the tab forward. The console rests while it is hidden.
 func (b *Tab) Front() *Tab {

@@ -1,3 +1,5 @@
+//go:build !js
+
 package disk
 
 import (
@@ -20,6 +22,15 @@ func Dir(path string) (FS, error) {
 	}
 	return dir(path), nil
 }
+
+// HasDir reports whether there is a folder at path.
+func HasDir(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// RemoveDir deletes a folder with all that is in it.
+func RemoveDir(path string) error { return os.RemoveAll(path) }
 
 // makeDir is os.MkdirAll, made durable.
 func makeDir(path string) error {
@@ -80,9 +91,6 @@ func (f file) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
-
-// ErrLocked means that a folder is already in use.
-var ErrLocked = errors.New("the folder is in use by another process")
 
 // Lock claims the folder at path until Close or the end of the process. It does not wait.
 func Lock(path string) (io.Closer, error) {

@@ -43,6 +43,9 @@ type File interface {
 	Close() error
 }
 
+// ErrLocked means that a folder is already in use.
+var ErrLocked = errors.New("the folder is in use by another process")
+
 // ErrFull is a full disk, for an FS that has no error of the system's to return.
 var ErrFull = errors.New("the disk is full")
 

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
@@ -60,6 +61,7 @@ type stopper struct {
 }
 
 func (s *stopper) Err() error {
+	turn.Yield()
 	if s.reason != nil {
 		return s.reason
 	}

@@ -2,17 +2,27 @@ package sock
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
 )
 
-// A Conn is a TCP connection whose writes can be made never to block. It takes
+// A Stream is a TCP connection, or a tunnel that stands for one.
+type Stream interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// A Conn is a stream whose writes can be made never to block. It takes
 // one reader and one writer at a time.
 type Conn struct {
-	*net.TCPConn
+	Stream
 	raw syscall.RawConn
 	direct
+
+	peeked []byte // read by Peek, and not yet by Read
 
 	eager   bool
 	backlog []byte        // accepted by Write, not yet by the kernel
@@ -28,12 +38,35 @@ func newConn(tcp *net.TCPConn) (*Conn, error) {
 		tcp.Close()
 		return nil, err
 	}
-	c := &Conn{TCPConn: tcp, raw: raw}
+	c := &Conn{Stream: tcp, raw: raw}
 	c.prepare()
 	return c, nil
 }
 
-func (c *Conn) Read(b []byte) (int, error) { return c.read(b) }
+// Tunnelled makes a Conn of a tunnel. No option applies to it, and every unblocked write waits for Flush.
+func Tunnelled(s Stream) *Conn { return &Conn{Stream: s, raw: noSocket{}} }
+
+// noSocket refuses the system calls that would bypass a tunnel.
+type noSocket struct{ syscall.RawConn }
+
+func (noSocket) Control(func(uintptr)) error { return errors.ErrUnsupported }
+
+// Peek waits for a new connection's first byte, and leaves it to be read.
+func (c *Conn) Peek() (byte, error) {
+	first := make([]byte, 1)
+	n, err := io.ReadFull(c.Stream, first)
+	c.peeked = first[:n]
+	return first[0], err
+}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	if len(c.peeked) == 0 {
+		return c.read(b)
+	}
+	n := copy(b, c.peeked)
+	c.peeked = c.peeked[n:]
+	return n, nil
+}
 
 // Unblock makes every later Write return at once, keeping what the kernel has
 // no room for until Flush. This sits below the encryption, which cannot take
@@ -42,7 +75,7 @@ func (c *Conn) Unblock() { c.eager = true }
 
 func (c *Conn) Write(b []byte) (int, error) {
 	if !c.eager {
-		return c.TCPConn.Write(b)
+		return c.Stream.Write(b)
 	}
 	if c.corked != nil {
 		return c.corked.Write(b)
@@ -80,7 +113,7 @@ func (c *Conn) Flush() error {
 	if len(c.backlog) == 0 {
 		return nil
 	}
-	_, err := c.TCPConn.Write(c.backlog)
+	_, err := c.Stream.Write(c.backlog)
 	c.backlog = nil
 	return err
 }

@@ -86,6 +86,10 @@ func (c *Conn) Narrow(on bool) {
 func (c *Conn) Serve(read func()) {
 	c.turn.Lock()
 	defer c.turn.Unlock()
+	if c.raw == (noSocket{}) {
+		read()
+		return
+	}
 	resume, stop := iter.Pull(func(suspend func(struct{}) bool) {
 		c.suspend = suspend
 		read()
@@ -143,7 +147,7 @@ func (c *Conn) Collecting() bool { return c.collecting }
 
 func (c *Conn) read(b []byte) (int, error) {
 	if c.suspend == nil {
-		return c.TCPConn.Read(b)
+		return c.Stream.Read(b)
 	}
 	hasHadItsTurn := c.collecting && c.collected >= heldBytes
 	if c.drained || hasHadItsTurn || !c.tryRead(b) {

@@ -34,6 +34,6 @@ func reviewTimeout(uintptr) {}
 // RestartCongestion does nothing here, where there is no BBR.
 func (Tuning) RestartCongestion(*Conn) {}
 
-func (c *Conn) read(b []byte) (int, error) { return c.TCPConn.Read(b) }
+func (c *Conn) read(b []byte) (int, error) { return c.Stream.Read(b) }
 
 func (c *Conn) tryWrite([]byte) int { return 0 }

@@ -1,0 +1,58 @@
+// What tabs and the Worker say to each other.
+//
+// Each tab and each run of the Worker has a random name. That names a BroadcastChannel on which it
+// listens, and a Web Lock that it holds, so that others learn of its end by getting the lock.
+
+/** What the tab that starts the Worker tells it. After that the tab sends pings, and the Worker returns them. */
+export interface Start {
+  /** The name of the replica's folder, of its channel for {@link News}, and of the lock of the tab that runs it. */
+  replica: string;
+  wasm: string;
+  follow: string[];
+  tunnels: TunnelKind[];
+}
+
+export type TunnelKind = "websocket" | "webtransport";
+
+export type News =
+  | { kind: "hello" } // from a new tab, to which the Worker answers that it is running
+  | { kind: "running"; run: string }
+  | { kind: "stuck" } // the Worker is about to be stopped, since it does not answer
+  | { kind: "failed"; reason: string };
+
+export type Request = { tab: string; call: number } & (
+  | { kind: "begin"; method: string; path: string; body?: string | Blob }
+  | { kind: "more" }
+  | { kind: "cancel" }
+);
+
+export interface Head {
+  status: number;
+  headers: Record<string, string>;
+}
+
+export type Answer = { call: number } & (
+  | { kind: "part"; head?: Head; bytes: Uint8Array<ArrayBuffer>; isLast: boolean }
+  | { kind: "failure"; reason: string }
+);
+
+/** Listens on a new channel. */
+export function listen<Message>(name: string, hear: (message: Message) => void): BroadcastChannel {
+  const channel = new BroadcastChannel(name);
+  channel.onmessage = ({ data }) => hear(data);
+  return channel;
+}
+
+/** Takes a name's lock, and keeps it until the signal aborts, or else for as long as this tab or Worker lives. */
+export function hold(name: string, signal?: AbortSignal): Promise<void> {
+  return new Promise((held) => void navigator.locks.request(name, () => new Promise<unknown>((release) => {
+    held();
+    if (signal?.aborted) release(undefined);
+    signal?.addEventListener("abort", release);
+  })));
+}
+
+/** Resolves when the holder of a name has gone. */
+export async function gone(name: string): Promise<void> {
+  await navigator.locks.request(name, { mode: "shared" }, () => {});
+}

@@ -1,0 +1,28 @@
+// The script of the Worker that runs the engine.
+
+import type { Start } from "../replica/messages.js";
+import { takeCalls } from "./calls.js";
+import type { Host } from "./host.js";
+import { Tunnel } from "./tunnels.js";
+
+async function run({ replica, wasm, follow, tunnels }: Start): Promise<never> {
+  const [folder, engine] = await Promise.all([
+    navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(replica, { create: true })),
+    WebAssembly.compileStreaming(fetch(wasm)),
+    import(new URL("wasm_exec.js", wasm).href),
+  ]);
+  globalThis.tidewatchHost = {
+    folder,
+    follow,
+    dial: (address, certificateHashes) => new Tunnel(tunnels, address, certificateHashes),
+    started: (serve) => void takeCalls(replica, serve).catch(reportError),
+  } satisfies Host;
+  const go = new Go();
+  await go.run(await WebAssembly.instantiate(engine, go.importObject));
+  throw new Error("the engine has stopped");
+}
+
+onmessage = ({ data }: MessageEvent<Start | "ping">) => {
+  if (data === "ping") postMessage(data);
+  else run(data).catch(reportError);
+};

@@ -1,0 +1,98 @@
+//go:build js
+
+// Package jsval passes bytes, errors and promises between Go and the script of the Worker that it runs in.
+package jsval
+
+import (
+	"io"
+	"syscall/js"
+)
+
+// Host is the object through which the script and the replica reach each other. Its type is in the client's worker/host.ts.
+func Host() js.Value { return js.Global().Get("tidewatchHost") }
+
+// An Error is what the script threw.
+type Error struct{ Name, Text string }
+
+func (e *Error) Error() string { return e.Text }
+
+func errorOf(thrown js.Value) error {
+	e := &Error{Text: js.Global().Call("String", thrown).String()}
+	if thrown.Type() == js.TypeObject {
+		e.Name = thrown.Get("name").String()
+	}
+	return e
+}
+
+// Call calls a method, and returns what it throws as an error.
+func Call(object js.Value, method string, args ...any) (_ js.Value, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case js.Error:
+			err = errorOf(cause.Value)
+		default:
+			panic(cause)
+		}
+	}()
+	return object.Call(method, args...), nil
+}
+
+// Await blocks its goroutine until a promise settles.
+func Await(promise js.Value) (result js.Value, err error) {
+	settled := make(chan struct{})
+	kept := Func(func(value js.Value) {
+		result = value
+		close(settled)
+	})
+	defer kept.Release()
+	broken := Func(func(thrown js.Value) {
+		err = errorOf(thrown)
+		close(settled)
+	})
+	defer broken.Release()
+	promise.Call("then", kept, broken)
+	<-settled
+	return result, err
+}
+
+// Func makes a function of one argument that the script can call. It must not block.
+func Func(f func(js.Value)) js.Func {
+	return js.FuncOf(func(_ js.Value, args []js.Value) any {
+		f(args[0])
+		return nil
+	})
+}
+
+// Uint8Array is that constructor.
+var Uint8Array = js.Global().Get("Uint8Array")
+
+// Bytes copies bytes into a new Uint8Array.
+func Bytes(b []byte) js.Value {
+	array := Uint8Array.New(len(b))
+	js.CopyBytesToJS(array, b)
+	return array
+}
+
+// A Reader reads from an object whose method read promises a Uint8Array, or undefined at the end.
+type Reader struct {
+	Source js.Value
+	unread []byte
+}
+
+func (r *Reader) Read(b []byte) (int, error) {
+	for len(r.unread) == 0 {
+		chunk, err := Await(r.Source.Call("read"))
+		if err != nil {
+			return 0, err
+		}
+		if chunk.IsUndefined() {
+			return 0, io.EOF
+		}
+		r.unread = make([]byte, chunk.Length())
+		js.CopyBytesToGo(r.unread, chunk)
+	}
+	n := copy(b, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}

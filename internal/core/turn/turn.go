@@ -1,0 +1,8 @@
+//go:build !js
+
+// Package turn shares the one thread of a browser's Worker. Go preempts no goroutine
+// there, and the Worker hears of no call or frame until every goroutine is blocked.
+package turn
+
+// Yield belongs in every loop that may run for long. Outside a browser it does nothing, and costs nothing.
+func Yield() {}
