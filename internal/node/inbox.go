@@ -9,6 +9,9 @@ import (
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
+// unhurried is no shorter than any usual interval between steps.
+const unhurried = max(limit.QuietStep, limit.LongestStep)
+
 type eventKind uint8
 
 const (
@@ -81,7 +84,7 @@ func (in *inbox) put(e event) {
 		if e.kind != received || in.bytes > limit.InboxWakeBytes {
 			in.want(limit.LeastStep)
 		} else {
-			in.want(limit.LongestStep)
+			in.want(unhurried)
 		}
 	}
 }
@@ -110,7 +113,7 @@ func (in *inbox) awaitTurn(ctx context.Context) error {
 }
 
 // wake asks for a step at the usual time.
-func (in *inbox) wake() { in.wakeWithin(limit.LongestStep) }
+func (in *inbox) wake() { in.wakeWithin(unhurried) }
 
 // hasten asks for a step as soon as may be.
 func (in *inbox) hasten() { in.wakeWithin(limit.LeastStep) }

@@ -1,15 +1,17 @@
 package engine
 
 import (
+	"math"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// Waking for a step costs about as much as admitting three operations, and a save as much as
-// showing twenty, however little either does. At a few hundred writes a second or less, those
-// fixed costs are most of what a replica spends. So each waits for about as long as a worthwhile
-// batch takes to gather, within bounds. Network cards moderate their interrupts in the same way.
+// A process that wakes finds its caches cold, so a step costs as much as several operations do at
+// the peak, and a save as much as ten, however little either does. Under light traffic those fixed
+// costs are nearly all that a replica spends. Waiting saves them, and delays each operation that
+// comes meanwhile. The sum of the two is least when the wait goes as one over the square root of the
+// rate, as in the economic order quantity. See journal/a-quiet-member.md.
 
 // A Cadence is how far apart steps and saves are worth taking, at the present traffic.
 type Cadence struct {
@@ -18,7 +20,7 @@ type Cadence struct {
 }
 
 // Cadence is as of the last Flush.
-func (e *Engine) Cadence() Cadence { return e.traffic.cadence() }
+func (e *Engine) Cadence() Cadence { return e.traffic.cadence(len(e.links)) }
 
 const (
 	// trafficMemory is about how far back the rate of operations is averaged.
@@ -26,12 +28,15 @@ const (
 	// openingTime is how long a new link may take to open its lists. The two ends take turns in
 	// that, so each wait for a step would be added to the others.
 	openingTime = 3 * time.Second
+	// bytesPerOp is how many bytes of frames count as one operation, if operations are few and large.
+	bytesPerOp = 2 << 10
 )
 
 // traffic measures how fast operations come or go.
 type traffic struct {
 	rate     float64   // operations a second
 	admitted uint64    // the operations admitted in this step
+	bytes    int       // the bytes of this step's frames, both ways
 	served   uint64    // the records served before this step
 	endedAt  time.Time // when the last step ended
 	linkedAt time.Time // when the newest link opened
@@ -40,24 +45,20 @@ type traffic struct {
 // endStep takes the number of records that have ever been served. They count if they outnumber
 // the operations admitted, since a replica that sends a backlog may admit nothing.
 func (t *traffic) endStep(now time.Time, served uint64) {
-	ops := float64(max(t.admitted, served-t.served))
+	ops := float64(max(t.admitted, served-t.served, uint64(t.bytes/bytesPerOp)))
 	elapsed := max(now.Sub(t.endedAt), 0)
 	t.rate = (t.rate*trafficMemory.Seconds() + ops) / (trafficMemory.Seconds() + elapsed.Seconds())
-	t.admitted, t.served, t.endedAt = 0, served, now
+	t.admitted, t.bytes, t.served, t.endedAt = 0, 0, served, now
 }
 
-func (t *traffic) cadence() Cadence {
-	if t.endedAt.Sub(t.linkedAt) < openingTime {
-		return Cadence{Step: limit.Step, Save: limit.ShowEvery}
+// cadence is for a replica with that many links. One with few has few frames to gather, and no
+// second path that could make up for a wait.
+func (t *traffic) cadence(links int) Cadence {
+	step := limit.Step
+	if t.endedAt.Sub(t.linkedAt) >= openingTime {
+		byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.StepRate/max(t.rate, 1)))
+		byLinks := time.Duration(1+links) * limit.Step
+		step = max(min(byRate, byLinks, limit.QuietStep), limit.Step)
 	}
-	return Cadence{
-		Step: t.timeToGather(limit.StepOps, limit.Step, limit.LightStep),
-		Save: t.timeToGather(limit.ShowOps, limit.ShowEvery, limit.LightShowEvery),
-	}
-}
-
-// timeToGather is how long that many operations take to come, within the bounds.
-func (t *traffic) timeToGather(ops int, least, most time.Duration) time.Duration {
-	seconds := min(float64(ops)/t.rate, most.Seconds())
-	return max(time.Duration(seconds*float64(time.Second)), least)
+	return Cadence{Step: step, Save: step * limit.ShowEvery / limit.Step}
 }

@@ -166,6 +166,7 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 	}
 	earned := 2 * l.earned // for the headers, and for the next frame
 	l.earned = 0
+	l.engine.traffic.bytes += l.out.size()
 	for _, frame := range l.out.take(now) {
 		outputs = append(outputs, Output{Link: l.id, Frame: frame, Earned: earned})
 		earned = 0
