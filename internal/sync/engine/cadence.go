@@ -20,7 +20,7 @@ type Cadence struct {
 }
 
 // Cadence is as of the last Flush.
-func (e *Engine) Cadence() Cadence { return e.traffic.cadence(len(e.links)) }
+func (e *Engine) Cadence() Cadence { return e.cadence }
 
 const (
 	// trafficMemory is about how far back the rate of operations is averaged.

@@ -49,6 +49,7 @@ type sending struct {
 
 	listedAt   time.Time // when the list last had something new
 	quietSent  bool      // since then
+	pulledAt   time.Time // when the peer last pulled from the list
 	pushOwnTo  dag.Index // an own write that a leaf is to list and push on this link at once
 	levelledAt time.Time // when the list was last made to end with its heads again
 
@@ -78,6 +79,7 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 		return l.feed.OnCredit(m)
 	case *wire.Pull:
 		l.earned += 4 * len(m.Runs)
+		l.pulledAt = now
 		for _, run := range m.Runs {
 			if err := l.feed.OnPull(run, false); err != nil {
 				return err

@@ -215,5 +215,14 @@ func (l *link) batchDue(now time.Time, leaf bool) time.Time {
 	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= limit.ListBatch:
 		return now
 	}
-	return l.out.sentAt.Add(limit.ListDelay)
+	return l.out.sentAt.Add(l.listDelay(now))
+}
+
+// listDelay is how long a link must have been silent for a few entries to get a frame of their own. Under
+// light traffic such frames are most of all, so a reader that has had no use for them lately gets fewer.
+func (l *link) listDelay(now time.Time) time.Duration {
+	if now.Sub(l.pulledAt) < limit.PullMemory {
+		return limit.ListDelay
+	}
+	return max(limit.ListDelay, limit.ListSteps*l.engine.cadence.Step)
 }
