@@ -51,14 +51,17 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 	t.admitted, t.bytes, t.served, t.endedAt = 0, 0, served, now
 }
 
-// cadence is for a replica with that many links. One with few has few frames to gather, and no
-// second path that could make up for a wait.
-func (t *traffic) cadence(links int) Cadence {
-	step := limit.Step
-	if t.endedAt.Sub(t.linkedAt) >= openingTime {
-		byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.StepRate/max(t.rate, 1)))
-		byLinks := time.Duration(1+links) * limit.Step
-		step = max(min(byRate, byLinks, limit.QuietStep), limit.Step)
+// cadence is for a replica with that many links. One with few has few frames to gather, and no second path
+// that could make up for a wait. One that is fetching an operation would make it wait for several steps.
+func (t *traffic) cadence(links int, isFetching bool) Cadence {
+	longest := min(time.Duration(1+links)*limit.Step, limit.QuietStep)
+	switch {
+	case t.endedAt.Sub(t.linkedAt) < openingTime:
+		longest = limit.Step
+	case isFetching:
+		longest = min(longest, limit.FetchingStep)
 	}
+	byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.StepRate/max(t.rate, 1)))
+	step := max(min(byRate, longest), limit.Step)
 	return Cadence{Step: step, Save: step * limit.ShowEvery / limit.Step}
 }

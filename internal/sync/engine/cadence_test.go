@@ -18,30 +18,36 @@ func TestStepsAndSavesAreSpacedOutOnlyWhileLittleComesOrGoes(t *testing.T) {
 			measured.endStep(now, measured.served+served)
 		}
 	}
-	want := func(when string, wanted Cadence) {
+	links, isFetching := 16, false
+	want := func(when string, wanted time.Duration) {
 		t.Helper()
-		got := measured.cadence()
-		got = Cadence{got.Step.Round(time.Millisecond), got.Save.Round(time.Millisecond)}
-		if got != wanted {
-			t.Errorf("%s, the cadence is %+v, want %+v", when, got, wanted)
+		got := measured.cadence(links, isFetching)
+		if got.Step.Round(time.Millisecond) != wanted || got.Save <= got.Step || got.Save >= 2*got.Step {
+			t.Errorf("%s, the cadence is %+v, want a step of %v and a save at every other", when, got, wanted)
 		}
 	}
-	brisk, light := Cadence{limit.Step, limit.ShowEvery}, Cadence{limit.LightStep, limit.LightShowEvery}
 
 	run(10*time.Second, 0, 0)
-	want("with no operations", light)
+	want("with no operations", limit.QuietStep)
 	run(time.Second, 200, 0)
-	want("a second into the peak", brisk)
-	run(10*time.Second, 50, 40)
-	want("at 500 a second", Cadence{limit.StepOps * 2 * time.Millisecond, limit.ShowOps * 2 * time.Millisecond})
+	want("a second into the peak", limit.Step)
+	run(20*time.Second, limit.StepRate/90, 5)
+	want("at a ninth of limit.StepRate", 3*limit.Step)
 	run(time.Second, 0, 1000)
-	want("while a backlog is sent", brisk)
-	run(10*time.Second, 1, 1)
-	want("at 10 a second", light)
+	want("while a backlog is sent", limit.Step)
+	run(20*time.Second, 1, 1)
+	want("at 10 a second", limit.QuietStep)
 
 	measured.linkedAt = now
 	run(time.Second, 1, 1)
-	want("while a link opens", brisk)
+	want("while a link opens", limit.Step)
 	run(openingTime, 1, 1)
-	want("once it is open", light)
+	want("once it is open", limit.QuietStep)
+	isFetching = true
+	want("while an operation is fetched", limit.FetchingStep)
+	links, isFetching = 1, false
+	want("with one link", 2*limit.Step)
+	measured.bytes = 4 << 20
+	run(step, 4, 0)
+	want("while large operations come", limit.Step)
 }

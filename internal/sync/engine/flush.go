@@ -61,7 +61,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		}
 	}
 	e.traffic.endStep(now, e.feeds.Served)
-	e.cadence = e.traffic.cadence(len(e.links))
+	e.cadence = e.traffic.cadence(len(e.links), e.table.Len() > 0)
 	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
 	if canAdmit || e.pool.Waiting() || e.feeds.Horizon() < e.observed {
 		e.wakeBy(now.Add(tick))
