@@ -182,11 +182,11 @@ func (n *Node) saveSize() int {
 	return max(limit.SaveWhileWriting, n.ridingSize())
 }
 
-// ridingSize is the most operations of peers' that share a local write's save. They would
-// otherwise need an fsync of their own, so the write takes as many as cost less than that.
+// ridingSize is the most operations of peers' that share a local write's save. They would otherwise need a
+// save of their own, so the write takes all that a few steps bring, or as many as cost less than an fsync.
 func (n *Node) ridingSize() int {
-	const opTime = 100 * time.Microsecond // to stage and show one, on a busy processor
-	return int(n.load.diskTook / opTime)
+	const opTime = 50 * time.Microsecond // to stage and show one, on a busy processor
+	return max(limit.SaveWithWrite, int(n.load.diskTook/opTime))
 }
 
 // waitAside is aside for what the replica waits for: the disk, or a client's SQL.

@@ -20,7 +20,7 @@ const (
 	// batchesAhead is how many batches are started before the oldest is offered.
 	batchesAhead = 6
 	// A batch is full at its share of a call's budget, but not below leastBatchWork.
-	batchesPerBudget, leastBatchWork = 4, 128
+	batchesPerBudget, leastBatchWork = 4, 256
 	// mostBatchIDs ends a batch sooner if its operations have many parents.
 	mostBatchIDs = 16 << 10
 )
