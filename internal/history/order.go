@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -27,9 +28,11 @@ const (
 // The pages that were used last are in memory, and the others in a scratch file.
 type order struct {
 	same     uint64  // the two agree up to here
-	pages    []*page // for the numbers after that; nil if it is not in memory
+	slots    []int32 // for the pages after that, 1 more than the place in memory; zero if there is none
 	inFile   []bool  // whether each page has been written. One that has not is all zeros
 	resident []int   // the pages in memory, in the order of their coming there
+	memory   flat.Array[page]
+	free     []int32 // the slots that no page has
 
 	folder disk.FS
 	file   disk.File // nil until it is needed
@@ -78,24 +81,31 @@ func (o *order) add(i Index, p Pos) {
 
 // page returns a page, and keeps it in memory at least until the next call.
 func (o *order) page(number uint64) *page {
-	if number < uint64(len(o.pages)) && o.pages[number] != nil {
-		return o.pages[number]
+	if number < uint64(len(o.slots)) && o.slots[number] != 0 {
+		return o.memory.At(int(o.slots[number] - 1))
 	}
 	return o.load(int(number))
 }
 
 func (o *order) load(number int) *page {
-	for len(o.pages) <= number {
-		o.pages, o.inFile = append(o.pages, nil), append(o.inFile, false)
+	for len(o.slots) <= number {
+		o.slots, o.inFile = append(o.slots, 0), append(o.inFile, false)
 	}
 	if len(o.resident) >= 2*limit.OrderPages {
 		o.drop(func(p *page) bool { return !p.dirty })
 	}
-	p := new(page)
+	if len(o.free) == 0 {
+		o.memory.Extend(o.memory.Len() + 1)
+		o.free = append(o.free, int32(o.memory.Len()))
+	}
+	last := len(o.free) - 1
+	o.slots[number], o.free = o.free[last], o.free[:last]
+	p := o.page(uint64(number))
+	*p = page{}
 	if o.inFile[number] {
 		o.err = cmp.Or(o.err, o.read(number, p))
 	}
-	o.pages[number], o.resident = p, append(o.resident, number)
+	o.resident = append(o.resident, number)
 	return p
 }
 
@@ -105,7 +115,7 @@ func (o *order) spill() {
 		return
 	}
 	for _, number := range o.resident[:len(o.resident)-limit.OrderPages] {
-		if p := o.pages[number]; p.dirty && o.write(number, p) == nil {
+		if p := o.page(uint64(number)); p.dirty && o.write(number, p) == nil {
 			p.dirty, o.inFile[number] = false, true
 		}
 	}
@@ -116,11 +126,12 @@ func (o *order) spill() {
 func (o *order) drop(mayGo func(*page) bool) {
 	excess := len(o.resident) - limit.OrderPages
 	o.resident = slices.DeleteFunc(o.resident, func(number int) bool {
-		if excess <= 0 || !mayGo(o.pages[number]) {
+		if excess <= 0 || !mayGo(o.page(uint64(number))) {
 			return false
 		}
 		excess--
-		o.pages[number] = nil
+		o.free = append(o.free, o.slots[number])
+		o.slots[number] = 0
 		return true
 	})
 }

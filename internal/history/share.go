@@ -1,10 +1,10 @@
 package history
 
 import (
-	"maps"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -47,8 +47,9 @@ func (a account) earns(rows int) time.Duration {
 // shares paces each account by the generic cell rate algorithm, which is a token bucket
 // that needs only one time for each.
 type shares struct {
-	paidUntil map[account]time.Time // when the work that has been let in will have been earned
-	sweptAt   time.Time             // when the accounts that owe nothing were last forgotten
+	paidUntil flat.Map[account, time.Duration] // when the work that has been let in will have been earned,
+	epoch     time.Time                        // counted from here
+	sweptAt   time.Time                        // when the accounts that owe nothing were last forgotten
 
 	// These are the last two sponsors, different ones, whose live writes were admitted.
 	latest, previous liveWrite
@@ -95,7 +96,7 @@ func (s *shares) isContended(now time.Time, sponsor op.Key) bool {
 
 // isSpent reports whether an account has used up its share, at a time when that matters.
 func (s *shares) isSpent(now time.Time, a account) bool {
-	return s.paidUntil[a].Sub(now) > a.earns(limit.ShareBurst) && s.isContended(now, a.sponsor)
+	return s.owed(now, a) > a.earns(limit.ShareBurst) && s.isContended(now, a.sponsor)
 }
 
 // charge adds to what an account owes. Work that could not be refused runs up no more debt
@@ -104,15 +105,28 @@ func (s *shares) charge(now time.Time, a account, earnedIn time.Duration) {
 	if !s.isContended(now, a.sponsor) {
 		return
 	}
-	if s.paidUntil == nil {
-		s.paidUntil = map[account]time.Time{}
+	if s.paidUntil.Len() == 0 {
+		s.epoch = now
 	}
+	elapsed := now.Sub(s.epoch)
 	if now.Sub(s.sweptAt) > time.Second {
-		maps.DeleteFunc(s.paidUntil, func(_ account, until time.Time) bool { return until.Before(now) })
+		for other, until := range s.paidUntil.All() {
+			if until < elapsed {
+				s.paidUntil.Delete(other)
+			}
+		}
 		s.sweptAt = now
 	}
-	owed := max(s.paidUntil[a].Sub(now), 0)
-	s.paidUntil[a] = now.Add(max(owed, min(owed, a.earns(limit.ShareBurst))+earnedIn))
+	owed := s.owed(now, a)
+	s.paidUntil.Set(a, elapsed+max(owed, min(owed, a.earns(limit.ShareBurst))+earnedIn))
+}
+
+// owed is how long an account will take to earn the work that has been let in.
+func (s *shares) owed(now time.Time, a account) time.Duration {
+	if until, isKnown := s.paidUntil.Get(a); isKnown {
+		return max(until-now.Sub(s.epoch), 0)
+	}
+	return 0
 }
 
 // NoteOwnWrite says that this device has written, which counts as others' writing does.

@@ -132,7 +132,7 @@ func (t *accountTable) savepoint() int { return t.undo.Len() }
 
 func (t *accountTable) rollback(savepoint int) { undoTo(&t.undo, savepoint, t.store) }
 
-func (t *accountTable) commit() { t.undo.Truncate(0) }
+func (t *accountTable) commit() { t.undo.Reuse() }
 
 func (t *accountTable) unshare() {
 	*t = accountTable{firsts: t.firsts.Clone(), others: t.others.Clone(), count: t.count}

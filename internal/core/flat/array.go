@@ -36,6 +36,9 @@ func Make[T any](length int) Array[T] {
 	return Array[T]{items: make([]T, length)}
 }
 
+// Reserve returns an empty array with room for so many items.
+func Reserve[T any](room int) Array[T] { return new(Array[T]).withCapacity(room) }
+
 // Len is the number of items.
 func (a *Array[T]) Len() int { return len(a.items) }
 
@@ -61,6 +64,9 @@ func (a *Array[T]) Clear(from, to int) {
 	clear(a.items[from:to])
 	runtime.KeepAlive(a.mapping)
 }
+
+// Items is all the items. Like a result of At, the slice does not keep them in memory.
+func (a *Array[T]) Items() []T { return a.items }
 
 // Append adds an item at the end.
 func (a *Array[T]) Append(item T) {
@@ -89,8 +95,24 @@ func (a *Array[T]) Truncate(length int) {
 	}
 }
 
+// Reuse empties the array. Unlike Truncate, it keeps the room if that was well used.
+func (a *Array[T]) Reuse() {
+	a.Truncate(len(a.items))
+	clear(a.items)
+	a.items = a.items[:0]
+}
+
 // keptItems is the most room that is not worth giving back.
 const keptItems = 1024
+
+// Release empties the array, and gives its memory back without waiting for the collector. It must have no copy.
+func (a *Array[T]) Release() {
+	if a.mapping != nil {
+		a.mapping.cleanup.Stop()
+		unmap(a.mapping.bytes)
+	}
+	*a = Array[T]{}
+}
 
 // Clone returns a copy that shares nothing.
 func (a *Array[T]) Clone() Array[T] { return a.withCapacity(cap(a.items)) }
@@ -122,7 +144,10 @@ func hasPointers(t reflect.Type) bool {
 const leastMapped = 128 << 10
 
 // A mapping is memory from outside the heap, which lasts as long as this object is reachable.
-type mapping struct{ bytes []byte }
+type mapping struct {
+	bytes   []byte
+	cleanup runtime.Cleanup
+}
 
 var mapped atomic.Int64
 
@@ -183,10 +208,12 @@ func newMapping(size int) *mapping {
 	if pace.isDue(total-int64(size), total) {
 		Reclaim()
 	}
-	m := &mapping{bytes}
-	runtime.AddCleanup(m, func(bytes []byte) {
-		mapped.Add(-int64(len(bytes)))
-		unmapMemory(bytes)
-	}, bytes)
+	m := &mapping{bytes: bytes}
+	m.cleanup = runtime.AddCleanup(m, unmap, bytes)
 	return m
+}
+
+func unmap(bytes []byte) {
+	mapped.Add(-int64(len(bytes)))
+	unmapMemory(bytes)
 }

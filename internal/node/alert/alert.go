@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -115,28 +116,49 @@ type Watch struct {
 }
 
 // A spending is what each key had spent, in order of word. To stay small, it names a key by its first eight bytes.
-type spending []spender
+type spending struct{ flat.Array[spender] }
 
 type spender struct{ word, bytes uint64 }
 
-func newSpending(spent map[op.Key]uint64) spending {
-	s := make(spending, 0, len(spent))
-	for key, bytes := range spent {
-		s = append(s, spender{word(key), bytes})
+// take takes what some keys, which ascend, have spent.
+func (s *spending) take(writers *flat.Array[Writer]) {
+	s.Release()
+	s.Array = flat.Make[spender](writers.Len())
+	for i := range writers.Len() {
+		writer := writers.Get(i)
+		s.Set(i, spender{word(writer.Key), writer.Spent})
 	}
-	slices.SortFunc(s, func(a, b spender) int { return cmp.Or(cmp.Compare(a.word, b.word), cmp.Compare(a.bytes, b.bytes)) })
-	return s
 }
 
-func (s spending) of(k op.Key) uint64 {
-	i, found := slices.BinarySearchFunc(s, word(k), func(e spender, word uint64) int { return cmp.Compare(e.word, word) })
+func (s *spending) of(k op.Key) uint64 {
+	i, found := slices.BinarySearchFunc(s.Items(), word(k), func(e spender, word uint64) int { return cmp.Compare(e.word, word) })
 	if !found {
 		return 0
 	}
-	return s[i].bytes
+	return s.Get(i).bytes
 }
 
-func word(k op.Key) uint64 { return binary.LittleEndian.Uint64(k[:]) }
+func word(k op.Key) uint64 { return binary.BigEndian.Uint64(k[:]) }
+
+// sumByKey sorts some writers by their keys, and adds up those that have the same key.
+func sumByKey(writers *flat.Array[Writer]) {
+	all := writers.Items()
+	slices.SortFunc(all, func(a, b Writer) int {
+		if first, second := word(a.Key), word(b.Key); first != second {
+			return cmp.Compare(first, second)
+		}
+		return a.Key.Compare(b.Key)
+	})
+	summed := all[:0]
+	for _, writer := range all {
+		if last := len(summed) - 1; last >= 0 && summed[last].Key == writer.Key {
+			summed[last].Spent += writer.Spent
+		} else {
+			summed = append(summed, writer)
+		}
+	}
+	writers.Truncate(len(summed))
+}
 
 // Look goes over every grant that has been used. Unaccepted is this device's grants that wait for its owner. Nothing may be staged.
 func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, now time.Time) Report {
@@ -144,18 +166,21 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 		return Report{}
 	}
 	s := survey{ledger: l, self: self, unaccepted: unaccepted}
-	spent := make(map[op.Key]uint64, len(w.newer))
+	spent := flat.Reserve[Writer](l.Log().Authors())
+	defer spent.Release()
 	var halfSpent []op.Key
 	l.Roster().Spending(0, func(key op.Key, bytes, allowance uint64) bool {
-		spent[key] += bytes
+		if key != (op.Key{}) { // the founders' grant has no key
+			spent.Append(Writer{Key: key, Spent: bytes})
+		}
 		if bytes >= allowance/2 {
 			halfSpent = append(halfSpent, key)
 		}
 		return false
 	})
-	delete(spent, op.Key{}) // the founders' grant has no key
-	s.Writers = w.rank(spent, now, l.View().Len)
-	s.Keys = len(spent)
+	sumByKey(&spent)
+	s.Writers = w.rank(&spent, now, l.View().Len)
+	s.Keys = spent.Len()
 	s.Own = s.budget(self)
 	s.checkRules()
 	s.checkSurvivors(&w.revocations, now)
@@ -169,21 +194,23 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 }
 
 // rank lists the keys that have spent most of late, and then in all.
-func (w *Watch) rank(spent map[op.Key]uint64, now time.Time, length ledger.Pos) (top []Writer) {
+func (w *Watch) rank(spent *flat.Array[Writer], now time.Time, length ledger.Pos) (top []Writer) {
 	if now.Sub(w.newerAt) >= limit.RecentSpending {
-		current := newSpending(spent)
-		w.older, w.newer, w.newerAt = w.newer, current, now
-		w.olderLen, w.newerLen = w.newerLen, length
-		if w.older == nil {
-			w.older, w.olderLen = current, length
+		if w.newerAt.IsZero() {
+			w.newer.take(spent)
+			w.newerLen = length
 		}
+		w.older, w.newer, w.newerAt = w.newer, w.older, now
+		w.olderLen, w.newerLen = w.newerLen, length
+		w.newer.take(spent)
 	}
 	order := func(a, b Writer) int {
 		return cmp.Or(cmp.Compare(b.Recent, a.Recent), cmp.Compare(b.Spent, a.Spent), a.Key.Compare(b.Key))
 	}
-	for key, bytes := range spent {
-		writer := Writer{key, bytes, bytes - min(bytes, w.older.of(key))}
-		if at, _ := slices.BinarySearchFunc(top, writer, order); at < limit.TopWriters && bytes > 0 {
+	for i := range spent.Len() {
+		writer := spent.Get(i)
+		writer.Recent = writer.Spent - min(writer.Spent, w.older.of(writer.Key))
+		if at, _ := slices.BinarySearchFunc(top, writer, order); at < limit.TopWriters && writer.Spent > 0 {
 			top = slices.Insert(top, at, writer)
 			top = top[:min(len(top), limit.TopWriters)]
 		}

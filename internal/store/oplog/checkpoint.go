@@ -1,9 +1,11 @@
 package oplog
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"slices"
@@ -36,13 +38,18 @@ type checkpoint struct {
 // any of the three, a new one has them all rebuilt.
 const checkpointMagic = "tidewatch checkpoint 5\n"
 
-// appendState encodes a checkpoint, up to its runs. Nothing may be staged.
-func (l *Log) appendState(b []byte, last *block) []byte {
-	attached := l.Attached()
-	// Growing by degrees would make garbage of several times these megabytes.
-	const authorBytes = 48
-	b = slices.Grow(b, 4*blockBytes+authorBytes*l.keys.Len()+16*len(l.controlOps)+64*len(l.contexts)+len(attached))
-	b = codec.AppendInt(append(b, checkpointMagic...), l.len)
+// A capture is an encoded checkpoint, less its runs and its keys. Those are most of its megabytes, and
+// never change, so they are written straight from a snapshot.
+type capture struct {
+	head     []byte // up to the first key
+	chains   []byte // what follows each key, after its length
+	attached []byte
+	lists    []byte // the heads and the control operations
+}
+
+// capture is for a log in which nothing is staged.
+func (l *Log) capture(last *block) (c capture) {
+	b := codec.AppendInt([]byte(checkpointMagic), l.len)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, l.end), l.lastFrame.offset), l.lastFrame.sum)
 	number, place := locate(l.len)
 	b = last.appendTo(b, number, place+1)
@@ -50,18 +57,53 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 	for i := range l.contexts {
 		b = l.contexts[i].appendTo(b)
 	}
-	b = codec.AppendInt(b, l.keys.Len())
+	c.head = codec.AppendInt(b, l.keys.Len())
+
+	const usualChainBytes = 10
+	c.chains, b = make([]byte, 0, usualChainBytes*(l.keys.Len()+len(l.controlOps))), nil
 	for a := range l.keys.Len() {
-		name, c := l.keys.Get(a), l.chains.get(Author(a))
-		b = codec.AppendInt(append(b, name.key[:]...), name.partition)
-		b = appendPositions(b, c.tips)
-		b = codec.AppendInt(c.top.appendTo(b), len(c.anchors))
-		for _, anchor := range c.anchors {
+		chain := l.chains.get(Author(a))
+		b = codec.AppendInt(chain.top.appendTo(appendPositions(b[:0], chain.tips)), len(chain.anchors))
+		for _, anchor := range chain.anchors {
 			b = anchor.appendTo(b)
 		}
+		c.chains = codec.AppendBytes(c.chains, b)
 	}
-	b = codec.AppendBytes(b, attached)
-	return appendPositions(appendPositions(b, l.heads.all()), l.controlOps)
+	c.attached = l.Attached()
+	c.lists = appendPositions(appendPositions(nil, l.heads.all()), l.controlOps)
+	return c
+}
+
+// writeTo writes the whole checkpoint of a snapshot.
+func (c *capture) writeTo(file io.Writer, log *Reader, runEnds []Pos) error {
+	summed := &summingWriter{file, checksum(nil, 0)}
+	w := bufio.NewWriterSize(summed, 64<<10) // Flush reports any error.
+	w.Write(c.head)
+	chains := codec.NewReader(c.chains)
+	for a := range log.keys.Len() {
+		name := log.keys.Get(a)
+		w.Write(codec.AppendInt(append(w.AvailableBuffer(), name.key[:]...), name.partition))
+		w.Write(chains.Bytes(chains.Len(), "a chain's length"))
+	}
+	w.Write(codec.AppendInt(nil, len(c.attached)))
+	w.Write(c.attached)
+	w.Write(appendPositions(c.lists, runEnds))
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	_, err := file.Write(le.AppendUint32(nil, summed.sum))
+	return err
+}
+
+// A summingWriter works out the checksum of what is written to it.
+type summingWriter struct {
+	to  io.Writer
+	sum uint32
+}
+
+func (w *summingWriter) Write(b []byte) (int, error) {
+	w.sum = crc32.Update(w.sum, castagnoli, b)
+	return w.to.Write(b)
 }
 
 // Attach has every later checkpoint carry what state returns. It is called while nothing is staged.
@@ -238,7 +280,7 @@ func (l *Log) startCheckpoint() {
 	if err != nil || l.written < int(l.saved/blockEntries) {
 		return
 	}
-	state := l.appendState(nil, last)
+	state := l.capture(last)
 	log, runs, running := l.snapshot, l.ids.runs, make(chan struct{})
 	c.running = running
 	write := func() {
@@ -254,7 +296,7 @@ func (l *Log) startCheckpoint() {
 	}
 }
 
-func (c *checkpointer) write(log *Reader, runs *runSet, state []byte) error {
+func (c *checkpointer) write(log *Reader, runs *runSet, state capture) error {
 	if err := runs.extend(log); err != nil {
 		return err
 	}
@@ -275,7 +317,7 @@ func (c *checkpointer) write(log *Reader, runs *runSet, state []byte) error {
 	for _, r := range runs.runs {
 		ends = append(ends, r.end)
 	}
-	if err := disk.WriteFile(log.fs, checkpointFile, appendChecksum(appendPositions(state, ends), 0, 0)); err != nil {
+	if err := disk.Replace(log.fs, checkpointFile, func(w io.Writer) error { return state.writeTo(w, log, ends) }); err != nil {
 		return err
 	}
 	sweepRuns(log.fs, runs.runs)

@@ -222,11 +222,11 @@ func (l *Log) DivideRecent(parts int) {
 }
 
 // usualTailShare is the part of Options.RecentOps that stays in memory while parents are recent.
-const usualTailShare = 5
+const usualTailShare = 8
 
 // tailLength is how many of the newest entries should stay in memory. All that are allowed
 // do while some writer lags. Otherwise the only old parents are grants, which are cached, and prevs,
-// which cost one read each.
+// which are the tops of their chains.
 func (l *Log) tailLength() int {
 	most := l.opts.RecentOps
 	if l.len < l.laggingUntil {
@@ -235,14 +235,14 @@ func (l *Log) tailLength() int {
 	return most / usualTailShare
 }
 
-// noteLag takes in the parents of the last operation. If many of them are halfway to
+// noteLag takes in the parents of the last operation. If many of them are near to
 // leaving the usual tail, its writer is lagging, and the next one may be further behind.
 func (l *Log) noteLag(parents bitmap.Sparse[Pos]) {
 	const many = 16
-	halfway := Pos(l.opts.RecentOps / usualTailShare / 2)
+	near := Pos(l.opts.RecentOps / usualTailShare * 4 / 5)
 	old := 0
 	for _, word := range parents {
-		if l.len-word.Last() <= halfway {
+		if l.len-word.Last() <= near {
 			break
 		}
 		old += bits.OnesCount64(word.Bits)
