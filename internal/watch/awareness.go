@@ -25,8 +25,8 @@ type awarenessIndex struct {
 	byAuthor flat.Array[lastOp]
 	// forgotten bounds the awareness of the other devices' operations that are not in recent.
 	forgotten oplog.Pos
-	// lastOwn is the latest of this device's operations that has been added.
-	lastOwn oplog.Pos
+	// own has the latest of this device's operations that have been added, ascending.
+	own []oplog.Pos
 
 	parents []oplog.Pos // scratch space
 }
@@ -45,6 +45,9 @@ type lastOp struct {
 // rememberedOps is half a minute at the peak rate, so that it covers a writer that lags.
 const rememberedOps = 1 << 16
 
+// rememberedOwn is about how many operations awarenessIndex.own keeps.
+const rememberedOwn = 64
+
 func (a awareness) before(p oplog.Pos) distances {
 	return distances{uint32(min(p-a.least, tooFar)), uint32(min(p-a.most, tooFar))}
 }
@@ -58,7 +61,9 @@ func (d distances) from(p oplog.Pos) awareness {
 
 // addOwn takes in an operation of this device's.
 func (x *awarenessIndex) addOwn(p oplog.Pos, author oplog.Author) {
-	x.lastOwn = max(x.lastOwn, p)
+	if last := len(x.own) - 1; last < 0 || x.own[last] < p {
+		x.own = append(x.own[max(len(x.own)-rememberedOwn, 0):], p)
+	}
 	x.put(p, author, awareness{p, p})
 }
 
@@ -68,16 +73,28 @@ func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Skimmed, oldest oplog.Pos, is
 	if p != x.next {
 		x.restart(p)
 	}
-	// Within a second of an own write, nearly every parent has seen it, and the other parents can add nothing.
-	const fewParents = 4
+	const fewParents = 12
 	x.parents, _ = r.LatestParents(x.parents, fewParents)
-	seen := x.ofRecent(p, x.parents[x.firstRecent(p):])
-	if seen.least == 0 || seen.least < x.lastOwn {
+	latest := x.parents[x.firstRecent(p):]
+	seen := x.ofRecent(p, latest)
+	if len(latest) == 0 || x.mayGainBelow(p, latest[0], seen) {
 		x.parents, _ = r.LatestParents(x.parents, r.ParentCount)
 		seen = x.ofParents(p, r.Author, oldest, isOwn)
 	}
 	x.put(p, r.Author, seen)
 	return seen
+}
+
+// mayGainBelow reports whether the parents before a position are worth a look, given the awareness that
+// the operation at p has from its others. Mostly they are not, since the latest parents have seen the most.
+func (x *awarenessIndex) mayGainBelow(p, before oplog.Pos, seen awareness) bool {
+	next, _ := slices.BinarySearch(x.own, before)
+	if next == 0 {
+		return true
+	}
+	own := x.own[next-1] // Those parents have seen no later one.
+	isBeyondRecall := p-own > x.remembered && seen.most >= own
+	return seen.least < own && !isBeyondRecall
 }
 
 // firstRecent is the place in x.parents, which are those of the operation at p, from which they are in recent.

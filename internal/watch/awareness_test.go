@@ -32,6 +32,9 @@ func TestAwarenessIsBoundedWhenParentsAreOld(t *testing.T) {
 		if len(known) > 0 && random.IntN(3) == 0 {
 			parents = append(parents, known[random.IntN(len(known))])
 		}
+		for count := 0; len(known) > 0 && n%7 == 0 && count < 20; count++ { // more than are looked at first
+			parents = append(parents, known[random.IntN(len(known))])
+		}
 		written := author.Next(ledgertest.Shelter("a", "b"), parents...)
 		if author != me || n >= unseenUntil {
 			known = append(known, written)

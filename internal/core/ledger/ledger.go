@@ -70,6 +70,7 @@ type Ledger struct {
 	namings   namings
 	cachedOps map[Pos]authority.Op
 
+	lastUsed  usedGrant
 	keyChains keyChains
 	own       Own
 
@@ -85,7 +86,7 @@ type Ledger struct {
 	sorter bitmap.Sorter[Pos]
 }
 
-// keptStaged is the most room for staged operations that outlasts a commit.
+// keptStaged is the most room for staged operations that outlasts a commit which has used little of it.
 const keptStaged = 1024
 
 // A Batch is what one Commit saved: the positions after From, up to To.
@@ -209,6 +210,9 @@ func (l *Ledger) grant(id authority.GrantID) (authority.Grant, bool) {
 }
 
 func (l *Ledger) grantByRef(ref op.GrantRef) (authority.Grant, bool) {
+	if g, made := l.madeGrant(ref); made {
+		return g, true
+	}
 	return l.grant(authority.GrantAt(l.find(ref.Op), int(ref.Index)))
 }
 
@@ -470,10 +474,10 @@ func (l *Ledger) publish() {
 		l.revivals++
 		l.reviving = false
 	}
-	l.staged, l.revising = make([]Applied, 0, min(len(l.staged), keptStaged)), false
-	if cap(l.unsettled) > keptStaged {
+	if cap(l.unsettled) > max(4*len(l.staged), keptStaged) {
 		l.unsettled, l.covered = nil, nil
 	}
+	l.staged, l.revising = make([]Applied, 0, len(l.staged)), false
 }
 
 // Abort forgets everything that is staged.
@@ -506,7 +510,7 @@ func (l *Ledger) Abort() {
 	l.marking = through(l.marking, saved.Len)
 	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
 	l.acts, l.spending, l.searches, l.namings = actCache{}, nil, searches{}, namings{l: l}
-	l.cachedOps, l.lastLocalAct, l.lastLocalOp = nil, 0, 0
+	l.cachedOps, l.lastUsed, l.lastLocalAct, l.lastLocalOp = nil, usedGrant{}, 0, 0
 }
 
 // Undoings counts the Aborts that forgot what would have begun a new Generation. A Roster heeds

@@ -68,11 +68,21 @@ func (r Roster) CanRevoke(k op.Key, uses []op.GrantRef) bool {
 
 // madeGrant finds a grant whose operation is live, without reading the log.
 func (l *Ledger) madeGrant(ref op.GrantRef) (authority.Grant, bool) {
-	id := authority.GrantAt(l.authority.Maker(ref.Op), int(ref.Index))
-	if id == authority.Founders {
-		return foundersGrant, true
+	last := &l.lastUsed
+	if changes := l.authority.Changes(); last.ref != ref || last.changes != changes {
+		last.ref, last.changes, last.grant = ref, changes, foundersGrant
+		if id := authority.GrantAt(l.authority.Maker(ref.Op), int(ref.Index)); id != authority.Founders {
+			last.grant, _ = l.authority.Grant(id)
+		}
 	}
-	return l.authority.Grant(id)
+	return last.grant, last.grant.ID != 0
+}
+
+// A usedGrant is an answer of madeGrant, which is asked three times in a row about each operation's grant.
+type usedGrant struct {
+	ref     op.GrantRef
+	changes uint64          // the authority's count of them; the answer holds while that is the same
+	grant   authority.Grant // zero if it is not made
 }
 
 func atMost[T any](n int, all iter.Seq[T]) iter.Seq[T] {

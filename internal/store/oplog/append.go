@@ -190,7 +190,7 @@ func (l *Log) stageEntry(e *tipEntry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	c := l.chains.get(e.Author)
 	if c.undoneTo <= l.saved {
 		c.ownsTips = false
-		l.undo = append(l.undo, chainUndo{e.Author, c})
+		l.undo.Append(chainUndo{e.Author, c})
 		c.undoneTo = p
 	}
 	c.add(p, &e.Entry)
@@ -199,7 +199,7 @@ func (l *Log) stageEntry(e *tipEntry, o *op.Op, parents bitmap.Sparse[Pos]) {
 		l.chains.top(e.Author).tip = *e
 	}
 	l.heads.cover(parents)
-	l.heads.add(p)
+	l.heads.addLast(p)
 	if isControl(e.Kind) {
 		l.controlOps = append(l.controlOps, p)
 	}

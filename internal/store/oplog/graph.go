@@ -2,7 +2,6 @@ package oplog
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -196,81 +195,6 @@ func (l *Log) IsHead(p Pos) bool { return l.heads.has(p) }
 // ControlOps are the operations that are neither rows nor merges, ascending. The
 // result is read-only.
 func (l *Log) ControlOps() []Pos { return slices.Clip(l.controlOps) }
-
-// A headSet is the set of heads, in which adding or covering one is O(1).
-type headSet struct {
-	bitmap  flat.Array[uint64] // a bit for each position
-	count   int
-	list    []Pos // ascending: the heads, and some that no longer are
-	covered []Pos // since the last commit
-}
-
-func (h *headSet) has(p Pos) bool {
-	return int(p/64) < h.bitmap.Len() && h.bitmap.Get(int(p/64))&(1<<(p%64)) != 0
-}
-
-func (h *headSet) add(p Pos) {
-	h.bitmap.Extend(int(p/64) + 1)
-	*h.bitmap.At(int(p / 64)) |= 1 << (p % 64)
-	h.list = append(h.list, p)
-	h.count++
-}
-
-func (h *headSet) remove(p Pos) {
-	if h.has(p) {
-		*h.bitmap.At(int(p / 64)) &^= 1 << (p % 64)
-		h.count--
-	}
-}
-
-func (h *headSet) appendAmong(heads []Pos, set bitmap.Sparse[Pos]) []Pos {
-	for _, word := range set {
-		if int(word.First/64) >= h.bitmap.Len() {
-			break
-		}
-		for found := word.Bits & h.bitmap.Get(int(word.First/64)); found != 0; found &= found - 1 {
-			heads = append(heads, word.First+Pos(bits.TrailingZeros64(found)))
-		}
-	}
-	return heads
-}
-
-// cover removes those of an operation's parents that are heads.
-func (h *headSet) cover(parents bitmap.Sparse[Pos]) {
-	earlier := len(h.covered)
-	h.covered = h.appendAmong(h.covered, parents)
-	for _, p := range h.covered[earlier:] {
-		h.remove(p)
-	}
-}
-
-func (h *headSet) all() []Pos {
-	if len(h.list) > h.count {
-		h.list = slices.DeleteFunc(h.list, func(p Pos) bool { return !h.has(p) })
-	}
-	return h.list
-}
-
-func (h *headSet) commit() {
-	h.covered = h.covered[:0]
-	if len(h.list) > 2*h.count {
-		h.all()
-	}
-}
-
-func (h *headSet) rollback(saved Pos) {
-	for _, p := range above(h.list, saved) {
-		h.remove(p)
-	}
-	h.all()
-	for _, p := range h.covered {
-		if p <= saved {
-			h.add(p)
-		}
-	}
-	slices.Sort(h.list)
-	h.covered = h.covered[:0]
-}
 
 // above is the part of an ascending list that is past p.
 func above(list []Pos, p Pos) []Pos {

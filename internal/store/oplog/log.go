@@ -54,7 +54,7 @@ type Log struct {
 	isLevel     bool           // the journal has all that the log has saved
 	lacksHeader bool           // the file's header is damaged, or is that of the earlier version
 
-	undo      []chainUndo
+	undo      flat.Array[chainUndo]
 	refusal   error // why the next Sync must fail
 	openFrame int64 // the offset of the last staged frame, if it may take more
 	lastFrame frameID
@@ -128,7 +128,7 @@ func (l *Log) Rollback() {
 	for p := l.len; p > l.saved; p-- {
 		l.ids.removeLast()
 	}
-	for _, u := range l.undo {
+	for _, u := range l.undo.Items() {
 		u.before.tips = slices.Clip(u.before.tips)
 		l.chains.set(u.author, u.before)
 	}
@@ -138,7 +138,7 @@ func (l *Log) Rollback() {
 	for _, c := range l.contexts[len(l.snapshot.contexts):] {
 		l.forgetContext(c)
 	}
-	l.undo = nil
+	l.undo.Truncate(0)
 	l.chains.tops.Truncate(l.snapshot.keys.Len())
 	l.heads.rollback(l.saved)
 	l.controlOps = through(l.controlOps, l.saved)

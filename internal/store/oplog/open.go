@@ -190,6 +190,7 @@ func newLog(folder disk.FS, o Options, journal *local.Journal) (*Log, error) {
 	s := &store{fs: folder, log: journal.Guard(parts), index: index, ids: &idIndex{runs: &runSet{}}, cacheLimit: o.CachedEntries}
 	l := &Log{
 		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
+		heads:            newHeadSet(nil, 0),
 		files:            s,
 		parts:            parts,
 		opts:             o,
@@ -366,9 +367,7 @@ func (r *recovery) resume(c *checkpoint) error {
 	for _, context := range c.contexts {
 		r.numberContext(context)
 	}
-	for _, p := range c.heads {
-		r.heads.add(p)
-	}
+	r.heads = newHeadSet(c.heads, c.len)
 	r.checkpointer = checkpointer{started: c.len, startedAt: c.end, done: c.len}
 	r.commit(c.lastFrame, c.end)
 	if err := r.checkIndex(c); err != nil {

@@ -165,8 +165,7 @@ func (l *Log) commit(last frameID, end int64) {
 	l.saved, l.end, l.lastFrame, l.openFrame = l.len, end, last, 0
 	l.commitOwn()
 	l.ids.flush(l.len)
-	clear(l.undo)
-	l.undo = l.undo[:0]
+	l.undo.Reuse()
 	l.heads.commit()
 	l.recent = l.recent[max(len(l.recent)-l.opts.RecentBytes, 0):]
 	l.recentAt = end - int64(len(l.recent))
