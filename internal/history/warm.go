@@ -25,10 +25,8 @@ func (h *History) warmForStage(unstaged []*waiting) int {
 	unstaged = unstaged[:min(len(unstaged), WarmedOps)]
 	valids := make([]*ledger.Valid, 0, WarmedOps)
 	for _, w := range unstaged {
-		flat.Touch(w)
-	}
-	for _, w := range unstaged {
-		if w.valid.Op() != nil && (w.chosen || !w.held) {
+		if (w.chosen || !w.held) && w.valid.Op() != nil {
+			flat.Touch(w)
 			valids = append(valids, &w.valid)
 			flat.TouchSlice(w.parents)
 		}

@@ -14,8 +14,17 @@ import (
 
 // A waiting operation is admitted, and not saved yet.
 type waiting struct {
+	// Each Stage reads these fields of every operation that is held, so they share a cache line.
+	index    Index
+	admitted time.Time
+	pos      Pos // where it is staged in the log, or zero
+
+	chosen        bool // the next Stage appends it, as it does all its ancestors
+	held          bool // the frontier had no room for it
+	hasHeldChild  bool // so it will be shown along with that child
+	hasPagedChild bool // so it is no head
+
 	Entry
-	index   Index
 	prev    Index // zero if Seq is 1
 	below   Index // see recentChains
 	parents bitmap.Sparse[Index]
@@ -24,14 +33,6 @@ type waiting struct {
 	size    int // the memory that all this takes
 	// paging is set once it is paged out. It then has no parents here, and no op until it is staged: see paging.go.
 	paging paging
-
-	admitted time.Time
-	pos      Pos // where it is staged in the log, or zero
-
-	chosen        bool // the next Stage appends it, as it does all its ancestors
-	held          bool // the frontier had no room for it
-	hasHeldChild  bool // so it will be shown along with that child
-	hasPagedChild bool // so it is no head
 }
 
 // spareWaiting has zero records, which may have room for parents.

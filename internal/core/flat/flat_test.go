@@ -125,3 +125,31 @@ func awaitMapped(t *testing.T, want int64) {
 	}
 	t.Fatalf("%d bytes are mapped, want %d", mapped.Load(), want)
 }
+
+func TestARingKeepsTheLastItems(t *testing.T) {
+	const first, most = 1000, 8
+	r := NewRing[uint64](first, most)
+	for last := uint64(first); last < first+3*most; last++ {
+		*r.Reach(last) += last
+		for number := uint64(first - most); number < last+most; number++ {
+			isKept := first <= number && number <= last && last-number < most
+			if item := r.At(number); isKept != (item != nil) || isKept && *item != number {
+				t.Fatalf("after item %d, item %d is wrong", last, number)
+			}
+		}
+	}
+}
+
+func TestWarmingFindsTheValuesOfAMap(t *testing.T) {
+	var m Map[int, uint32]
+	hashes := []uint32{Hash(1)}
+	valueOf := func(_ int, value *uint32) uint32 { return *value }
+	m.Warm(hashes, valueOf)
+	m.Set(1, 10)
+	m.Set(2, 20)
+	hashes = append(hashes, Hash(2), Hash(3), Hash(1))
+	m.Warm(hashes[1:], valueOf)
+	if want := []uint32{NoItem, 20, NoItem, 10}; !slices.Equal(hashes, want) {
+		t.Errorf("got %v, want %v", hashes, want)
+	}
+}
