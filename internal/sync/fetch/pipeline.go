@@ -141,6 +141,9 @@ func (l *List) OnAnswer(now time.Time, full bool) (Delivery, error) {
 	d.quickest = min(d.quickest, took)
 	d.delivered += float64(answered.weight)
 	d.answeredAt = now
+	if l.lacks(answered.entry) {
+		l.reader.pulled++
+	}
 	return l.delivery(answered.entry), nil
 }
 

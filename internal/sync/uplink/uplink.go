@@ -71,6 +71,7 @@ type Link struct {
 
 	answerEnd int64 // sent, as it was after the last large answer to a request
 
+	queue
 	Reader
 }
 
@@ -200,8 +201,12 @@ func (u *Uplink) watchQueue(now time.Time) {
 	if !trickling {
 		return
 	}
-	u.beThrifty(now)
-	if now.Sub(u.thriftySince) >= drainTime && !u.isBroad(now) {
+	if u.isBroad(now) {
+		u.beThrifty(now, limit.ThriftyTime)
+		return
+	}
+	u.beThrifty(now, limit.NarrowTime)
+	if now.Sub(u.thriftySince) >= limit.DrainTime {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
 }
@@ -255,6 +260,7 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	answered := l.unanswered[at]
 	took := max(now.Sub(answered.at), time.Millisecond)
 	l.quickest = min(cmp.Or(l.quickest, took), took)
+	l.onReceipt(now, took-l.quickest)
 	// On a narrow line receipts trickle in. A gap is an outage, and what was late before it counts no more.
 	followsOutage := now.Sub(u.delivered.at) > 2*time.Second
 	if took < l.quickest+limit.UplinkQueue {
