@@ -19,6 +19,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
+- [stripes.md](stripes.md): three links push each operation, and a replica shows at once within 128 heads
 - [the-cost-of-parents.md](the-cost-of-parents.md): why there cannot be fewer, and validating by the few that differ
 - [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
 - [choosing-a-cut.md](choosing-a-cut.md): a cut cancels only what the revoker chose

@@ -171,7 +171,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	case l.crowdedOutAt.IsZero():
 		l.crowdedOutAt = now
 	}
-	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now) || l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
 		return
 	}

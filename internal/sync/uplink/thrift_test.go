@@ -1,0 +1,45 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+func TestOnlyAStandingQueueMakesALinkQueued(t *testing.T) {
+	const gap = 50 * time.Millisecond
+	var q queue
+	now := time.Unix(1e9, 0)
+	receipts := func(count int, delay time.Duration) {
+		for range count {
+			now = now.Add(gap)
+			q.onReceipt(now, delay)
+		}
+	}
+	for range 10 { // Each lost packet makes three receipts late.
+		receipts(3, 2*limit.LinkQueue)
+		receipts(1, 0)
+	}
+	if q.Queued(now) {
+		t.Error("lost packets were taken for a queue")
+	}
+	receipts(10, 2*limit.LinkQueue)
+	if !q.Queued(now) || q.Queued(now.Add(limit.QueuedRest)) {
+		t.Error("a queue was missed, or is never forgotten")
+	}
+}
+
+func TestThriftLastsLongerWhileQueuesKeepComingBack(t *testing.T) {
+	var th thrift
+	now := time.Unix(1e9, 0)
+	for _, round := range []struct{ after, want time.Duration }{
+		{0, limit.ThriftyTime}, {time.Second, 4 * limit.ThriftyTime}, {time.Minute, limit.ThriftyTime},
+	} {
+		now = now.Add(round.after)
+		th.beThrifty(now, limit.ThriftyTime)
+		if now = now.Add(round.want); !th.Thrifty(now.Add(-1)) || th.Thrifty(now) {
+			t.Errorf("a spell that began %v after the last took %v, want %v", round.after, th.spell, round.want)
+		}
+	}
+}
