@@ -41,7 +41,7 @@ var mechanisms = []mechanism{
 	{"nor does a replica that is linked to every author", "engine", "TestASmallNetworkSendsOneCopy",
 		"fetch/stripes.go", " || r.HearsAuthors {", " {"},
 	{"a full line does without second copies", "engine", "TestALineWithRoomForOneCopyKeepsUp",
-		"uplink/uplink.go", "\tu.beThrifty(now)\n", ""},
+		"uplink/uplink.go", "\t\tu.beThrifty(now, limit.ThriftyTime)\n", ""},
 	{"a hub pushes the root", "engine", "TestAHubPushesTheRootToAFollowerWhileItIsQuiet",
 		"engine/engine.go", "\t\te.young.HandDown(now)\n", ""},
 	{"but only while that is quiet", "engine", "TestAHubPushesTheRootToAFollowerWhileItIsQuiet",

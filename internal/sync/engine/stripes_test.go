@@ -29,7 +29,7 @@ func TestStripesCoverEveryOperationThoughSomeLinksNeverPush(t *testing.T) {
 	net.Link(detour, honest...)
 	net.Link(reader, append(mute, honest...)...)
 	net.Run(time.Second)
-	load(net, 200, 2*time.Second, []*replica{author}, []*replica{reader})
+	load(net, 200, 4*time.Second, []*replica{author}, []*replica{reader})
 	before := reader.Metric("pulled")
 	if before == 0 {
 		t.Fatal("the first stripes had no gap, so this proves nothing")
