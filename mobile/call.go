@@ -6,10 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"tidewatch.example/tidewatch"
@@ -126,47 +124,4 @@ func (w *response) WriteHeader(status int) {
 		w.refusal = new(bytes.Buffer)
 		w.out = w.refusal
 	}
-}
-
-// ServeApp serves the web app in a folder, with the API, on a loopback port until
-// Close. It returns a link that signs a web view in, once. Call it again for another link.
-// Any app on the phone can fetch the folder's files, so one that holds the replica's is refused.
-func (r *Replica) ServeApp(dir string) (string, error) {
-	app, err := r.startApp(dir)
-	if err != nil {
-		return "", coded(err)
-	}
-	var answer bytes.Buffer
-	var login api.Login
-	if err = r.call(r.life, app.handler, http.MethodPost, "/v1/logins", "", &answer); err == nil {
-		err = json.Unmarshal(answer.Bytes(), &login)
-	}
-	return "http://" + app.addr + "/#code=" + login.Code, coded(err)
-}
-
-type servedApp struct {
-	handler http.Handler
-	addr    string
-}
-
-func (r *Replica) startApp(dir string) (servedApp, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if app, ok := r.apps[dir]; ok {
-		return app, nil
-	}
-	files, err := api.AppFiles(dir, r.dir)
-	if err != nil {
-		return servedApp{}, &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: err.Error()}
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return servedApp{}, err
-	}
-	app := servedApp{api.New(r.db, api.Config{Token: r.token, App: files}), listener.Addr().String()}
-	server := &http.Server{Handler: app.handler, ReadHeaderTimeout: 10 * time.Second}
-	go server.Serve(listener)
-	context.AfterFunc(r.life, func() { server.Close() })
-	r.apps[dir] = app
-	return app, nil
 }

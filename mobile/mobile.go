@@ -20,12 +20,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/transport/lan"
 )
 
 // DeviceKey returns the key of the device whose folder is dir, making both if
@@ -40,7 +42,7 @@ type Options struct {
 	// Database is the id of the database to fetch, if the folder holds none yet.
 	Database string
 	// Listen is where peers may connect, and Peers is whom to connect to. Each
-	// is addresses with spaces between them.
+	// is addresses with spaces between them. A device that does not listen cannot invite.
 	Listen, Peers string
 	// NoDiscovery dials only the addresses given.
 	//
@@ -77,8 +79,23 @@ type Options struct {
 	ValueCacheMiB, ValueQuotaMiB, EraseAfterSeconds int32
 }
 
-// NewOptions returns the defaults.
-func NewOptions() *Options { return new(Options) }
+// NewOptions returns the defaults, with which the replica listens on any port of every IPv4 interface.
+func NewOptions() *Options { return &Options{Listen: ":0"} }
+
+// SetAddresses says which IP addresses the device has, with spaces between them, for tickets and for the local network.
+// From version 11 on, Android shows a replica only those of IPv4. Call it again when they change. With "", the system is asked again.
+func SetAddresses(addresses string) error {
+	var ips []netip.Addr
+	for text := range strings.FieldsSeq(addresses) {
+		ip, err := netip.ParseAddr(text)
+		if err != nil {
+			return badRequest(fmt.Sprintf("%.80q is not an IP address", text))
+		}
+		ips = append(ips, ip.Unmap())
+	}
+	lan.SetAddrs(ips)
+	return nil
+}
 
 // A Replica is an open database.
 type Replica struct {
@@ -89,7 +106,7 @@ type Replica struct {
 	token string // the API's, which no other process learns
 
 	mu   sync.Mutex
-	apps map[string]servedApp // by folder
+	apps map[string]*servedApp // by folder
 
 	life context.Context
 	end  context.CancelFunc
@@ -120,7 +137,7 @@ func Open(dir string, options *Options) (*Replica, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	r := &Replica{db: db, dir: dir, stale: options.Stale, token: rand.Text(), apps: map[string]servedApp{}}
+	r := &Replica{db: db, dir: dir, stale: options.Stale, token: rand.Text(), apps: map[string]*servedApp{}}
 	r.api = api.New(db, api.Config{Token: r.token})
 	r.life, r.end = context.WithCancel(context.Background())
 	return r, nil
@@ -129,16 +146,20 @@ func Open(dir string, options *Options) (*Replica, error) {
 // Close stops the replica, and ends its subscriptions.
 func (r *Replica) Close() error {
 	r.end()
+	r.stopApps()
 	return coded(r.db.Close())
 }
 
-// Pause closes every socket, as an app should on going into the background.
+// Pause closes every socket, ServeApp's too, as an app should on going into the background.
 // Reads, writes and subscriptions go on. Every finished write is already on
 // disk, so the system may end the process at any time.
-func (r *Replica) Pause() error { return coded(r.db.Pause()) }
+func (r *Replica) Pause() error {
+	r.stopApps()
+	return coded(r.db.Pause())
+}
 
-// Resume rejoins the network, and trades what was written meanwhile.
-func (r *Replica) Resume() error { return coded(r.db.Resume()) }
+// Resume rejoins the network, and trades what was written meanwhile. It also serves the web apps again.
+func (r *Replica) Resume() error { return coded(errors.Join(r.db.Resume(), r.restartApps())) }
 
 // SetMetered says whether the link is paid for by the byte. While it is, or the battery is
 // low, the device leaves relaying to its peers as far as it can. Say it again after each Open.

@@ -140,7 +140,7 @@ func (in *Inviter) addressTicket(offer invite.Offer, addrs []string) (invite.Tic
 		return t, fmt.Errorf("%w: a ticket needs 1 to %d addresses; listen for peers, or give some", replica.ErrBadRequest, limit.TicketAddrs)
 	}
 	for _, addr := range t.Addrs {
-		if _, err := transport.ParsePeer(addr); err != nil || len(addr) > limit.TicketAddrBytes {
+		if at, err := transport.ParsePeer(addr); err != nil || !at.NamesOneHost() || len(addr) > limit.TicketAddrBytes {
 			return t, fmt.Errorf("%w: %.80q is not HOST:PORT or a multiaddr that can be dialled", replica.ErrBadRequest, addr)
 		}
 	}

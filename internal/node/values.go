@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,7 +78,7 @@ func (v *valueHost) open() (*values.Keeper, error) {
 	if catalog == nil || v.path == "" {
 		return nil, errors.Join(ErrNoValues, n.CatchingUp())
 	}
-	if _, err := os.Stat(v.path); err != nil && !slices.ContainsFunc(catalog.Tables, value.HasColumn) {
+	if !disk.HasDir(v.path) && !slices.ContainsFunc(catalog.Tables, value.HasColumn) {
 		return nil, ErrNoValues
 	}
 	plain, err := disk.Dir(v.path)

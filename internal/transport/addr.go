@@ -27,6 +27,12 @@ type Addr struct {
 // SamePlace reports whether two addresses differ in their keys at most.
 func (a Addr) SamePlace(b Addr) bool { return a.at == b.at }
 
+// NamesOneHost is false of a wildcard, multicast or broadcast address, at which no other device can dial this one.
+func (a Addr) NamesOneHost() bool {
+	ip := ipOf(a.multiaddr())
+	return !ip.IsValid() || ip.IsGlobalUnicast() || ip.IsLoopback() || ip.Is4() && ip.IsLinkLocalUnicast()
+}
+
 var (
 	hostPattern = mafmt.Or(mafmt.IP, mafmt.DNS)
 	tcpPattern  = mafmt.And(hostPattern, mafmt.Base(ma.P_TCP))

@@ -13,6 +13,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/muxed"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
@@ -37,14 +38,15 @@ const (
 // discovery carries out what package peering decides. One goroutine, run, owns
 // the fields below the first group; others hand it work through do.
 type discovery struct {
-	mesh     *Mesh
-	work     chan func()
-	woken    chan struct{}
-	addrs    atomic.Pointer[contact] // our own, as we give them out
-	known    atomic.Pointer[[]Addr]
-	lost     atomic.Pointer[[]LostPeer]
-	dialling atomic.Int32 // peers from an earlier run
-	stranded atomic.Bool  // as of the last step: see peering.Interest.Stranded
+	mesh       *Mesh
+	work       chan func()
+	woken      chan struct{}
+	addrs      atomic.Pointer[contact] // our own, as we give them out
+	known      atomic.Pointer[[]Addr]
+	lost       atomic.Pointer[[]LostPeer]
+	dialling   atomic.Int32 // peers from an earlier run
+	wasRefused atomic.Bool  // a reservation, of which the log warns only once
+	stranded   atomic.Bool  // as of the last step: see peering.Interest.Stranded
 
 	book     *peering.Book[Addr]
 	askWait  time.Duration
@@ -365,6 +367,9 @@ func (d *discovery) reserve(l *Link) {
 		err := m.host.Reserve(ctx, via, func() {
 			d.do(func() { r.circuit = Addr{m.key, string(circuit.Bytes())} })
 		})
+		if errors.Is(err, muxed.ErrRefused) && !d.wasRefused.Swap(true) {
+			m.log.Warn("peers behind other NATs may not reach this device", "relay", l.Peer().Short(), "err", err)
+		}
 		m.log.Debug("no longer reachable through a relay", "relay", l.Peer().Short(), "err", err)
 		d.do(func() { r.circuit, r.failed = Addr{}, time.Now() })
 	})

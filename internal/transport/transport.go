@@ -26,6 +26,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/lan"
 	"tidewatch.example/tidewatch/internal/transport/muxed"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
@@ -319,13 +320,16 @@ func (m *Mesh) Addrs() []string {
 
 func (m *Mesh) interfaceAddrs() (addrs []ma.Multiaddr) {
 	for _, at := range m.listening {
-		each, err := manet.ResolveUnspecifiedAddresses([]ma.Multiaddr{at}, nil)
-		if err != nil {
-			each = []ma.Multiaddr{at} // the system will not list its interfaces
+		bound := ipOf(at)
+		if !bound.IsUnspecified() {
+			addrs = append(addrs, at)
+			continue
 		}
-		each = slices.DeleteFunc(each, manet.IsIP6LinkLocal)
-		loopback := ma.FilterAddrs(each, manet.IsIPLoopback)
-		addrs = slices.Concat(addrs, slices.DeleteFunc(each, manet.IsIPLoopback), loopback)
+		for _, ip := range lan.Addrs() {
+			if host, err := manet.FromIP(ip.AsSlice()); err == nil && ip.Is4() == bound.Is4() {
+				addrs = append(addrs, ma.Join(host, at[1:]))
+			}
+		}
 	}
 	return addrs
 }

@@ -67,7 +67,7 @@ func (d dir) Remove(name string) error {
 	return nil
 }
 
-func (d dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d dir) Rename(from, to string) error { return rename(d.path(from), d.path(to)) }
 
 func (d dir) List() ([]string, error) {
 	entries, err := os.ReadDir(string(d))

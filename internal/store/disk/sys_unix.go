@@ -13,6 +13,8 @@ import (
 
 var fullErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG}
 
+func rename(from, to string) error { return os.Rename(from, to) }
+
 func syncDir(path string) error {
 	d, err := os.Open(path)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -19,6 +20,31 @@ const originFile = "origin"
 // stampFile gets new contents whenever the folder is marked. So whatever restores an older
 // folder over this one has to write that file, which gives it another identity.
 const stampFile = "origin-stamp"
+
+// fileFacts is what the system keeps about a file. The times are in nanoseconds.
+type fileFacts struct {
+	number   uint64
+	changed  int64 // which a copy or a restore does not set
+	modified int64
+}
+
+// fileIdentity differs between a file and any copy of it. It is empty if there is no such file.
+func fileIdentity(path string) string {
+	file, ok := factsOf(path)
+	if !ok {
+		return ""
+	}
+	return fmt.Sprint(file.number, file.changed)
+}
+
+// wasPutBack reports whether a file has been given an earlier time of modification since the stamp was made,
+// as a restore does. An ordinary write sets that time and the time of last change alike.
+func wasPutBack(path, stamp string) bool {
+	const coarsestTime = 2 * time.Second // that a file system keeps
+	file, hasFile := factsOf(path)
+	marked, hasStamp := factsOf(stamp)
+	return hasFile && hasStamp && file.changed > marked.changed && time.Duration(file.changed-file.modified) > coarsestTime
+}
 
 // origin sums up this machine and the folder's stamp. Moving a folder within a disk keeps
 // it, and copying or restoring one does not. It is empty if there is no stamp.

@@ -1,5 +1,5 @@
-// Package lan announces and finds replicas on the local network by multicast
-// DNS. Anyone there can forge an answer, so what it finds are only hints.
+// Package lan finds this device's addresses, and announces and finds replicas on the local network by
+// multicast DNS. Anyone there can forge an answer, so what it finds are only hints.
 package lan
 
 import (
@@ -31,7 +31,7 @@ func Announce(service string, ip netip.Addr, port int, addrs []string) (stop fun
 		txt[i] = txtPrefix + a
 	}
 	name := strings.ToLower(rand.Text()[:12])
-	server, err := zeroconf.RegisterProxy(name, service, domain, port, name, []string{ip.String()}, txt, nil)
+	server, err := zeroconf.RegisterProxy(name, service, domain, port, name, []string{ip.String()}, txt, multicastInterfaces())
 	if err != nil {
 		return nil, fmt.Errorf("mDNS: %w", err)
 	}
@@ -43,7 +43,9 @@ func Browse(ctx context.Context, service string, found func(addrs []string)) err
 	ctx, cancel := context.WithTimeout(ctx, browseTime)
 	defer cancel()
 	entries, done := make(chan *zeroconf.ServiceEntry), make(chan error, 1)
-	go func() { done <- zeroconf.Browse(ctx, service, domain, entries) }()
+	go func() {
+		done <- zeroconf.Browse(ctx, service, domain, entries, zeroconf.SelectIfaces(multicastInterfaces()))
+	}()
 	for n := 0; ; n++ {
 		select {
 		case err := <-done:

@@ -2,6 +2,7 @@ package muxed
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/util"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
@@ -76,5 +80,36 @@ func TestSweepKeepsOnlyWhatIsInUse(t *testing.T) {
 	}
 	if !idle.IsClosed() || busy.IsClosed() || reserved.IsClosed() {
 		t.Fatalf("closed: idle %t, busy %t, reserved %t", idle.IsClosed(), busy.IsClosed(), reserved.IsClosed())
+	}
+}
+
+func TestARelayWhoseClockIsBehindGivesAReservationButNoPrivateAddressToPunchFrom(t *testing.T) {
+	key, _, _ := crypto.GenerateEd25519Key(nil)
+	h, err := New(Config{
+		Key: key, Member: func(peer.ID) bool { return true },
+		Connect: func(_ context.Context, at ma.Multiaddr) (manet.Conn, error) { return manet.Dial(at) },
+	})
+	relay, relayErr := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	if err := errors.Join(err, relayErr); err != nil {
+		t.Fatal(err)
+	}
+	defer h.Close()
+	defer relay.Close()
+	relay.SetStreamHandler(observeProtocol, func(s network.Stream) {
+		s.Write(s.Conn().RemoteMultiaddr().Bytes())
+		s.Close()
+	})
+	for status, want := range map[pb.Status]error{pb.Status_OK: context.Canceled, pb.Status_RESERVATION_REFUSED: ErrRefused} {
+		relay.SetStreamHandler(proto.ProtoIDv2Hop, func(s network.Stream) {
+			yesterday := uint64(time.Now().Add(-24 * time.Hour).Unix())
+			util.NewDelimitedWriter(s).WriteMsg(&pb.HopMessage{Type: pb.HopMessage_STATUS.Enum(), Status: status.Enum(), Reservation: &pb.Reservation{Expire: &yesterday}})
+		})
+		ctx, ready := context.WithCancel(t.Context())
+		if err := h.Reserve(ctx, peer.AddrInfo{ID: relay.ID(), Addrs: relay.Addrs()}, ready); !errors.Is(err, want) {
+			t.Errorf("after the answer %s, Reserve gave %v", status, err)
+		}
+	}
+	if h.nat.puncher != nil {
+		t.Errorf("the hole puncher was given %v", h.nat.outside)
 	}
 }

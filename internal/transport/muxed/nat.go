@@ -15,11 +15,14 @@ import (
 	"github.com/libp2p/go-libp2p/core/peerstore"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/util"
 	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
 	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
 	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 	mss "github.com/multiformats/go-multistream"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -135,10 +138,7 @@ func (h *Host) Reserve(ctx context.Context, via peer.AddrInfo, ready func()) err
 	defer check.Stop()
 	for renew := (time.Time{}); !conn.IsClosed(); {
 		if time.Now().After(renew) {
-			step, cancel := context.WithTimeout(ctx, relayTime)
-			_, err := client.Reserve(step, h.host, via)
-			cancel()
-			if err != nil {
+			if err := askForReservation(ctx, conn); err != nil {
 				return err
 			}
 			renew = time.Now().Add(relay.DefaultResources().ReservationTTL / 2)
@@ -151,6 +151,27 @@ func (h *Host) Reserve(ctx context.Context, via peer.AddrInfo, ready func()) err
 		}
 	}
 	return errors.New("lost the connection to the relay")
+}
+
+// ErrRefused is a relay's answer that it will not take a reservation.
+var ErrRefused = errors.New("the relay refuses a reservation")
+
+// askForReservation takes the place of libp2p's client.Reserve, which compares the relay's
+// time of expiry with our clock, and so fails on a device that is an hour ahead.
+func askForReservation(ctx context.Context, conn network.Conn) error {
+	return ask(ctx, conn, proto.ProtoIDv2Hop, func(s network.Stream) error {
+		if err := util.NewDelimitedWriter(s).WriteMsg(&pb.HopMessage{Type: pb.HopMessage_RESERVE.Enum()}); err != nil {
+			return err
+		}
+		const answerBytes = 4096
+		reader := util.NewDelimitedReader(s, answerBytes)
+		defer reader.Close()
+		var answer pb.HopMessage
+		if err := reader.ReadMsg(&answer); err != nil || answer.GetStatus() == pb.Status_OK {
+			return err
+		}
+		return fmt.Errorf("%w: %s", ErrRefused, answer.GetStatus())
+	})
 }
 
 // closeIfUnused leaves a connection to a relay open while links go through it. On a slow line their
@@ -169,7 +190,7 @@ func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn,
 	if err != nil {
 		return nil, err
 	}
-	outside, err := h.observe(ctx, conn)
+	outside, err := observe(ctx, conn)
 	if err != nil {
 		// The connection may be left from an address that we no longer have. But that our
 		// caller has given up says nothing against it, and other links may go through it.
@@ -177,6 +198,9 @@ func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn,
 			closeIfUnused(conn)
 		}
 		return nil, fmt.Errorf("asking the relay for our address: %w", err)
+	}
+	if manet.IsPrivateAddr(outside) {
+		return conn, nil // The relay is on our side of the NAT, and libp2p punches only from public addresses.
 	}
 	h.nat.mu.Lock()
 	defer h.nat.mu.Unlock()
@@ -188,21 +212,31 @@ func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn,
 	return conn, err
 }
 
-func (h *Host) observe(ctx context.Context, conn network.Conn) (ma.Multiaddr, error) {
+func observe(ctx context.Context, conn network.Conn) (outside ma.Multiaddr, err error) {
+	err = ask(ctx, conn, observeProtocol, func(s network.Stream) error {
+		answer, err := io.ReadAll(io.LimitReader(s, 64))
+		if err == nil {
+			outside, err = ma.NewMultiaddrBytes(answer)
+		}
+		return err
+	})
+	return outside, err
+}
+
+// ask has one exchange with a relay, on a stream of its own.
+func ask(ctx context.Context, conn network.Conn, id protocol.ID, exchange func(network.Stream) error) error {
+	ctx, cancel := context.WithTimeout(ctx, relayTime)
+	defer cancel()
 	s, err := conn.NewStream(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer s.Reset()
 	defer context.AfterFunc(ctx, func() { s.Reset() })()
-	if err := mss.SelectProtoOrFail(observeProtocol, s); err != nil {
-		return nil, err
+	if err := mss.SelectProtoOrFail(id, s); err != nil {
+		return err
 	}
-	answer, err := io.ReadAll(io.LimitReader(s, 64))
-	if err != nil {
-		return nil, err
-	}
-	return ma.NewMultiaddrBytes(answer)
+	return exchange(s)
 }
 
 func (h *Host) dial(ctx context.Context, to peer.AddrInfo) (network.Conn, error) {

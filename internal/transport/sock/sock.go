@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -125,6 +126,5 @@ func (t Tuning) Dial(ctx context.Context, network, address string, from *net.TCP
 // the device has lost, of the wrong family, or with no route to the target.
 func unusableSource(err error) bool {
 	var family *net.AddrError
-	return errors.As(err, &family) || errors.Is(err, syscall.EADDRNOTAVAIL) ||
-		errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EINVAL)
+	return errors.As(err, &family) || slices.ContainsFunc(sourceErrors, func(source error) bool { return errors.Is(err, source) })
 }

@@ -34,6 +34,7 @@ type childConfig struct {
 	Hold       bool          // between bursts
 	Greeting   int           // bytes to send on every new link
 	Chatter    time.Duration // between bursts of one frame on every link
+	NoNetlink  bool          // as for an app on Android 11
 	// Scopes, if set, partitions the database. It has the scope of each seed's grant that this mesh knows of.
 	Scopes map[byte]string
 }
@@ -74,6 +75,11 @@ func runChild(config string) error {
 	var c childHandler
 	if err := json.Unmarshal([]byte(config), &c.childConfig); err != nil {
 		return err
+	}
+	if c.NoNetlink {
+		if err := denyNetlink(); err != nil {
+			return err
+		}
 	}
 	settings := Config{
 		Signer: op.NewSigner([32]byte{c.Seed}), DB: testDB, Listen: c.Listen, Peers: c.Peers,
