@@ -36,9 +36,9 @@ type pace struct {
 	// baseDelay is the least time that an answer has taken, or zero before the first. That answer had baseLength bytes.
 	baseDelay  time.Duration
 	baseLength int
-	// lastCameAt is when the latest answer came, and late counts the late answers up to that one.
-	lastCameAt time.Time
-	late       int
+	// lastDelay is how long the latest answer took, and late counts the late answers up to that one.
+	lastDelay time.Duration
+	late      int
 	// changedAt is when the rate was last reviewed, and cutAt when it last fell. bytes has come since changedAt.
 	changedAt, cutAt time.Time
 	bytes            int
@@ -74,13 +74,13 @@ func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
 	if p.baseDelay == 0 || delay < p.baseDelay {
 		p.baseDelay, p.baseLength = delay, length
 	}
-	// The answers that have waited behind a lost packet come all at once, and count as one.
-	isInBurst := p.bytesIn(cameAt.Sub(p.lastCameAt)) < length/4
-	p.lastCameAt = cameAt
-	ownTime := time.Duration(float64(max(length-p.baseLength, 0)) / rate * float64(time.Second)) // A longer answer takes longer by itself.
-	if delay <= p.baseDelay+ownTime+queueTime {
+	timeOf := func(bytes int) time.Duration { return time.Duration(float64(bytes) / rate * float64(time.Second)) }
+	isLate := delay > p.baseDelay+timeOf(max(length-p.baseLength, 0))+queueTime
+	// Behind a lost packet each answer is less late than the one before. In a queue that the rate has built, it is not.
+	isDraining := delay < p.lastDelay-timeOf(length)/8
+	if p.lastDelay = delay; !isLate || isDraining {
 		p.late = 0
-	} else if !isInBurst && sentAt.After(p.cutAt) {
+	} else if sentAt.After(p.cutAt) {
 		p.late++
 	}
 	switch lasted := cameAt.Sub(p.changedAt); {
@@ -91,7 +91,7 @@ func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
 			p.ceiling = rate
 		}
 		rate, p.cutAt, p.late = rate*0.75, cameAt, 0
-	case p.late > 0 || lasted < max(leastRound, p.baseDelay) || sentAt.Before(p.cutAt):
+	case isLate || lasted < max(leastRound, p.baseDelay) || sentAt.Before(p.cutAt):
 		return
 	case p.bytes < p.bytesIn(lasted)/2: // A rate that is not used is not proved.
 	case p.ceiling*0.8 < rate && rate < p.ceiling*1.2:
