@@ -150,10 +150,8 @@ func (v *valueHost) Changed() { v.node.shown.noteValues() }
 func (v *valueHost) Census(ctx context.Context, depth values.Depth) (map[value.Handle]values.Naming, error) {
 	n := v.node
 	switch latest := n.shown.last(); {
-	case v.swept == nil:
-		depth = values.Conflicts
-	case latest.MayNameMore(v.counted):
-	case depth == values.Additions || latest.Position() == v.swept.Position():
+	case v.counted == nil || latest.MayNameMore(v.counted):
+	case depth == values.Additions || v.swept != nil && latest.Position() == v.swept.Position():
 		v.counted = latest
 		return nil, nil
 	}
@@ -171,7 +169,8 @@ func (v *valueHost) Census(ctx context.Context, depth values.Depth) (map[value.H
 		if err != nil {
 			return nil, err
 		}
-		found := maps.Clone(inConflicts)
+		found := replica.Namings{}
+		maps.Copy(found, inConflicts)
 		maps.Copy(found, shown)
 		named, err := v.attribute(s, found)
 		if err != nil {

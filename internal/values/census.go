@@ -39,7 +39,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.reviewPeers(ctx, &running)
 		}
 	})
-	sweep := time.NewTimer(0)
+	sweep := time.NewTimer(min(time.Second, k.EraseAfter/sweepsInWait)) // A short command is over by then.
 	for ctx.Err() == nil {
 		isSweep := false
 		select {
@@ -84,6 +84,8 @@ func (k *Keeper) review(ctx context.Context, isSweep bool) error {
 	// A group's standing is read before the census as well as after, so that it holds for the census.
 	standings := map[string]Standing{}
 	if isSweep {
+		k.isSweeping.Store(true)
+		defer k.isSweeping.Store(false)
 		for _, e := range k.vault.Entries() {
 			if _, isKnown := standings[e.Group]; !isKnown {
 				standings[e.Group] = k.host.Standing(e.Group)
@@ -103,7 +105,9 @@ func (k *Keeper) review(ctx context.Context, isSweep bool) error {
 	} else if named != nil {
 		k.countedAt = time.Now()
 		k.isPulling.Store(false)
-		k.isCensusSlow.Store(time.Since(began) > leastRest)
+		if !isSweep {
+			k.isCensusSlow.Store(time.Since(began) > leastRest)
+		}
 	}
 	for group, before := range standings {
 		standings[group] = min(before, k.host.Standing(group))

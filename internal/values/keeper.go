@@ -108,8 +108,8 @@ type Keeper struct {
 	savedAt, countedAt time.Time
 	// isPulling is set if a part of a large value has come since the last census.
 	isPulling atomic.Bool
-	// isCensusSlow is set if the last census took longer than a client should wait.
-	isCensusSlow atomic.Bool
+	// isCensusSlow is set if the last census took longer than a client should wait, and isSweeping during a sweep.
+	isCensusSlow, isSweeping atomic.Bool
 	// traffic counts the bytes of values that have been sent or received.
 	traffic atomic.Int64
 	// nudged holds a token if Run should look at the rows and the peers.
@@ -350,9 +350,9 @@ type Status struct {
 	Traffic   int64
 }
 
-// Status is as of the last census. It takes one first if there has been none, or if those are cheap.
+// Status is as of the last census. It takes one first, unless that is known to be slow.
 func (k *Keeper) Status(ctx context.Context) (s Status) {
-	if !k.isCensusSlow.Load() {
+	if !k.isCensusSlow.Load() && !k.isSweeping.Load() {
 		_ = k.review(ctx, false) // Run reports a failure.
 	}
 	for h, e := range k.vault.Entries() {
