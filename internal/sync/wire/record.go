@@ -81,32 +81,9 @@ const tooManyZeros = 16
 // appendDistances writes the gaps between the distances in Elias's gamma code. At the peak rate
 // an operation names hundreds of the last two thousand entries, and each takes about half a byte.
 func appendDistances(b []byte, distances []uint32) []byte {
-	length, last := 0, uint32(0)
-	for _, distance := range distances {
-		length += 2*bits.Len32(distance-last) - 1
-		last = distance
-	}
-	length = (length + 7) / 8
-	b = codec.AppendInt(codec.AppendInt(b, len(distances)), length)
-	end := len(b) + length
-
-	var word uint64 // has the bits that are still to be appended, in its lowest `held`
-	var held int
-	last = 0
-	for _, distance := range distances {
-		gap := uint64(distance - last)
-		last = distance
-		zeros := bits.Len64(gap) - 1
-		low := gap &^ (1 << zeros)
-		word |= (low<<1 | 1) << (held + zeros)
-		held += 2*zeros + 1
-		if held >= 32 {
-			b = littleEndian.AppendUint32(b, uint32(word))
-			word >>= 32
-			held -= 32
-		}
-	}
-	return littleEndian.AppendUint32(b, uint32(word))[:end]
+	var padded paddedCode
+	used := padded.write(distances)
+	return codec.AppendBytes(codec.AppendInt(b, len(distances)), padded[:(used+7)/8])
 }
 
 func readDistances(r *codec.Reader, spare []uint32, most int) []uint32 {
@@ -125,6 +102,23 @@ func readDistances(r *codec.Reader, spare []uint32, most int) []uint32 {
 
 // A paddedCode has room for the most that read can look at, whatever the bits are.
 type paddedCode [limit.Parents*(2*tooManyZeros+1)/8 + 8]byte
+
+// write encodes distances, and returns the bits that it used. It stores a word after every gap,
+// since the processor could not predict when one is full.
+func (c *paddedCode) write(distances []uint32) (used uint) {
+	var word uint64 // has the bits of the last byte that has been begun
+	var last uint32
+	for _, distance := range distances {
+		gap := uint64(distance - last)
+		zeros := uint(bits.Len64(gap|1) - 1)
+		code := (gap<<1 ^ 2<<(zeros&63) | 1) << ((zeros + used%8) & 63)
+		word |= code
+		littleEndian.PutUint64(c[used/8:used/8+8], word)
+		word >>= (used%8 + 2*zeros + 1) & 56
+		used, last = used+2*zeros+1, distance
+	}
+	return used
+}
 
 // read fills all but the last gapsAtOnce of distances, which it may overwrite. It returns the bits that it used.
 func (c *paddedCode) read(distances []uint32) (used int) {
