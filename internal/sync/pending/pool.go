@@ -322,7 +322,7 @@ func (p *Pool) stopWaiting(a *arrival) {
 }
 
 // These bound the arrivals and the parentages that are kept for use again, and the parents that those have room for.
-const mostSpares, mostSpareParents = 512, 48 << 10
+const mostSpares, mostSpareParents = 512, 96 << 10
 
 // release gives back the memory of an arrival that is finished with. The next to come may take its place.
 func (p *Pool) release(a *arrival) {
