@@ -230,7 +230,7 @@ func (j *Journal) write(payload []byte) error {
 // A Save is an addition to the log, with all that belongs to it.
 type Save struct {
 	Extent   Extent // of the log afterwards
-	Frames   []byte // the bytes that end at Extent.End, if the log lacks them
+	Frames   []byte // the bytes that end at Extent.End, if the log lacks them; once saved, they must never change
 	Arrivals []Arrivals
 	Had      []Had // all that count afterwards, ascending by position
 	Answers  []Answer
@@ -262,13 +262,22 @@ func (j *Journal) Save(s Save) error {
 	}
 	const lapShare = 8
 	if int64(len(s.Frames)) <= j.recent.half/lapShare && int64(len(payload)) <= j.recent.half/4 {
-		j.payload = appendNumberedEntry(payload, framesEntry, at, s.Frames)
-		return j.commit(j.payload)
+		return j.commitWithFrames(payload, patch{at, s.Frames})
 	}
 	if err := j.log.sync(); err != nil {
 		return err
 	}
 	return j.commit(appendEntry(payload, syncedEntry, nil))
+}
+
+// commitWithFrames is commit for a payload in scratch space, and bytes that the log has not made durable.
+func (j *Journal) commitWithFrames(payload []byte, frames patch) error {
+	j.payload = appendNumberedEntry(payload, framesEntry, frames.at, frames.bytes)
+	err := j.commit(j.payload)
+	if err == nil {
+		j.log.patches[len(j.log.patches)-1] = frames // in place of the copy in the payload
+	}
+	return err
 }
 
 // A Rewind says that the log is about to lose operations.
@@ -392,11 +401,14 @@ func (j *Journal) Answer(key RequestKey) (_ Answer, isKnown bool) {
 	j.mu.RLock()
 	defer j.mu.RUnlock()
 	a, isKnown := j.state.answers.Get(key)
+	if !isKnown {
+		return Answer{Key: key}, false
+	}
 	details := j.state.details[key]
 	if a.detailsAt != 0 { // An answer without its details is better than a second write.
 		_ = factsFile.read(j.folder, func(lanes [2]*lane) { details = a.readDetails(lanes) })
 	}
-	return a.answer(key, details), isKnown
+	return a.answer(key, details), true
 }
 
 // Witnesses yields the witness of each answer, in no order. The loop may not use the journal.

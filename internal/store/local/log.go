@@ -25,28 +25,18 @@ type lateLog struct {
 	// unwritten has the patches while the file may lack them: from a start or a failed fsync until the next
 	// fsync succeeds. Reads take those bytes from here, so that a full disk hides nothing that was saved.
 	unwritten atomic.Pointer[[]patch]
-	spare     []byte // the memory of an earlier patch, which no read can still be using
 }
 
-// applyCommit takes in a commit's entries about the log's bytes.
+// applyCommit takes in a commit's entries about the log's bytes. It keeps a part of the payload.
 func (l *lateLog) applyCommit(payload []byte) {
 	entries(payload, func(kind byte, body *codec.Reader, _ []byte, _ int) {
 		switch kind {
 		case framesEntry:
-			l.add(int64(body.Uvarint()), body.Take(body.Len()))
+			l.patches = append(l.patches, patch{int64(body.Uvarint()), body.Take(body.Len())})
 		case syncedEntry:
 			l.patches = nil
 		}
 	})
-}
-
-func (l *lateLog) add(at int64, b []byte) {
-	if n := len(l.patches); n > 0 && l.patches[n-1].end() == at {
-		l.patches[n-1].bytes = append(l.patches[n-1].bytes, b...)
-	} else {
-		l.patches = append(l.patches, patch{at, append(l.spare, b...)})
-		l.spare = nil
-	}
 }
 
 // doubt has the next fsync write the patches again.
@@ -71,9 +61,7 @@ func (l *lateLog) sync() error {
 		l.doubt()
 		return err
 	}
-	if wasRead := l.unwritten.Swap(nil) != nil; !wasRead && len(l.patches) > 0 {
-		l.spare = l.patches[0].bytes[:0]
-	}
+	l.unwritten.Store(nil)
 	l.patches = nil
 	return nil
 }

@@ -100,7 +100,7 @@ func (l *Log) link(o *op.Op, given Author, parents bitmap.Sparse[Pos], mark Mark
 
 // chainFor is the number of an operation's chain, which is the next number if the chain is new.
 func (l *Log) chainFor(o *op.Op, given Author) Author {
-	if top := l.chains.top(given); top.isKnown() && top.tip.ID == o.Prev {
+	if top := l.chains.top(given); top.hasTip() && top.tip.id == o.Prev {
 		return given
 	}
 	if author, known := l.AuthorIn(o.Author, o.Partition); known {
@@ -112,9 +112,10 @@ func (l *Log) chainFor(o *op.Op, given Author) Author {
 // follow links an entry to its prev, and reports whether that is among the parents.
 func (l *Log) follow(e *tipEntry, prev *op.ID, parents bitmap.Sparse[Pos]) bool {
 	isPrev := func(other *entry) bool { return other.ID == *prev && other.Author == e.Author && other.Seq+1 == e.Seq }
-	if top := l.knownTop(e.Author); isPrev(&top.tip.entry) {
-		l.setJumps(e, top.pos, &top.tip)
-		return parents.Has(top.pos)
+	var top tipEntry
+	if p := l.topEntry(e.Author, &top); isPrev(&top.entry) {
+		l.setJumps(e, p, &top)
+		return parents.Has(p)
 	}
 	var spare entry
 	for _, p := range parents.AppendTo(nil) {
@@ -196,7 +197,7 @@ func (l *Log) stageEntry(e *tipEntry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	c.add(p, &e.Entry)
 	l.chains.set(e.Author, c)
 	if c.top.pos == p {
-		l.chains.top(e.Author).tip = *e
+		l.chains.top(e.Author).pack(e)
 	}
 	l.heads.cover(parents)
 	l.heads.addLast(p)

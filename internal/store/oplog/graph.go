@@ -69,20 +69,18 @@ func (c *chain) anchorTop() {
 }
 
 // A chainTable has each author's chain. Nearly all have neither forks nor anchors, and
-// those take 128 bytes and no pointer.
+// those take 88 bytes and no pointer.
 type chainTable struct {
 	tops     flat.Array[chainTop] // by Author
 	detailed map[Author]chain     // the chains that have forks or anchors
 }
 
 type chainTop struct {
+	pos        Pos
 	seq        uint32
 	isDetailed bool
-	pos        Pos
-	tip        tipEntry // that of pos, if it isKnown
+	tip        packedTip // the entry at pos, or zero
 }
-
-func (t *chainTop) isKnown() bool { return t.tip.Seq != 0 }
 
 // noTop is the top of a chain that does not exist. It never changes.
 var noTop chainTop
@@ -120,7 +118,7 @@ func (t *chainTable) set(a Author, c chain) {
 	}
 	top := t.top(a)
 	if top.pos != c.top.pos {
-		top.tip.Seq = 0
+		top.tip = packedTip{}
 	}
 	top.seq, top.isDetailed, top.pos = c.top.seq, isDetailed, c.top.pos
 }

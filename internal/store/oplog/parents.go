@@ -23,7 +23,7 @@ type parentList struct {
 func (l *Log) listParents(chain Author, parents bitmap.Sparse[Pos]) {
 	list := &l.parents
 	*list = parentList{gaps: list.gaps[:0], last: l.len + 1}
-	var spare entry
+	var spare tipEntry
 	for _, word := range slices.Backward(parents) {
 		stamps := l.stamps.of(word)
 		if stamps == nil {

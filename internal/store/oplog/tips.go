@@ -1,6 +1,11 @@
 package oplog
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
 
 // This file keeps the entry of each chain's top in memory. That operation is the prev of the chain's next,
 // and among tens of thousands of authors it is mostly too old for the tail. So each write would read the index.
@@ -8,32 +13,82 @@ import "slices"
 // A tipEntry is an entry with what its successor needs in order to find its own jump.
 type tipEntry struct {
 	entry
-	further [3]Pos // its jump's jump, and so on; zero from where they are not known
+	further [furtherJumps]Pos // its jump's jump, and so on; zero from where they are not known
 }
 
-// knownTop is a chain's top with its entry, which it reads once after each start. The result is
-// zero if there is no such chain, and is valid until the next Add.
-func (l *Log) knownTop(a Author) *chainTop {
-	top := l.chains.top(a)
-	if top.pos != 0 && !top.isKnown() {
-		top.tip = tipEntry{entry: *l.entry(top.pos, new(entry))}
+const furtherJumps = 3
+
+// A packedTip is what a chainTop lacks of its tipEntry, but for the frame. Positions are distances back from the top, or zero.
+type packedTip struct {
+	id         op.ID
+	depth      uint32
+	mark       Mark
+	prev, jump uint32
+	further    [furtherJumps]uint32
+	kind       op.Kind
+	restBits   uint8
+}
+
+func (t *chainTop) hasTip() bool { return t.tip.depth != 0 }
+
+// pack keeps the top's entry, unless that reaches too far back.
+func (t *chainTop) pack(e *tipEntry) {
+	fits := true
+	back := func(p Pos) uint32 {
+		if p == 0 {
+			return 0
+		}
+		fits = fits && t.pos-p <= math.MaxUint32
+		return uint32(t.pos - p)
 	}
-	return top
+	t.tip = packedTip{id: e.ID, depth: e.Depth, mark: e.Mark, prev: back(e.Prev), jump: back(e.jump), kind: e.Kind, restBits: e.restBits}
+	for i, p := range e.further {
+		t.tip.further[i] = back(p)
+	}
+	if !fits {
+		t.tip = packedTip{}
+	}
+}
+
+// topEntry sets e to the entry of a chain's top, which it reads once after each start. It returns the top's position.
+func (l *Log) topEntry(a Author, e *tipEntry) Pos {
+	top := l.chains.top(a)
+	if !top.hasTip() {
+		*e = tipEntry{entry: *l.entry(top.pos, &e.entry)}
+		if top.pos != 0 {
+			top.pack(e)
+		}
+		return top.pos
+	}
+	at := func(back uint32) Pos {
+		if back == 0 {
+			return 0
+		}
+		return top.pos - Pos(back)
+	}
+	tip := &top.tip
+	e.Entry = Entry{ID: tip.id, Prev: at(tip.prev), Author: a, Seq: top.seq, Depth: tip.depth, Mark: tip.mark, Kind: tip.kind, restBits: tip.restBits}
+	e.jump = at(tip.jump)
+	for i, back := range tip.further {
+		e.further[i] = at(back)
+	}
+	return top.pos
 }
 
 // EntryOn is Entry, but reads nothing if p is the top of the chain. That may be any chain, or NoAuthor.
 func (l *Log) EntryOn(chain Author, p Pos) Entry {
-	return l.entryOn(chain, p, new(entry)).Entry
+	return l.entryOn(chain, p, new(tipEntry)).Entry
 }
 
-func (l *Log) entryOn(chain Author, p Pos, spare *entry) *entry {
+func (l *Log) entryOn(chain Author, p Pos, spare *tipEntry) *entry {
 	if e := l.inTail(p); e != nil {
 		return e
 	}
 	if l.chains.top(chain).pos == p {
-		return &l.knownTop(chain).tip.entry
+		l.topEntry(chain, spare)
+		return &spare.entry
 	}
-	return l.entry(p, spare)
+	return l.entry(p, &spare.entry)
 }
 
 // A Brief is the part of an Entry that validation needs of each of hundreds of parents.
@@ -45,7 +100,7 @@ type Brief struct {
 
 // AppendBriefs appends the Brief of each parent of an operation on a chain, faster than EntryOn would.
 func (l *Log) AppendBriefs(briefs []Brief, chain Author, parents []Pos) []Brief {
-	var spare entry
+	var spare tipEntry
 	from := len(briefs)
 	briefs = slices.Grow(briefs, len(parents))[:from+len(parents)]
 	for i, p := range parents {
