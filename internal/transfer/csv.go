@@ -94,26 +94,17 @@ const rowsTriedTogether = 250
 
 // try notes each row's problem in the report, and divides the rows into operations.
 func (job *csvImport) try(ctx context.Context, trial *replica.Trial) error {
-	var rows []row
-	for r := range job.sheet.rows(job.note) {
-		if rows = append(rows, r); len(rows) < rowsTriedTogether {
-			continue
-		}
+	for rows := range job.readAhead(func(int) int { return rowsTriedTogether }, job.note) {
 		if err := job.tryRows(ctx, trial, rows); err != nil {
 			return err
 		}
-		rows = rows[:0]
 	}
-	err := job.tryRows(ctx, trial, rows)
 	slices.SortStableFunc(job.report.Notes, func(a, b LineProblem) int { return a.Line - b.Line })
-	return err
+	return nil
 }
 
 // tryRows tries some rows together. If that fails, it tries each alone, to learn which are at fault.
 func (job *csvImport) tryRows(ctx context.Context, trial *replica.Trial, rows []row) error {
-	if len(rows) == 0 {
-		return nil
-	}
 	f, refusal := job.tryTogether(ctx, trial, rows)
 	switch {
 	case ctx.Err() != nil || replica.IsDamage(refusal):
@@ -147,7 +138,7 @@ func (job *csvImport) tryTogether(ctx context.Context, trial *replica.Trial, row
 		if r.err != nil {
 			return replica.Footprint{}, r.err
 		}
-		writes[i] = job.sheet.statements(r, job.Update)
+		writes[i] = r.statements
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 	defer cancel()
@@ -183,16 +174,11 @@ func (job *csvImport) count(r row, refusal error, isChanged bool) {
 
 func (job *csvImport) save(ctx context.Context) error {
 	job.report.Unchanged = 0 // The tables may have changed since the trial.
-	var batch []row
-	for r := range job.sheet.rows(func(int, string) {}) {
-		if batch = append(batch, r); len(batch) < job.batches[0] {
-			continue
-		}
-		if err := job.saveBatch(ctx, batch); err != nil {
+	for rows := range job.readAhead(func(n int) int { return job.batches[n] }, func(int, string) {}) {
+		if err := job.saveBatch(ctx, rows); err != nil {
 			return err
 		}
-		batch, job.batches = batch[:0], job.batches[1:]
-		job.tell(job.report.Saved+job.report.Unchanged, 1+r.fraction)
+		job.tell(job.report.Saved+job.report.Unchanged, 1+rows[len(rows)-1].fraction)
 	}
 	return nil
 }
@@ -201,10 +187,8 @@ func (job *csvImport) save(ctx context.Context) error {
 // does not show all that the operation must carry.
 func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
 	statements := make([]sandbox.Statement, 0, len(rows))
-	counts := make([]int, len(rows)) // of each row's statements
-	for i, r := range rows {
-		own := job.sheet.statements(r, job.Update)
-		statements, counts[i] = append(statements, own...), len(own)
+	for _, r := range rows {
+		statements = append(statements, r.statements...)
 	}
 	saved, err := job.replica.Execute(ctx, statements, nil, "")
 	if half := len(rows) / 2; half > 0 && errors.Is(err, op.ErrTooLarge) {
@@ -220,7 +204,8 @@ func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
 		return fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", job.report.Saved, rows[0].line, err)
 	}
 	results := saved.Results
-	for _, n := range counts {
+	for _, r := range rows {
+		n := len(r.statements)
 		if slices.ContainsFunc(results[:n], func(r sandbox.Result) bool { return r.RowsAffected > 0 }) {
 			job.report.Saved++
 		} else {
