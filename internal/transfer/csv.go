@@ -94,17 +94,26 @@ const rowsTriedTogether = 250
 
 // try notes each row's problem in the report, and divides the rows into operations.
 func (job *csvImport) try(ctx context.Context, trial *replica.Trial) error {
-	for rows := range job.readAhead(func(int) int { return rowsTriedTogether }, job.note) {
+	var rows []row
+	for r := range job.sheet.rows(job.note) {
+		if rows = append(rows, r); len(rows) < rowsTriedTogether {
+			continue
+		}
 		if err := job.tryRows(ctx, trial, rows); err != nil {
 			return err
 		}
+		rows = rows[:0]
 	}
+	err := job.tryRows(ctx, trial, rows)
 	slices.SortStableFunc(job.report.Notes, func(a, b LineProblem) int { return a.Line - b.Line })
-	return nil
+	return err
 }
 
 // tryRows tries some rows together. If that fails, it tries each alone, to learn which are at fault.
 func (job *csvImport) tryRows(ctx context.Context, trial *replica.Trial, rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
 	f, refusal := job.tryTogether(ctx, trial, rows)
 	switch {
 	case ctx.Err() != nil || replica.IsDamage(refusal):
@@ -138,7 +147,7 @@ func (job *csvImport) tryTogether(ctx context.Context, trial *replica.Trial, row
 		if r.err != nil {
 			return replica.Footprint{}, r.err
 		}
-		writes[i] = r.statements
+		writes[i] = job.sheet.statements(r, job.Update)
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 	defer cancel()
@@ -174,11 +183,16 @@ func (job *csvImport) count(r row, refusal error, isChanged bool) {
 
 func (job *csvImport) save(ctx context.Context) error {
 	job.report.Unchanged = 0 // The tables may have changed since the trial.
-	for rows := range job.readAhead(func(n int) int { return job.batches[n] }, func(int, string) {}) {
-		if err := job.saveBatch(ctx, rows); err != nil {
+	var batch []row
+	for r := range job.sheet.rows(func(int, string) {}) {
+		if batch = append(batch, r); len(batch) < job.batches[0] {
+			continue
+		}
+		if err := job.saveBatch(ctx, batch); err != nil {
 			return err
 		}
-		job.tell(job.report.Saved+job.report.Unchanged, 1+rows[len(rows)-1].fraction)
+		batch, job.batches = batch[:0], job.batches[1:]
+		job.tell(job.report.Saved+job.report.Unchanged, 1+r.fraction)
 	}
 	return nil
 }
@@ -187,8 +201,10 @@ func (job *csvImport) save(ctx context.Context) error {
 // does not show all that the operation must carry.
 func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
 	statements := make([]sandbox.Statement, 0, len(rows))
-	for _, r := range rows {
-		statements = append(statements, r.statements...)
+	counts := make([]int, len(rows)) // of each row's statements
+	for i, r := range rows {
+		own := job.sheet.statements(r, job.Update)
+		statements, counts[i] = append(statements, own...), len(own)
 	}
 	saved, err := job.replica.Execute(ctx, statements, nil, "")
 	if half := len(rows) / 2; half > 0 && errors.Is(err, op.ErrTooLarge) {
@@ -204,8 +220,7 @@ func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
 		return fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", job.report.Saved, rows[0].line, err)
 	}
 	results := saved.Results
-	for _, r := range rows {
-		n := len(r.statements)
+	for _, n := range counts {
 		if slices.ContainsFunc(results[:n], func(r sandbox.Result) bool { return r.RowsAffected > 0 }) {
 			job.report.Saved++
 		} else {

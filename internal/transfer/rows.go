@@ -8,7 +8,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A row is the values of a record, or why the record has none.
@@ -19,8 +18,6 @@ type row struct {
 	unset    []int
 	err      error
 	fraction float64 // of the file that ends with this row
-
-	statements []sandbox.Statement // that save it; see csvImport.readAhead
 }
 
 // rows yields the file's rows in the order in which to save them.
@@ -32,7 +29,7 @@ func (s *sheet) rows(note func(line int, why string)) iter.Seq[row] {
 				if doubt := s.doubtAbout(r); err == nil && doubt != "" {
 					note(r.line, doubt)
 				}
-				if !yield(row{line: r.line, values: values, unset: unset, err: err, fraction: fraction}) {
+				if !yield(row{r.line, values, unset, err, fraction}) {
 					return
 				}
 			}
