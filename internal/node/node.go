@@ -152,6 +152,7 @@ type Node struct {
 	events  []event       // the last step's, for reuse
 	awaited map[op.ID]int // how many clients wait for each of these operations
 	load    loadMeter
+	backlog backlogWatch
 	pacer   pacer
 	peers   peerWatch
 	floor   *floorKeeper

@@ -20,6 +20,12 @@ func (n *Node) saveWhenDue(now time.Time) time.Time {
 	if !n.readiness.get().waited {
 		n.history.Hurry(n.history.Len()) // the floor goes by what is saved
 	}
+	if missing := n.engine.Backlog().Missing; n.backlog.isEnding(now, missing) {
+		n.projector.hasten()
+		if missing == 0 {
+			n.history.Press()
+		}
+	}
 	due := n.history.NextStage(now)
 	if n.engine.LoansAreDue() {
 		due = now

@@ -24,6 +24,7 @@ type meter struct {
 	earned atomic.Int64
 	unpaid atomic.Int64 // read within Collect, which cannot wait for the allowance
 	narrow atomic.Bool  // the receive window is kept small
+	wide   atomic.Bool  // the receive buffer has been enlarged
 	free   float64      // only the link's reader touches these
 	at     time.Time
 }
@@ -62,6 +63,10 @@ func (l *Link) Earn(n int) {
 	l.meter.earned.Add(min(int64(n), limit.EarnedBytes-l.meter.earned.Load()))
 	if l.meter.narrow.Swap(false) {
 		l.pipe.socket.Narrow(false)
+	}
+	const backlogBytes = 16 << 10 // Live traffic seldom earns so much at once.
+	if n >= backlogBytes && l.pipe != nil && l.pipe.socket != nil && !l.meter.wide.Swap(true) {
+		l.pipe.socket.Widen()
 	}
 }
 

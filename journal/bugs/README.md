@@ -9,7 +9,6 @@ A † marks a fix that nobody but its author has tried to break yet.
 The list of [known issues](../../docs/known-issues.md) says what each means for a user.
 
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
-- [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
@@ -813,3 +812,4 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [unlisted-notice-lapses](unlisted-notice-lapses.md): a revocation that lists nothing lets other groups' devices misjudge those whom its key had revoked or enrolled
 - [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md): some unusual queries still give a rowid that names another row once it is saved
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
+- [first-pull-waits](first-pull-waits.md) †: a large rejoin over a lossy link often shows its first operation after more than five round trips

@@ -1,6 +1,6 @@
 # first-pull-waits: a large rejoin over a lossy link often shows its first operation after more than five round trips
 
-**Status:** open.
+**Status:** the cause is fixed. A meeting that loses one of its first packets can still take over five round trips, since a timeout of TCP's is two.
 
 **Found by.** The outside check of the promises, with the lab's `rejoin`.
 
@@ -12,7 +12,12 @@ The list starts up to 516 entries before the first that is lacking, and its firs
 and the first pull and its answer queue behind it, one in each direction. At 2% loss, about half of all meetings lose one of those packets too. Two of the runs of over eight round trips stalled for 200 to 450 ms at a time, as a timeout of TCP's does.
 The simulator, which saves nothing, takes 3.8 round trips without loss. With loss its median was 3.8, and 2 meetings of 15 took over 5.
 
-**What was tried.** No fix has been built. One would list only a thousand entries until the reader has answered, and send answers ahead of entries. But a guess may be 5,000 entries early, and
-a rejoin would then take a round trip more. No change can keep every meeting within the bar, since one timeout is two round trips.
+**Fix.** A list that starts at a guess begins with a *foretaste*: its lead-in, and 768 entries after the guess. The other entries wait until the first pull has been answered, or the reader has given credit without a pull.
+The reader also gets the upload slot in the step in which its `Open` comes, so the foretaste goes with the `Start`.
 
-**Test.** `TestBugARejoinsFirstOperationWaitsBehindAWindowOfEntries` in internal/sync/engine/bug_first_pull_waits_test.go is expected to fail. It holds the cause, since the time itself varies with the losses.
+**What it gained.** `rejoin --history 100000 --missing 50000` on a busy machine: 16 meetings without the fix had a median of 4.8 round trips, and 4 took over 5. Forty with it had a median of 4.5, and 12 took over 5.
+The quickest went from 3.7 to 3.4. So the fix shortens a meeting that loses nothing, and is not shown to make the slow ones rarer. [rejoin.md](../rejoin.md) has the full size.
+
+**What it cost.** If the guess is over 768 entries early, the reader's credit must ask for more, which is a round trip. That can happen once the two have been apart for over about 300,000 operations.
+
+**Test.** `TestARejoinsFirstOperationFitsInTCPsFirstWindow` in internal/sync/engine/foretaste_test.go, which is the test that was expected to fail.

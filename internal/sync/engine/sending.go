@@ -190,6 +190,9 @@ func (l *link) answerOpening(now time.Time) {
 		return
 	case *wire.Open:
 		terms.From = reconcile.StartFor(e.history, request.Position, l.readable())
+		if request.Position != 0 { // The first entry that the reader lacks most likely comes soon after that position.
+			terms.Foretaste = request.Position + limit.Foretaste - uint64(terms.From)
+		}
 	case *wire.Tips:
 		terms.From, terms.Held = tips.First(sampler), tips
 	}

@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // What a link is sent falls in three classes, which the sender decides. Control goes at once, but
@@ -44,10 +45,17 @@ func (l *link) wantsBacklog(now time.Time) bool {
 		return false
 	}
 	l.out.set(l.feed.AppendSkips(l.out.bytes))
-	if l.owesAncestors() || l.wantLost != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
+	if l.opensBacklog() || l.owesAncestors() || l.wantLost != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
 		return true
 	}
 	return !l.dormant() && l.feed.CanScan() && l.listsBacklog(now)
+}
+
+// opensBacklog reports whether the peer has just asked for a list that begins with a backlog.
+func (l *link) opensBacklog() bool {
+	open, asked := l.request.(*wire.Open)
+	isAnswerable := asked && l.permit.allowed() && l.share.MayAnswer()
+	return isAnswerable && open.Position+limit.LongBacklog < uint64(l.readable())
 }
 
 // listsBacklog reports whether the list's next entries count as backlog. They do if there are many,

@@ -75,6 +75,7 @@ func (f *Feed) answered(count uint64) {
 	next.First += count
 	next.Count -= count
 	f.owed -= count
+	f.Foretaste = 0
 	if next.Count == 0 {
 		f.pulls.Pop()
 	}

@@ -71,6 +71,19 @@ func (c *Conn) Hold(on bool) {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark) })
 }
 
+// Widen lets the receive window grow to megabytes without waiting for the kernel's own tuning. That goes by
+// what has been read, which stalls at each lost packet, and BBR takes the narrow window for a slow path.
+// Linux enlarges the buffer to fit a low-water mark, and goes on tuning it, which SO_RCVBUF would end.
+func (c *Conn) Widen() {
+	const wideBytes = 2 << 20
+	_ = c.raw.Control(func(fd uintptr) {
+		if mark, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT); err == nil {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, wideBytes)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark)
+		}
+	})
+}
+
 // Narrow says whether to keep the receive window small. Left alone it grows to
 // megabytes, which a peer may send however slowly they are read.
 func (c *Conn) Narrow(on bool) {

@@ -16,6 +16,9 @@ func (c *Conn) prepare() {}
 // Hold does nothing here: data wakes the reader as it comes.
 func (c *Conn) Hold(bool) {}
 
+// Widen does nothing here.
+func (c *Conn) Widen() {}
+
 // Narrow does nothing here: the receive window stays as the system sized it.
 func (c *Conn) Narrow(bool) {}
 

@@ -7,14 +7,11 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/wire"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
-// The lab's rejoin misses its five round trips by the time that a cold, lossy connection takes for
-// what precedes the first operation. That is more than TCP sends before it waits for an acknowledgement.
-func TestBugARejoinsFirstOperationWaitsBehindAWindowOfEntries(t *testing.T) {
-	knownbug.Expect(t, "first-pull-waits")
+// TCP sends ten packets on a new connection before it waits for an acknowledgement.
+func TestARejoinsFirstOperationFitsInTCPsFirstWindow(t *testing.T) {
 	const apart, initialWindow = 40_000, 10 * 1460
 	shared := weave("member", 4*limit.ExactChains, 20_000)
 	ours, theirs := weave("ours", 100, apart, shared...), weave("theirs", 100, apart, shared...)
