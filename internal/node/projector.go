@@ -89,6 +89,14 @@ func (p *projector) show(saved replica.Saved) {
 	}
 }
 
+// showSlice shows one of the slices in which a device that is writing takes a backlog. The slice is folded
+// while the next is saved, and none waits behind it, so a local write waits for two slices at most.
+func (p *projector) showSlice(saved replica.Saved) {
+	p.settle() // If the node has stopped, the goroutine finds that out too.
+	p.generation = saved.View.Generation
+	p.enqueue(saved, true)
+}
+
 // enqueue leaves a batch to the goroutine, if it is slow or that is running.
 // Only the last batch is kept: the tables read the others back from the log.
 func (p *projector) enqueue(saved replica.Saved, slow bool) bool {

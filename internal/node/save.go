@@ -118,27 +118,29 @@ func (n *Node) saveAgain() error {
 // commit saves what stage stages, with as many due operations as size says, and then shows it.
 // The caller holds saveMu. Stage and size run under the step's lock, and the fsync and the fold outside it.
 func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
-	saved, err := n.stageAndSave(stage, size)
-	if len(saved.Batch.Ops) > 0 {
+	saved, moreDue, err := n.stageAndSave(stage, size)
+	switch ops := len(saved.Batch.Ops); {
+	case moreDue && ops >= limit.SaveWhileWriting && !isBacklog(saved):
+		n.projector.showSlice(saved)
+	case ops > 0:
 		n.projector.show(saved)
 	}
 	return err
 }
 
-func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (saved replica.Saved, err error) {
+func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (saved replica.Saved, moreDue bool, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
-		return saved, context.Cause(n.life)
+		return saved, false, context.Cause(n.life)
 	}
 	if err := n.projector.refusal(); err != nil {
 		n.noteSave(ledger.Batch{}, 0, err)
-		return saved, err
+		return saved, false, err
 	}
 	n.forecaster.foresight = 0
 	err = stage(time.Now())
 	start := time.Now()
-	var moreDue bool
 	if err == nil {
 		moreDue, err = n.history.StageUpTo(start, size())
 	}
@@ -161,7 +163,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	n.stuck = n.history.Stuck()
 	if damage := n.history.Err(); damage != nil {
 		n.fail(damage)
-		return replica.Saved{}, err
+		return replica.Saved{}, false, err
 	}
 	n.updateMembers()
 	n.floor.afterSave(saved.Batch)
@@ -176,7 +178,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	case len(saved.Batch.Ops) > 0 || n.stuck:
 		n.inbox.wake() // to acknowledge, or to try again
 	}
-	return saved, err
+	return saved, moreDue, err
 }
 
 // saveSize is the most operations of peers' for one save. A local write waits for the save
