@@ -18,14 +18,16 @@ import (
 
 // A conflictSource is a fold as package conflict reads it. It is good until the fold changes.
 type conflictSource struct {
-	fold      *fold
-	outlines  map[outlineName]*conflict.Row
-	ancestry  oplog.Ancestry
-	writes    int             // how many the outlines have
-	ops       map[Pos]*rowsOp // see read
-	opBytes   int
-	witnesses map[removalIn][]Pos
-	tips      map[chainName][]Pos // nil until it is needed
+	fold       *fold
+	outlines   map[outlineName]*conflict.Row
+	ancestry   oplog.Ancestry
+	seen       map[[2]Pos]bool // the answers of HasSeen, since all the rows of one operation ask the same
+	hasMarkers bool            // there is some settlement
+	writes     int             // how many the outlines have
+	ops        map[Pos]*rowsOp // see read
+	opBytes    int
+	witnesses  map[removalIn][]Pos
+	tips       map[chainName][]Pos // nil until it is needed
 	// asked, unless it is nil, gathers the encoded primary keys that Outline is asked for.
 	asked map[string]bool
 }
@@ -36,13 +38,17 @@ type outlineName struct {
 }
 
 func newConflictSource(f *fold) *conflictSource {
-	return &conflictSource{fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}, witnesses: map[removalIn][]Pos{}}
+	return &conflictSource{
+		fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}, witnesses: map[removalIn][]Pos{},
+		seen: map[[2]Pos]bool{}, hasMarkers: exists(f.db, anyMarker),
+	}
 }
 
 // trim bounds the memory of a scan, between one row and the next.
 func (s *conflictSource) trim() {
 	const keptWrites = 1 << 16
-	if s.writes > keptWrites {
+	if s.writes+len(s.seen) > keptWrites {
+		clear(s.seen)
 		clear(s.outlines)
 		clear(s.witnesses)
 		s.writes = 0
@@ -50,8 +56,20 @@ func (s *conflictSource) trim() {
 	s.fold.rows.trim(s.fold.options.CacheBytes)
 }
 
+// rowAt decodes a row's state, which is asked for several times. The result is good until the next call.
+func (s *conflictSource) rowAt(key string) *merge.Row {
+	_, state := s.fold.rows.get(key)
+	return s.fold.own.decode(state)
+}
+
 func (s *conflictSource) HasSeen(later, earlier Pos) bool {
-	return s.ancestry.HasSeen(s.fold.log, later, earlier)
+	asked := [2]Pos{later, earlier}
+	hasSeen, isKnown := s.seen[asked]
+	if !isKnown {
+		hasSeen = s.ancestry.HasSeen(s.fold.log, later, earlier)
+		s.seen[asked] = hasSeen
+	}
+	return hasSeen
 }
 
 // conflictingKeys lists, in order, the keys of a table that have conflicts. It examines them in the
@@ -87,6 +105,11 @@ func (s *conflictSource) conflictingKeys(ctx context.Context, t *table) (keys []
 
 func (s *conflictSource) conflictsAt(t *table, key string) []conflict.Conflict {
 	row := s.rowWith(t, key, func(merge.Write) bool { return true })
+	name := outlineName{key: key}
+	if s.outlines[name] == nil && !slices.ContainsFunc(row.Writes, func(w *conflict.Write) bool { return w.Verb == op.Update }) {
+		s.outlines[name] = new(*row) // A row without updates is its own outline.
+		defer delete(s.outlines, name)
+	}
 	row.Settlements = s.settlementsAt(key)
 	return conflict.In(s, row)
 }
@@ -192,6 +215,9 @@ func (s *conflictSource) changeAt(o *rowsOp, place int) conflict.Change {
 
 // settlementsAt lists the live settlements whose markers are on a key.
 func (s *conflictSource) settlementsAt(key string) (settlements []*conflict.Settlement) {
+	if !s.hasMarkers {
+		return nil
+	}
 	f := s.fold
 	var positions []Pos
 	f.db.each(getMarkers, func(row *sqlite3.Stmt) { positions = append(positions, Pos(row.ColumnInt64(0))) }, blobOf(key))
@@ -210,7 +236,7 @@ func (s *conflictSource) settlementsAt(key string) (settlements []*conflict.Sett
 func (s *conflictSource) writesAt(t *table, key string, isWanted func(merge.Write) bool) []*conflict.Write {
 	f := s.fold
 	f.own.layout = t.layout
-	census, err := f.own.decode(f.rows.peek(key)).Census(&f.own.archive, f.own)
+	census, err := s.rowAt(key).Census(&f.own.archive, f.own)
 	if !f.db.ok(asDamage(err)) {
 		return nil
 	}
@@ -250,7 +276,7 @@ func fateOf(t *table, census *merge.Census, w merge.Write) conflict.Fate {
 // The HiddenRow is zero if there are no such lives, or the key shows.
 func (s *conflictSource) hiddenAt(t *table, key string) (hidden HiddenRow, takers []*conflict.Write) {
 	f := s.fold
-	row, primary := f.own.decode(f.rows.peek(key)), decodeKey(nil, []byte(key))
+	row, primary := s.rowAt(key), decodeKey(nil, []byte(key))
 	if row.Shown || !row.Exists() || len(t.uniques)+len(t.Filters) == 0 {
 		return HiddenRow{}, nil
 	}

@@ -22,6 +22,7 @@ const (
 	addMarker     literal = `INSERT OR IGNORE INTO _tw_markers VALUES (?, ?)`
 	getMarkers    literal = `SELECT position FROM _tw_markers WHERE key = ? ORDER BY position`
 	getMarkedKeys literal = `SELECT DISTINCT key FROM _tw_markers`
+	anyMarker     literal = `SELECT 1 FROM _tw_markers LIMIT 1`
 	addSaved      literal = `INSERT OR IGNORE INTO _tw_saved VALUES (?)`
 	getSaved      literal = `SELECT 1 FROM _tw_saved WHERE key = ?`
 )
