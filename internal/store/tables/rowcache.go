@@ -20,8 +20,11 @@ type rowCache struct {
 	salt       keySalt
 	tree       *lsm.Tree
 	young, old segment
-	drops      int     // how many segments have been dropped, ever
 	early      float64 // the part of its room that the young segment will leave unused
+
+	// While notesDrops is set, dropped has the keys of all segments that are dropped. It is nil until there is one.
+	notesDrops bool
+	dropped    *keyFilter
 
 	// These hold the rows that writeAhead and writeSome have yet to write. Each is nil until it is first needed.
 	leaving, flushing *writeQueue
@@ -31,7 +34,7 @@ type rowCache struct {
 // open empties the cache, and puts it in front of the states that an index describes.
 func (c *rowCache) open(index lsm.Index, o Options) {
 	tree := lsm.NewTree(stateStorage{c.db}, index, lsm.Options{BlockBytes: o.BlockBytes, ShardBytes: o.ShardBytes})
-	*c = rowCache{db: c.db, salt: c.salt, tree: tree, drops: c.drops + 1}
+	*c = rowCache{db: c.db, salt: c.salt, tree: tree}
 }
 
 // find returns a row if it is cached. It may be passed to put until the next
@@ -95,9 +98,20 @@ func (c *rowCache) trim(most int) {
 		return
 	}
 	c.writeAll(&c.old)
+	c.noteDrop()
 	c.young, c.old = c.old.emptied(), c.young
-	c.drops++
 	c.early = rand.Float64() / 4
+}
+
+// noteDrop precedes the dropping of the old segment.
+func (c *rowCache) noteDrop() {
+	if !c.notesDrops {
+		return
+	}
+	if c.dropped == nil {
+		c.dropped = new(keyFilter)
+	}
+	c.dropped.addKeysOf(&c.old)
 }
 
 // writeAhead writes a part of the old segment once the young one is half full, so that
@@ -121,8 +135,8 @@ func (c *rowCache) writeAhead(most int) {
 func (c *rowCache) flush(most int) {
 	c.writeAll(&c.young, &c.old)
 	if c.old.bytes > most {
+		c.noteDrop()
 		c.old = segment{}
-		c.drops++
 	}
 }
 

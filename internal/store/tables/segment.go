@@ -158,6 +158,23 @@ func (g *segment) all() iter.Seq[*cachedRow] {
 	}
 }
 
+// A keyFilter is a Bloom filter with one hash. A nil filter is empty.
+type keyFilter [1 << 16]uint64
+
+func (f *keyFilter) addKeysOf(g *segment) {
+	for _, slot := range g.index {
+		f[slot.tag>>16] |= 1 << (slot.tag % 64)
+	}
+}
+
+func (f *keyFilter) mayHave(key string) bool {
+	if f == nil {
+		return false
+	}
+	tag := tagOf(key)
+	return f[tag>>16]&(1<<(tag%64)) != 0
+}
+
 // An arena gives a segment its chunks. Most lie outside the collected heap, and are used again
 // by a later segment. They stay in memory for as long as the fold is reachable.
 type arena struct {

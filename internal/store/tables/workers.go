@@ -15,11 +15,11 @@ import (
 // without it, so it changes no result.
 //
 // Its workers read merge state from a snapshot taken before the step. That is
-// right for every row that is not cached, until the cache drops rows.
+// right for every row that is not cached, and that the cache has not dropped since.
 type workerPool struct {
 	snapshot *pages.Snapshot // nil if there are no workers
 	index    lsm.Index       // of the states in the snapshot
-	drops    int             // rowCache.drops at the snapshot
+	rows     *rowCache
 	workers  []worker
 	outcomes []outcome
 }
@@ -39,7 +39,8 @@ const (
 // unless the step turns out to be large.
 func (p *workerPool) ready(snapshot *pages.Snapshot, rows *rowCache) {
 	p.stop()
-	p.snapshot, p.index, p.drops = snapshot, rows.tree.Index(), rows.drops
+	p.snapshot, p.index, p.rows = snapshot, rows.tree.Index(), rows
+	rows.notesDrops = true
 }
 
 func (p *workerPool) stop() {
@@ -50,6 +51,7 @@ func (p *workerPool) stop() {
 	}
 	if p.snapshot != nil {
 		p.snapshot.Release()
+		p.rows.notesDrops, p.rows.dropped = false, nil
 	}
 	*p = workerPool{}
 }
@@ -63,7 +65,7 @@ func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome
 	if t.stratum.cyclic { // committing one row may change the state of another
 		return 0
 	}
-	if len(rows) < f.options.ParallelRows || p.snapshot == nil || p.drops != f.rows.drops || runtime.GOMAXPROCS(0) == 1 {
+	if len(rows) < f.options.ParallelRows || !f.rows.notesDrops || runtime.GOMAXPROCS(0) == 1 {
 		return 0
 	}
 	if p.workers == nil {
@@ -72,6 +74,9 @@ func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome
 	rows = rows[:min(len(rows), roundRows)]
 	p.outcomes = slices.Grow(p.outcomes[:0], len(rows))[:len(rows)]
 	for i, r := range rows {
+		if f.rows.dropped.mayHave(r.key) {
+			f.rows.get(r.key)
+		}
 		p.outcomes[i].begin(r, &f.rows)
 	}
 	n = p.round(f, t, finish)
