@@ -69,6 +69,8 @@ const (
 	findLaterAct literal = `SELECT 1 FROM tidewatch_local_acts WHERE pos > ? LIMIT 1`
 )
 
+var grantsTable = &ownTable{"tidewatch_local_grants", putGrant}
+
 // showAuthority brings the tidewatch_ tables from one view to another. If since is the zero
 // View, they are as a checkpoint left them. A group that is not followed is left out, since what
 // is known of it may be out of date, and so are its members' grants in the root.
@@ -107,6 +109,7 @@ func (f *fold) showAuthority(since, v ledger.View) {
 			showVerdict(d, p, ledger.Verdict{})
 		}
 	}
+	f.writeOutput()
 	f.hasForgottenActs = false
 }
 
@@ -180,7 +183,7 @@ func (f *fold) storeAct(v ledger.View, p Pos) {
 	d.exec(putAct, pos, hexOf(a.ID), hexOf(a.Author), op.Int(a.Time))
 	for _, g := range a.Makes {
 		ref := op.GrantRef{Op: a.ID, Index: uint32(g.ID.Index())}
-		d.exec(putGrant, op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope))
+		f.emit(grantsTable, nil, []op.Value{op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope)})
 	}
 	if len(a.Revokes) == 0 {
 		return

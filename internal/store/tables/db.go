@@ -21,6 +21,7 @@ type db struct {
 	statements map[query]*sqlite3.Stmt
 	err        error
 	change     btree.Change
+	ownTrees   map[*ownTable][]btree.Tree
 	block      []byte // see rowCache.load
 
 	// Between begin and commit, SQLite is given a transaction only once it has work. Most steps leave it none.
@@ -36,7 +37,7 @@ type literal string
 func (l literal) sql() string { return string(l) }
 
 func newDB(conn *pages.Conn) *db {
-	return &db{conn: conn, statements: map[query]*sqlite3.Stmt{}}
+	return &db{conn: conn, statements: map[query]*sqlite3.Stmt{}, ownTrees: map[*ownTable][]btree.Tree{}}
 }
 
 // ok records err if it is the first, and reports whether there has been none.
@@ -134,7 +135,7 @@ func (d *db) exec(q query, args ...op.Value) {
 
 // edit changes a row through package btree, and reports false if only SQLite can. See btree.Change.Set.
 func (d *db) edit(trees []btree.Tree, before, after []op.Value) bool {
-	if !d.change.Set(trees, before, after) {
+	if trees == nil || !d.change.Set(trees, before, after) {
 		return false
 	}
 	if d.yield(); d.isInterrupted() {

@@ -26,6 +26,8 @@ const (
 	dropWaiting literal = `DELETE FROM _tw_waiting WHERE parent = ? AND plain = ? AND named >= ?`
 )
 
+var waitingTable = &ownTable{"_tw_waiting", addWaiting}
+
 // A foreignKey is one of a table's, as the fold uses it.
 type foreignKey struct {
 	*schema.ForeignKey
@@ -147,7 +149,7 @@ func (f *fold) follow(fk *foreignKey, s subject) bool {
 		t.presumed = append(t.presumed, touch{key: s.key, recheck: true})
 		return true
 	}
-	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, s.child))), blobOf(s.key))
+	f.emit(waitingTable, nil, []op.Value{op.Blob(key), boolValue(fk.Plain()), op.Int(int64(f.reach(fk, s.child))), blobOf(s.key)})
 	return false
 }
 
@@ -234,6 +236,9 @@ func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
 	if len(t.children) == 0 || !f.referenced.mayHave([]byte(o.key)) {
 		return
 	}
+	if t.stratum.cyclic { // Otherwise the children are in later strata, which have no output yet.
+		f.writeOutput()
+	}
 	for _, fk := range t.children {
 		if o.showed && (!row.Shown || o.shift.Lost.For(fk.Plain())) {
 			f.recheckChildren(fk, o.primary)
@@ -264,9 +269,6 @@ func (q selectChildren) sql() string {
 func (f *fold) recheckChildren(fk *foreignKey, parentKey []op.Value) {
 	var values []op.Value
 	var key []byte
-	if fk.child.stratum == fk.parent.stratum { // A later stratum has no output yet.
-		f.writeOutput()
-	}
 	f.db.each(selectChildren{fk}, func(s *sqlite3.Stmt) {
 		values = readColumns(values[:0], s)
 		key = fk.child.layout.appendKey(key[:0], values)

@@ -277,7 +277,5 @@ func (f *fold) show(t *table, o *outcome, shows bool) {
 		after = o.values
 		f.hash.note(partition, o.is, true)
 	}
-	if f.output.add(t, before, after); f.output.isFull() {
-		f.writeOutput()
-	}
+	f.emit(t, before, after)
 }

@@ -9,7 +9,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/btree"
 	"tidewatch.example/tidewatch/internal/store/lsm"
 )
 
@@ -73,22 +72,20 @@ const (
 // An archive is _tw_history as a merge.Archive. Chunks of all rows go to its
 // end, so they fill each page and dirty few.
 type archive struct {
-	db  *db
-	buf []byte
-
-	// These are set at the first Put.
-	trees []btree.Tree
-	last  int64
+	db   *db
+	buf  []byte
+	last int64 // the id of the last chunk, or 0 before the first Put
 }
+
+var historyTable = &ownTable{"_tw_history", putChunk}
 
 func (a *archive) Put(data []byte) (merge.Chunk, error) {
 	d := a.db
-	if a.trees == nil {
-		a.trees = []btree.Tree{{Root: rootOf(d, "_tw_history"), Fields: []btree.Field{{Column: -1}, {Column: 1}}}}
+	if a.last == 0 {
 		d.each(lastChunk, func(s *sqlite3.Stmt) { a.last = s.ColumnInt64(0) })
 	}
 	a.last++
-	if row := []op.Value{op.Int(a.last), op.Blob(data)}; d.isBegunInSQLite || !d.edit(a.trees, nil, row) {
+	if row := []op.Value{op.Int(a.last), op.Blob(data)}; d.isBegunInSQLite || !d.edit(historyTable.treesIn(d), nil, row) {
 		d.exec(putChunk, row...)
 	}
 	return merge.Chunk(a.last), d.err

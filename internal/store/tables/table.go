@@ -29,7 +29,7 @@ type table struct {
 	stratum     *stratum
 	dropped     bool // see fold.droppedTable
 
-	// trees has the B-trees of the table and its indexes, or is nil if only SQLite can write them. See treesOf.
+	// trees has the B-trees of the table and its indexes, or is nil if only SQLite can write them. See findTrees.
 	trees         []btree.Tree
 	areTreesKnown bool
 
