@@ -55,7 +55,8 @@ type overwriteWatch struct {
 	isNews    func(oplog.Pos) bool // set while the log is read again
 	recaused  map[overwrite]bool   // the overwrites found then, by inserts whose causes mention news
 
-	awareness awarenessIndex // it spares nearly every search
+	awareness awarenessIndex  // it spares nearly every search
+	changes   [4]op.RawChange // scratch space
 }
 
 // A rowChange is a change in terms that outlast a schema change.
@@ -390,7 +391,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Skimmed) (beaten []oplo
 	if !w.log.Entry(p).Kind.MayHaveRows() || w.view.Cancelled.Has(p) {
 		return nil, nil
 	}
-	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
+	timeMs, changes, err := op.AppendSplit(w.changes[:0], record.Seq, record.Rest)
 	if err != nil {
 		return nil, err
 	}
