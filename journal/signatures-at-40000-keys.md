@@ -25,4 +25,4 @@ signatures among the test vectors guard against that.
 **What is left.** A third of the remaining cost is decompressing each signature's R, and most of the rest is the 43 or so point additions for
 each key's 253-bit weight. Neither can be cached. Below 95 signatures the library allocates 3 KB of tables for each, without pointers.
 
-The cache now holds 8,192 keys, and [outside-the-heap.md](outside-the-heap.md) says why. It also has the batch in assembly that was removed.
+All of this has since been replaced: see [intake.md](intake.md). Before that, the cache was cut to 8,192 keys, and [outside-the-heap.md](outside-the-heap.md) says why. It also has the batch in assembly that was removed.
