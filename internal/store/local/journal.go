@@ -260,7 +260,7 @@ func (j *Journal) Save(s Save) error {
 	if _, err := j.log.file.WriteAt(s.Frames, at); err != nil {
 		return err
 	}
-	const lapShare = 128
+	const lapShare = 8
 	if int64(len(s.Frames)) <= j.recent.half/lapShare && int64(len(payload)) <= j.recent.half/4 {
 		return j.commitWithFrames(payload, patch{at, s.Frames})
 	}
