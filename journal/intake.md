@@ -1,7 +1,7 @@
 # From a frame to a verified operation
 
 **The problem.** In `crowd --history 1000000 --authors 40000`, a third of a replica's time went on putting records together and checking their signatures: 74 µs of 227, by `perf` on a busy machine.
-The aim was 30 µs where the whole takes 175. **That was missed.** This part is about a quarter cheaper on the busy machine, and only a twentieth cheaper on a quiet one of another make.
+The aim was 30 µs where the whole takes 175. **That was missed.** This part is about a quarter cheaper on the busy machine, and on a quiet one of another make only 4% cheaper, which is within the noise.
 
 Two kinds of figure follow. *Hot* is the least time of a loop, with the variants run in turn, on a shared Xeon. *In the replica* is from `perf` at 5 kHz during `crowd`, on the same machine, one run each.
 The second is about 1.6 times the first for nearly everything. The first guess was that other work caused that, but a quiet EPYC gave much the same figures. Cold caches after each wait for a step are the likelier cause.
@@ -28,7 +28,7 @@ So 30 µs is what 390 parents cost in a hot loop, with nothing else. In the repl
 | decoding up to four gaps from a table | 2.2 to 1.3 | 5.6 to between 2.1 and 3.8 |
 | encoding them in one pass, with no branch | 1.9 to 1.1 | |
 | a radix sort on two bytes, in place of a sparse table | 2.6 to 2.2 | 5.1 to between 3.8 and 4.7. **On the EPYC it went from 3.1 to 4.1,** on 90 samples in all |
-| using arrivals, lists of parents and rooms for ids again; values that share the operation's bytes | | 19 objects and 3.4 KB to 8 and 1.3 KB, in the test of allocations |
+| using arrivals, lists of parents and rooms for ids again; values that share the operation's bytes | | 19 objects and 3.4 KB to 9 and 1.3 KB, in the test of allocations |
 
 On the quiet EPYC, three alternating runs of 4376b9f1 and of these changes gave 30 to 32 µs against 24 to 26 for signatures, and 24 to 28 against 25 to 34 for the rest.
 The second figure includes the batches of ids that the pipeline for joins had added meanwhile.
@@ -50,7 +50,7 @@ Vector code ought to win, and the first estimate said that ours could not pay. T
 Four things make ours quicker. Square roots are taken side by side, at 9 ns a squaring where a lone chain takes 16. Each R's weight is 24 signed powers of two, so R needs no table. Digits go straight into lists by power.
 And a key is cached as its x alone, since the curve's equation confirms a hit in two multiplications: 65,536 keys take 2 MB.
 
-**The price** is 550 lines of arithmetic on public data, one more library, and a tenth more time in the largest batches. A batch that fails is checked singly by voi, so a mistake could only pass a bad signature.
+**The price** is 510 lines of arithmetic on public data, one more library, and a tenth more time in the largest batches. A batch that fails is checked singly by voi, so a mistake could only pass a bad signature.
 The tests compare the field with `math/big`, and decompression, multiples and verdicts with voi, on unreduced numbers and points with torsion. They pass with and without ADX, in pure Go, and on 32 bits.
 The library's version is in the history, up to "op: verify batches with sigbatch".
 

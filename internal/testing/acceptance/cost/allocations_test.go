@@ -31,7 +31,7 @@ const authors, shelters, parents = 500, 200, 128
 // Each kilobyte of garbage costs about a microsecond. The count covers all that a replica does for a
 // peer's write: reading it from the socket, verifying, validating, saving and showing it.
 func TestAPeersOperationAllocatesLittle(t *testing.T) {
-	const ops, mostObjects, mostBytes = 4000, 25, 12_000
+	const ops, mostObjects, mostBytes = 4000, 22, 7_000
 	n := newNetwork(t)
 	n.write(ops) // so that buffers and caches have grown
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
