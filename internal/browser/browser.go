@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/browser/jsval"
+	"tidewatch.example/tidewatch/internal/core/turn"
 )
 
 // Run gives the script a function that starts a call, and never returns.
@@ -26,6 +27,7 @@ const answerBytes = 64 << 10
 
 // serve answers one Call of the script's.
 func serve(handler http.Handler, call js.Value) {
+	turn.BeginCall()
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		jsval.Await(call.Get("ended"))

@@ -147,7 +147,7 @@ func (n *Node) unacknowledged() int {
 // soonOrCurrent waits briefly for a snapshot, and otherwise takes the current one: the
 // status must answer while the tables are behind, in order to say so.
 func (n *Node) soonOrCurrent(ctx context.Context, w *watcher) (*replica.Snapshot, error) {
-	brief, cancel := context.WithTimeout(ctx, limit.BehindAfter)
+	brief, cancel := context.WithTimeout(ctx, limit.StatusWait)
 	defer cancel()
 	snapshot, err := w.wait(brief)
 	if err != nil && ctx.Err() == nil {

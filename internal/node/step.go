@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
 )
@@ -87,6 +88,7 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 			if awaited != nil {
 				awaited.Wait()
 			}
+			turn.Yield()
 			runtime.Gosched()
 			n.writers.giveWay(n.pacer.patience())
 		})

@@ -75,7 +75,7 @@ func (f file) call(method string, args ...any) (js.Value, error) {
 
 func (f file) ReadAt(b []byte, at int64) (n int, _ error) {
 	for part := range slices.Chunk(b, passageBytes) {
-		turn.Yield()
+		turn.YieldIfOverdue()
 		count, err := f.call("read", passage.Call("subarray", 0, len(part)), map[string]any{"at": at + int64(n)})
 		if err != nil {
 			return n, err
@@ -90,7 +90,7 @@ func (f file) ReadAt(b []byte, at int64) (n int, _ error) {
 
 func (f file) WriteAt(b []byte, at int64) (n int, _ error) {
 	for part := range slices.Chunk(b, passageBytes) {
-		turn.Yield()
+		turn.YieldIfOverdue()
 		js.CopyBytesToJS(passage, part)
 		count, err := f.call("write", passage.Call("subarray", 0, len(part)), map[string]any{"at": at + int64(n)})
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewatch.example/tidewatch/internal/core/sigbatch"
+	"tidewatch.example/tidewatch/internal/core/turn"
 )
 
 // ErrSignature marks an operation with a signature that does not verify.
@@ -86,6 +87,7 @@ func VerifyAll(ops []*Op) []Verified {
 
 // verifyBatch checks ops together, and one by one if any is bad. So only Verify ever refuses an operation.
 func verifyBatch(ops []*Op, out []Verified) {
+	turn.Yield()
 	allGood := len(ops) > 1 && areAllGood(ops)
 	for i, o := range ops {
 		if allGood {

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -181,6 +182,7 @@ func (f *fold) readEach(positions []Pos, visit func(*rowsOp) bool) {
 		n := min(size, len(positions))
 		reading.Go(func() { ahead = readWindow(f.log, f.view, positions[:n], least) })
 		for i := range ready.ops {
+			turn.Yield()
 			if !visit(&ready.ops[i]) {
 				return
 			}
