@@ -16,8 +16,8 @@ import (
 const (
 	// inboxMessages bounds the requests and announcements that wait for a session.
 	inboxMessages = 512
-	// queuedBytes is the link's queue beyond which a session answers nothing. An honest peer never asks for so much.
-	queuedBytes = 1 << 20
+	// A session answers nothing while its link has a queue, and looks again so often. So no peer can put values ahead of operations.
+	queueGap = 2 * time.Millisecond
 	// A session makes offersAtOnce offers each offerGap, until it has made all.
 	offersAtOnce = 16
 	offerGap     = 100 * time.Millisecond
@@ -158,10 +158,10 @@ func (s *session) answer(ctx context.Context) {
 			if m.kind == kindGet || m.kind == kindHave {
 				cost = 1
 			}
-			if allowance.WaitN(ctx, cost) == nil && s.link.Queued() < queuedBytes {
+			for s.link.Queued() > 0 && sleep(ctx, queueGap) {
+			}
+			if allowance.WaitN(ctx, cost) == nil {
 				s.handle(m)
-			} else {
-				s.hasDropped.Store(true)
 			}
 			if m.kind == kindOpen || len(s.inbox) == 0 && s.hasDropped.Swap(false) {
 				s.askForAll()

@@ -8,11 +8,14 @@
 package check
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/lab/history"
@@ -57,7 +60,7 @@ type Logged struct {
 // ReadLog reads what follows a position in a stopped replica's folder. It works out
 // the depths itself, and hashes again each operation of the wanted authors.
 func ReadLog(dir string, after int, wanted func(op.Key) bool) (_ *Log, err error) {
-	folder, err := disk.Dir(dir)
+	folder, err := openFolder(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -174,4 +177,16 @@ func (p *Problems) Addf(format string, args ...any) {
 	if len(p.First) < 10 {
 		p.First = append(p.First, fmt.Sprintf(format, args...))
 	}
+}
+
+// openFolder unlocks a folder if the environment names a passphrase, as it then does for the replicas.
+func openFolder(dir string) (disk.FS, error) {
+	plain, err := disk.Dir(dir)
+	if err != nil {
+		return nil, err
+	}
+	if secret, err := os.ReadFile(os.Getenv("TIDEWATCH_PASSPHRASE_FILE")); err == nil {
+		_ = crypt.Unlock(bytes.TrimRight(secret, "\r\n"), false, plain) // Open reports a folder that stays locked.
+	}
+	return crypt.Open(plain)
 }

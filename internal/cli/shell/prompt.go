@@ -36,7 +36,7 @@ func (s *Shell) Interact(ctx context.Context, openFolder func() (disk.FS, error)
 	if history, err := disk.ReadFile(folder, historyFile); err == nil {
 		editor.ReadHistory(bytes.NewReader(history))
 	}
-	defer s.saveHistory(editor, folder)
+	defer s.saveHistory(editor, openFolder)
 
 	fmt.Fprintln(s.Notes, "End a statement with a semicolon. Type .help for more, and Ctrl-D to leave.")
 	var entry []string // the lines of one statement, which are recalled together
@@ -101,12 +101,16 @@ func (s *Shell) prompt() string {
 	return "tidewatch> "
 }
 
-func (s *Shell) saveHistory(editor *liner.State, folder disk.FS) {
+func (s *Shell) saveHistory(editor *liner.State, openFolder func() (disk.FS, error)) {
 	fill := func(w io.Writer) error {
 		_, err := editor.WriteHistory(w)
 		return err
 	}
-	if err := disk.ReplaceThrough(folder, historyFile, historyFile+"."+rand.Text(), fill); err != nil {
+	folder, err := openFolder() // The folder may have been encrypted while the shell was idle.
+	if err == nil {
+		err = disk.ReplaceThrough(folder, historyFile, historyFile+"."+rand.Text(), fill)
+	}
+	if err != nil {
 		fmt.Fprintln(s.Notes, "cannot save the history:", err)
 	}
 }
