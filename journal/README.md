@@ -53,6 +53,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [local-rowids.md](local-rowids.md): local rowids: number each row once
 - [one-journal.md](one-journal.md): one journal for a folder's own facts, and one fsync for a save
 - [opening-released-data.md](opening-released-data.md): keeping released data readable
+- [encrypted-folder.md](encrypted-folder.md): XTS with no header, and what a bad bit then costs
+- [erasable-values.md](erasable-values.md): the rows decide which values are held, and running time decides when they are erased
+- [pacing-photos.md](pacing-photos.md): sending photos on the link that carries the writes
 
 **Syncing**
 
