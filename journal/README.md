@@ -46,6 +46,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [sql-sandbox.md](sql-sandbox.md): running clients' SQL, and turning writes into row changes
 - [sqlite-on-the-writer.md](sqlite-on-the-writer.md): letting SQLite enforce its own rules, and stopping a call that never ends
 - [other-peoples-schemas.md](other-peoples-schemas.md): types, views, triggers, drops and `UNIQUE`, as ORMs write them
+- [what-calls-cost.md](what-calls-cost.md): bulk writes, imports, large reads and small calls, beside `sqlite3` and their limits
+- [past-views.md](past-views.md): keeping a past view, and building one row of it alone
+- [turns-for-live-queries.md](turns-for-live-queries.md): why a read never waits for a live query
 - [live-query-invalidation.md](live-query-invalidation.md): rerunning a query only when a page that it read has changed
 - [anchors-on-authors.md](anchors-on-authors.md): anchors on authors
 - [conflicts-and-settlements.md](conflicts-and-settlements.md): conflicts and settlements

@@ -1,0 +1,74 @@
+# What the calls of one replica cost
+
+**The problem.** Bulk writes, imports and large reads had been timed once or twice, and were 5 to 40 times slower than `sqlite3`. `bench calls` now times each through each client.
+
+## Where it stands
+
+Seconds for 100,000 rows: the median and range of three runs, alternately on a quiet machine. The later build also has the quicker fold, save and collector settings of the same days.
+
+| | before | after | after, over `sqlite3` | bar |
+| --- | --- | --- | --- | --- |
+| import of CSV (`sqlite3`: 0.23) | 10.4 (10.0 to 10.7) | 3.5 (3.3 to 4.0) | 15 | 5, **missed** |
+| insert over HTTP (0.84) | 5.0 (4.6 to 5.2) | 2.8 (2.4 to 2.8) | 3.3 | 3, **missed** |
+| by `database/sql` | 2.7 (2.4 to 2.9) | 2.6 (2.2 to 3.4) | 3.1 | |
+| by the command line | 10.6 (9.6 to 11.2) | 3.0 (2.8 to 3.0) | 3.5 | |
+| by the TypeScript client | 6.0 (5.2 to 6.0) | 3.6 (3.2 to 3.9) | 4.3 | |
+| over Hrana | 6.6 (6.6 to 7.0) | 4.1 (4.0 to 4.4) | 4.9 | |
+| read over Hrana (0.13) | 0.78 (0.73 to 0.80) | 0.30 (0.25 to 0.34) | 2.3 | 4 |
+| read over HTTP | 0.42 (0.37 to 0.45) | 0.21 (0.21 to 0.23) | 1.6 | |
+| update by the command line (0.84) | 13.7 (13.6 to 15.1) | 5.6 (5.2 to 5.6) | 6.6 | |
+
+The replica's processor time for one small call, in µs, was meant to halve, and **did not**. In the third of the later runs the machine waited 34 s for its host.
+
+| | before | after | allocations |
+| --- | --- | --- | --- |
+| a write with a request id | 722, 732, 776 | 678, 606, 1,604 | 455, then 359 |
+| the same, with a change stream open | 854, 830, 778 | 704, 668, 1,256 | 490, then 398 |
+| a point read | 196, 201, 192 | 211, 182, 207 | 136, then 96 |
+
+## The limits
+
+These were measured on the busy machine, like all that follows. There a small write took about 900 µs, and a point read 150.
+
+| | µs |
+| --- | --- |
+| `net/http` answering a POST, and doing nothing | 47 to 59 |
+| the same with one signature, two writes and an `fdatasync` | 193 to 234 |
+| one prepared insert in our SQLite, which is translated into Go | 2.9 to 3.7 |
+| one row of an import by `sqlite3`, all told | 2.8 |
+
+So one bare insert takes longer than all that `sqlite3` does for a row. An import runs two, since it tries every row before it saves any, and then signs and folds the row.
+
+## What each change gained by itself
+
+Each commit ran beside its parent three times, with 20,000 rows. These are medians, and single runs differed by a third or more.
+
+| change | gain |
+| --- | --- |
+| JSON by the successor of `encoding/json`, which also refuses bad text itself. Each value had been marshalled alone, and scanned again | A read over Hrana, 158 to 62 ms; over HTTP, 84 to 41. Inserts over HTTP, 980 to 755. A small write, 938 to 876 µs |
+| An import tries 250 rows in a transaction, and each alone only if that fails. It spells its SQL once, and reads numbers without regular expressions | An import, 1,676 to 1,078 ms. With one row to a transaction, today's import takes 1.6 to 1.8 times as long |
+| The sandbox sizes its lists at once, lowers no statement's case, and finds numbers without a regular expression | An import, 1,078 to 768 ms. Inserts by the command line, 1,942 to 1,609. Over HTTP it was lost in the noise |
+| The literals of a plain `INSERT` become parameters, and a write of over 250 statements skips the 25 ms try inside a save | Inserts by the command line, 1,609 to 1,075 ms. Compiling took 23 µs a statement |
+| A change stream keeps an index of the rows that it watches for conflicts. It had walked 2,048 changes for each batch | A watched write, 856 to 844 µs, which is within the noise. The walks were two fifths of the stream's own time in a profile of `field` |
+| A write's fork commits only if another write follows | `BenchmarkWrite`, 30 to 27 µs |
+
+## What failed
+
+- **Leaving the fork's last transaction to be dropped with the connection.** That compiled a `ROLLBACK` each time, and gained nothing: 28 to 37 µs, against 26 to 35 for the commit. With a kept statement it is 25 to 30.
+- **The fork's journal in memory:** 25 to 31 µs, so no gain, and a large transaction would have had to fit in SQLite's heap.
+- **Reading the CSV on another goroutine** (commit 78af72db, reverted): 4 to 7%, where the profile had promised 15.
+- **The guess that the fork is what a small write waits for.** Its whole life takes 27 µs in a loop, and about 165 in a replica that has slept in an fsync since the last write. The likely cause is cold caches, which no counter has confirmed.
+- **The collector** ran every few megabytes, since the heap is small. `GOGC=400` took 24 to 33% off bulk writes, in one run. A busy process now gathers 16 MB.
+
+## Where the rest goes
+
+A small write, in µs: the save 165, the fork and its SQL 165, choosing grants, signing and validating 95, `net/http` about 55, the fold 55, JSON 40, the request id 20, stamping 20.
+
+Among 1,000 replicas, where each writes twice a second, a write's SQL, stamping and signing are 0.4% of a replica's processor time, and its live query 1.1%. Its change stream is 3.7%:
+1.0 to follow which operations have seen its own writes, 0.9 to read their changes, 0.6 to write to the socket, and 0.3 each for bookmarks and conflicts.
+
+A row of an import, in µs: reading it three times 5, the trial's SQL and capture 9.5, the same again 8.4, stamping 1.8, encoding and validating 2.2, the fold 5.
+Saving the trial's own edits would spare the second run and leave about 21, which is still 7 times `sqlite3`. It would hold some 600 bytes a row until the trial ends, and need the second run all the same
+whenever another write came between. It was not built.
+
+A script of `UPDATE`s or `DELETE`s with literals is still compiled line by line. There a literal can decide which index is used, so it is not made a parameter.
