@@ -192,7 +192,7 @@ func (p *photoRun) carryAcrossRestart(ctx context.Context, result *Result) error
 
 // timeWrites alternates periods with and without photos, so that both share the machine's noise.
 func (p *photoRun) timeWrites(ctx context.Context, result *Result) error {
-	const periods = 3
+	const periods = 8
 	var delays [2][]time.Duration
 	var uploaded int64
 	for i := range 2 * periods {

@@ -1,0 +1,46 @@
+# Pacing photos
+
+## The problem
+
+Photos that fill an uplink must leave the p99 of other writes within a tenth. A phone's uplink carries 94 KB/s, so 3 MB takes at least 32 s, and each 10 KB of queue adds 100 ms to every write.
+
+## One connection
+
+A link is bare Noise, with no multiplexer. A second connection would spare writes the wait behind a photo's lost packets, but would need its own dial, through the same NATs and relays, and would share the same queue.
+It was not built. Values travel as notes on the link, so the step and the sync engine never see them.
+
+The receiver asks for slices of one packet or more, at a rate that it adjusts by the delay of the answers. The sender answers only while its link has no queue.
+A link that carries values is not held for the step, since that would add up to 80 ms of false delay.
+
+## What was tried
+
+First on a simulated link with no loss, 100 KB/s and a round trip of 120 ms:
+
+| rule | 3.15 MB takes | p99 of the queue |
+| --- | --- | --- |
+| judge each round by its quickest answer; rise by half, later by 6% | 40.5 s | 95 ms |
+| the same, with a rise that slows near the last ceiling | 40.2 s | 95 ms |
+| cut after three late answers in a row; rise by 1% near the ceiling | 38.1 s | 34 ms |
+
+The guess that the rise was too steep was wrong. A round's quickest answer is its first, so a queue was seen a whole round late.
+
+Then on real processes, with `bench photos --seconds 240` and 2% loss each way:
+
+| rule | share of the uplink | p99 without photos, then with them, in ms |
+| --- | --- | --- |
+| no pace, and a sender that ignores its queue (one run of 60 s, stopped early) | about 85% | the writes of a 20 s period had not all shown until the 32 MiB photo was through, 7 minutes later |
+| the third rule above (579bc49f) | 25% | 526, 409; 463, 453 |
+| a late answer counts only if it is no less late than the one before | 54% | 416, 440; 398, 449; 439, 433; 440, 485 |
+| the same, with a sender that waits for its queue, in eight periods (kept) | 53% | 391, 540; 493, 456; 476, 400; 474, 387; 427, 516; 459, 505 |
+
+The third rule expected the answers behind a lost packet to come all at once. A trace showed them 16 ms apart, so each loss passed for a queue. But their delays fall, and a queue's do not. That change alone doubled the rate.
+
+Eight further runs compared a threshold of 5 ms and a deeper cut with the kept 10 ms. The share fell from 50–54% to 42–52%. Their p99s are void: the machine was badly overloaded for some minutes, and they showed photos making writes faster.
+
+## Where it stands
+
+The mean p99 rises by 3% in the last six runs, and by 7% in the four before. Single runs range from −18% to +38%, and half of the ten are at or beyond a tenth.
+A run's p99 is its 24 slowest writes, and one retransmission timeout delays several, so single runs say little. The median rises by 10 ms.
+
+Photos take only half of a lossy uplink, against 83% of the simulated one without loss. Each loss stops the requests for a round trip. More in flight would fill those gaps, with a queue that writes would wait in.
+Over loopback 32 MiB took 1.4 s, and 3,000 small values 3.6 s.
