@@ -2,7 +2,6 @@ package tables
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -80,7 +79,7 @@ func findTrees(d *db, table string, rowID, sureColumns int, fieldOf func(number 
 			const column, isDescending, collation, isInKey = 1, 3, 4, 5
 			const ofRowID = -1 // Any lower number stands for an expression.
 			number, isKey := s.ColumnInt(column), s.ColumnBool(isInKey) || index != primary
-			hasPlainOrder := !s.ColumnBool(isDescending) && strings.EqualFold(s.ColumnText(collation), "BINARY")
+			hasPlainOrder := !s.ColumnBool(isDescending) && s.ColumnText(collation) == "BINARY"
 			isPlain = isPlain && number >= ofRowID && (hasPlainOrder || !isKey)
 			field := btree.Field{Column: rowID}
 			if number >= 0 {
