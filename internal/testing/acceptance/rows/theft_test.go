@@ -598,6 +598,7 @@ func TestAnAdditionIsWhatItSaysWhateverTheCounterHolds(t *testing.T) {
 func (w *floodTown) deepReference() (vera *tidewatch.DB) {
 	w.exec(w.hq, enterGym)
 	thief, vera := w.enrol("coordinator"), w.enrol("volunteer")
+	w.carry(w.hq, thief) // A device makes a file only for a key whose grant it holds.
 	for i := range 30 {
 		w.exec(thief, `UPDATE shelters SET capacity = ?`, i)
 	}
