@@ -56,6 +56,7 @@ func TestConflictsAreSettled(t *testing.T) {
 		return page.Eval(`document.querySelectorAll('[data-key^="dismiss "]').length`) == "1"
 	})
 	page.Press("Dismiss")
+	page.Press("Settle it")
 	page.See("There are no conflicts.")
 
 	const want = `[["cots" 40] ["rice" 1] ["soap" 14] ["tins" 1] ["water" 105]]`

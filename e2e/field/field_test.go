@@ -163,6 +163,8 @@ func TestACoordinatorInvitesAndWithdraws(t *testing.T) {
 
 	carla.Front().See("Tom Reyes", "Evening briefing volunteer · 1 of 20 used")
 	carla.Press("Withdraw")
+	carla.Press("Withdraw it")
+	carla.See("Tom Reyes")
 	carla.SeeNo("Evening briefing")
 }
 

@@ -26,6 +26,8 @@ const (
 	dir = "/replica"
 	// token guards nothing: only pages of the Worker's own origin can call, and they could read the key.
 	token = "page"
+	// valueCacheBytes bounds the large values of others that are kept. They are fetched only when they are asked for.
+	valueCacheBytes = 64 << 20
 )
 
 var (
@@ -48,6 +50,7 @@ type device struct {
 func newDevice(host js.Value) *device {
 	d := &device{store: opfs.Folder{Handle: host.Get("folder")}}
 	d.options.Logger = slog.New(slog.NewTextHandler(console{}, nil))
+	d.options.Values.CacheBytes = valueCacheBytes
 	for i := range host.Get("follow").Length() {
 		d.options.Follow = append(d.options.Follow, host.Get("follow").Index(i).String())
 	}

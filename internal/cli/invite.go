@@ -26,12 +26,14 @@ import (
 type ticketFlags struct {
 	life  time.Duration
 	addrs []string
+	link  string // the address of a web app, or ""
 }
 
 func addTicketFlags(cmd *cobra.Command) *ticketFlags {
 	f := new(ticketFlags)
 	cmd.Flags().DurationVar(&f.life, "expires", limit.TicketLife, "how long the ticket is good for")
 	cmd.Flags().StringArrayVar(&f.addrs, "addr", nil, "the `HOST:PORT` that reaches this device, if not where it listens; may be repeated")
+	cmd.Flags().StringVar(&f.link, "link", "", "print the ticket as a link to the web app at this `URL`, for a browser to join by")
 	return f
 }
 
@@ -39,6 +41,9 @@ func addTicketFlags(cmd *cobra.Command) *ticketFlags {
 func (f *ticketFlags) addTo(body client.Object) error {
 	if f.life < time.Second || f.life > limit.LongestTicket {
 		return fmt.Errorf("--expires must be from 1s to %s", limit.LongestTicket)
+	}
+	if site, err := url.Parse(f.link); f.link != "" && (err != nil || site.Scheme == "" || site.Host == "" || strings.Contains(f.link, "#")) {
+		return errors.New("--link must be a site's address with no #, such as https://app.example.org/")
 	}
 	body["seconds"], body["addrs"] = f.life/time.Second, f.addrs
 	return nil
@@ -75,7 +80,7 @@ Only the ticket goes to standard output.`,
 		if err != nil {
 			return err
 		}
-		return g.show(invite, func() { g.printInvite(invite, *uses, c.Local == nil) })
+		return g.show(invite, func() { g.printInvite(invite, ticket.link, *uses, c.Local == nil) })
 	})
 	return cmd
 }
@@ -115,7 +120,7 @@ assignments. The cut is chosen as for revoke.`,
 		return g.show(replaced, func() {
 			printWarning(g.notes, replaced.Warning)
 			fmt.Fprintln(g.notes, "The old device is revoked.")
-			g.printInvite(replaced.Invite, 1, c.Local == nil)
+			g.printInvite(replaced.Invite, ticket.link, 1, c.Local == nil)
 		})
 	})
 	return cmd
@@ -217,17 +222,22 @@ func (g *globals) attachListening(ctx context.Context) (*client.Client, error) {
 	return c, nil
 }
 
-func (g *globals) printInvite(invite api.Invite, uses int, served bool) {
-	if code, err := qrcode.New(strings.ToUpper(invite.Ticket), qrcode.Low); err == nil && terminal.Is(os.Stdout) {
+func (g *globals) printInvite(invite api.Invite, site string, uses int, served bool) {
+	text, encoded, advice := invite.Ticket, strings.ToUpper(invite.Ticket), "run: tidewatch join TICKET"
+	if site != "" {
+		link := site + "#ticket=" + invite.Ticket
+		text, encoded, advice = link, link, "open that link."
+	}
+	if code, err := qrcode.New(encoded, qrcode.Low); err == nil && terminal.Is(os.Stdout) {
 		printCode(os.Stdout, code)
 	}
-	g.printf("%s\n", invite.Ticket)
+	g.printf("%s\n", text)
 	times := "once"
 	if uses > 1 {
 		times = "for " + terminal.Count(uses, "device")
 	}
-	fmt.Fprintf(g.notes, "On the new device, run: tidewatch join TICKET\nIt works %s, until %s, and leads to %s.\n",
-		times, invite.Expires.Local().Format(time.DateTime), strings.Join(invite.Addrs, " or "))
+	fmt.Fprintf(g.notes, "On the new device, %s\nIt works %s, until %s, and leads to %s.\n",
+		advice, times, invite.Expires.Local().Format(time.DateTime), strings.Join(invite.Addrs, " or "))
 	if invite.Affords != nil {
 		fmt.Fprintf(g.notes, "This device's allowance can pay for %s in that role.\n", terminal.Count(*invite.Affords, "device"))
 	}

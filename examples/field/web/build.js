@@ -6,13 +6,17 @@ import * as esbuild from "esbuild";
 import { town } from "./town.js";
 
 const options = {
-  entryPoints: ["src/app.tsx", "src/index.html", "src/icon.svg"],
+  entryPoints: [
+    ...["app.tsx", "offline.ts", "index.html", "manifest.webmanifest", "icon.svg", "icon.png"].map((name) => `src/${name}`),
+    { in: "../../../clients/typescript/src/worker/worker.ts", out: "engine/worker" },
+  ],
   outdir: "../dist",
   bundle: true,
   minify: true,
   format: "esm",
   target: "es2022",
-  loader: { ".html": "copy", ".svg": "copy", ".png": "empty" },
+  loader: { ".html": "copy", ".webmanifest": "copy", ".svg": "copy", ".png": "copy" },
+  external: ["images/*"], // of the controls of Leaflet's that the app does not show
   alias: { react: "react" }, // the client's hooks must use this package's copy
   logLevel: "warning",
 };

@@ -1,6 +1,7 @@
 // Generated from internal/console/web by npm run build.
 "use strict";
 import { parse, records, stringify, writer } from "./api.js";
+import { ask } from "./asking.js";
 import { dialog, empty, facts, field, form, h } from "./dom.js";
 import { badge, joined, time, value } from "./format.js";
 import { keyLink, opLink, rowName } from "./history.js";
@@ -35,7 +36,11 @@ function askAndApply(conflict, onSettled) {
 }
 function drawConflict(conflict, onSettled) {
   const { id, kind, others } = conflict;
-  const decide = (decision, text) => form("form", () => settle({ conflict: id, decision }).then(onSettled), h("button", { "data-key": `${decision} ${id}` }, text));
+  const decide = (decision, text) => {
+    const warning = decision === "apply" ? ["The row will have ", spell(conflict.recounts), " on every device."] : "The rows stay as they are, and the write leaves this list on every device.";
+    const onclick = () => ask(text, warning, "Settle it", () => settle({ conflict: id, decision }).then(onSettled));
+    return h("button", { "data-key": `${decision} ${id}`, onclick }, text);
+  };
   const needsInput = kind === "stranded" || kind === "hidden";
   return h(
     "li.card",

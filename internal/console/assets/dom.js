@@ -65,7 +65,7 @@ export function dialog(title, ...children) {
   const close = () => element.close();
   const element = h("dialog", {
     "aria-label": title,
-    onmousedown: (e) => e.target === element && close(),
+    onmousedown: (e) => e.target === element && e.detail < 2 && close(),
     onclose: () => {
       life.abort();
       element.remove();

@@ -1,7 +1,8 @@
 // Adding, changing and deleting one row.
 
 import { Exact, mayHaveSaved, quote, stringify, writer } from "./api.js";
-import { dialog, field, fill, form, h, problem, warn } from "./dom.js";
+import { askToDelete } from "./asking.js";
+import { dialog, field, fill, form, h, warn } from "./dom.js";
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
 
@@ -118,11 +119,9 @@ export function editRow(table, values) {
     return write({ sql: `UPDATE ${quote(table.name)} SET ${sets} ${where}`, params: [...edits.map((e) => e.value), ...key] });
   }
 
-  const failure = h("div.failure");
-  const remove = () => write({ sql: `DELETE FROM ${quote(table.name)} ${where}`, params: key }).catch((error) => fill(failure, problem(error)));
-  const askFirst = (e) => e.target.replaceWith(h("button.primary.danger.push", { type: "button", onclick: remove }, "Delete it on every device"));
+  const remove = () => write({ sql: `DELETE FROM ${quote(table.name)} ${where}`, params: key });
+  const askFirst = () => askToDelete(table.name, table.key.map((name, i) => `${quote(name)} = ?${i + 1}`).join(" AND "), key, remove);
   const { close } = dialog(values ? "Edit a row" : "Add a row", form("form.stack", save,
     controls.map((control, i) => field(table.columns[i].name, control.element)),
-    h("div.actions", h("button.primary", "Save"), values && h("button.link.danger.push", { type: "button", onclick: askFirst }, "Delete")),
-    failure));
+    h("div.actions", h("button.primary", "Save"), values && h("button.link.danger.push", { type: "button", onclick: askFirst }, "Delete"))));
 }

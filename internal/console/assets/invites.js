@@ -1,7 +1,8 @@
 // Tickets: issuing, listing and voiding them.
 
 import { call, get, post } from "./api.js";
-import { caveat, dialog, field, fill, form, h, problem, svg } from "./dom.js";
+import { ask } from "./asking.js";
+import { caveat, dialog, field, form, h, svg } from "./dom.js";
 import { badge, time } from "./format.js";
 import { drawGrant } from "./history.js";
 import { live } from "./live.js";
@@ -50,8 +51,8 @@ export function inviteForm() {
 
 /** tickets lists those that are still open, and the latest others. */
 export function tickets(signal) {
-  const failure = h("div");
-  const withdraw = (id) => call("DELETE", `/v1/invites/${id}`).then(list.reload, (error) => fill(failure, problem(error)));
+  const withdraw = (id) =>
+    ask("Void this ticket?", "It will let no more devices in. Those that have joined stay.", "Void it", () => call("DELETE", `/v1/invites/${id}`).then(list.reload));
   const load = async () => (await get("/v1/invites")).invites.filter((t, i) => t.status === "open" || i < 5);
   const list = live(signal, load, (all) => all.length > 0 && [
     h("h2", "This device's tickets"),
@@ -61,5 +62,5 @@ export function tickets(signal) {
       t.status === "open" && h("button.link.danger", { "data-key": `void ${t.id}`, onclick: () => withdraw(t.id) }, "Void")))),
   ]);
   changed.addEventListener("change", list.reload, { signal });
-  return [list, failure];
+  return list;
 }

@@ -1,4 +1,4 @@
-// The volunteers' app. It talks only to the replica on its own device.
+// The volunteers' app. It talks only to the replica on its own device: the one that serves it, or one in the browser.
 
 import "leaflet/dist/leaflet.css";
 import "./app.css";
@@ -12,10 +12,13 @@ import { TidewatchProvider, useStatus, useTidewatch } from "tidewatch/react";
 
 import { useDeviceConditions } from "./conditions";
 import { nameOf, peopleSql, type Person, useRows, useUnanswered, useWorld, WorldProvider } from "./data";
+import { ignoreDoubleTaps } from "./gestures";
+import { Notices } from "./notices";
+import { hasEngine, Joined, startReplica, useEvictable } from "./own";
 import { Avatar, Boundary, useAttempt } from "./parts";
 import { People } from "./people";
 import { Shelters } from "./shelters";
-import { Notices, SyncPill } from "./sync";
+import { SyncPill, unsent } from "./sync";
 import { Tasks, useMyTasks } from "./tasks";
 
 const screens = {
@@ -29,10 +32,10 @@ function App() {
   useDeviceConditions();
   if (error?.code === "unauthorized") return <p className="empty">This page is signed out. Open it again by a new link.</p>;
   if (!status?.position) return <p className="empty">{status ? "Fetching the database…" : "Starting…"}</p>;
-  return <WorldProvider status={status}><Frame stopped={Boolean(error)} /></WorldProvider>;
+  return <WorldProvider status={status} isStopped={Boolean(error)}><Frame /></WorldProvider>;
 }
 
-function Frame({ stopped }: { stopped: boolean }) {
+function Frame() {
   const { me, status } = useWorld();
   const [chosen, setChosen] = useState<keyof typeof screens>("Shelters");
   const fresh = useMyTasks().filter((task) => task.status === "assigned").length;
@@ -47,7 +50,7 @@ function Frame({ stopped }: { stopped: boolean }) {
         <GroupChoice />
         <Boundary><SyncPill /></Boundary>
       </header>
-      <Warning stopped={stopped} />
+      <Warning />
       <Boundary><Offer /></Boundary>
       <main><Boundary key={current}><Screen /></Boundary></main>
       <Boundary><Notices /></Boundary>
@@ -78,13 +81,13 @@ function GroupChoice() {
 }
 
 /** The one thing, if any, that keeps this phone from doing its job. */
-function Warning({ stopped }: { stopped: boolean }) {
-  const { me, status } = useWorld();
+function Warning() {
+  const { me, status, isStopped } = useWorld(), isEvictable = useEvictable();
   const [granter] = useRows<Person>(peopleSql("key = ?"), [me.granted_by]);
   const isFailing = useUnanswered("failing");
   const superior = granter?.name ?? "your coordinator";
   const say = (tone: string, text: string) => <p className={`banner wide ${tone}`} role="alert">{text}</p>;
-  if (stopped) return say("bad", "This phone's database has stopped. What you see may be out of date.");
+  if (isStopped) return say("bad", "This phone's database has stopped. What you see may be out of date.");
   if (isFailing) return say("bad", "Some lists cannot be read. What you see may be incomplete or out of date. The app keeps trying.");
   const has = (kind: Alert["kind"]) => status.alerts.some((alert) => alert.kind === kind && alert.key === me.key);
   if (status.upgrade_needed) return say("bad", "This app is too old to see new changes. Update it. What you enter is still saved and sent.");
@@ -92,6 +95,7 @@ function Warning({ stopped }: { stopped: boolean }) {
   if (has("suspended")) return say("bad", `This phone was restored or copied too often, and its work is on hold. Ask ${superior} to replace it.`);
   if (has("forked")) return say("warn", `This phone was restored or copied. Ask ${superior} to replace it, or its work may be put on hold.`);
   if (has("low_allowance")) return say("warn", `Over half of this phone's allowance is used. Ask ${superior} for a top-up.`);
+  if (isEvictable && !status.synced && unsent(status) > 0) return say("warn", "This browser may erase your unsent changes. Add the app to your home screen, or sync soon.");
   return null;
 }
 
@@ -120,7 +124,21 @@ function Offer() {
 }
 
 const root = createRoot(document.getElementById("root")!);
-signIn({ remember: true }).then(
-  (db) => root.render(<TidewatchProvider value={db}><Boundary><App /></Boundary></TidewatchProvider>),
-  (error) => root.render(<p className="empty">Cannot sign in: {error.message}.</p>),
-);
+const app = <Boundary><App /></Boundary>;
+
+/** A tap fails after this long. A replica that has just started takes writes within five seconds. */
+const retryForMs = 6000;
+
+async function start() {
+  try {
+    const db = await signIn({ remember: true, retryForMs });
+    return root.render(<TidewatchProvider value={db}>{app}</TidewatchProvider>);
+  } catch (error) {
+    if (!await hasEngine()) throw error;
+  }
+  root.render(<p className="empty">Getting the app…</p>);
+  root.render(<Joined replica={await startReplica(retryForMs)}>{app}</Joined>);
+}
+
+ignoreDoubleTaps();
+start().catch((error) => root.render(<p className="empty">The app cannot start: {error.message}.</p>));

@@ -70,8 +70,8 @@ export function Empty({ className = "empty", children }: { className?: string; c
 
 /** Returns a function that writes, also while the phone is catching up. */
 export function useWrite() {
-  const db = useTidewatch();
-  return (sql: string, params?: Params) => db.execute(sql, params, { stale: true });
+  const db = useTidewatch(), { isStopped } = useWorld();
+  return (sql: string, params?: Params) => isStopped ? Promise.reject("This phone's database has stopped. Nothing was changed.") : db.execute(sql, params, { stale: true });
 }
 
 export interface Shelter {
@@ -125,6 +125,8 @@ export interface Me extends Person {
 interface World {
   me: Me;
   status: Status;
+  /** The replica does not answer, so `status` is only the last that it gave. */
+  isStopped: boolean;
   shelters: Shelter[];
 }
 
@@ -176,7 +178,7 @@ function useOrg(status: Status, reached: string[], suggested?: string): [org: st
   return [chosen ?? suggested ?? "", choose];
 }
 
-export function WorldProvider({ status, children }: { status: Status; children: ReactNode }) {
+export function WorldProvider({ status, isStopped, children }: { status: Status; isStopped: boolean; children: ReactNode }) {
   const { key, allowance } = status;
   const listed = useLive<Person>(peopleSql("key = ?"), [key]);
   const shelters = useRows<Shelter>("SELECT * FROM shelters ORDER BY name");
@@ -204,7 +206,7 @@ export function WorldProvider({ status, children }: { status: Status; children: 
     name: status.name ?? null, left: allowance && Number(allowance.left) / Number(allowance.each),
     org, orgs, chooseOrg, holds, reports: holds("volunteer", org), coordinates: holds("coordinator", org),
   };
-  return <context.Provider value={{ me, status, shelters }}>{children}</context.Provider>;
+  return <context.Provider value={{ me, status, isStopped, shelters }}>{children}</context.Provider>;
 }
 
 export const nameOf = ({ key, name }: { key: string; name?: string | null }) => name ?? `Device ${key.slice(0, 6)}`;

@@ -1,15 +1,72 @@
 // Operations, in a volunteer's words.
 
-import type { Explanation } from "tidewatch/index";
+import { useEffect, useState } from "react";
+import type { Explanation, Tidewatch, Value } from "tidewatch/index";
+import { useTidewatch } from "tidewatch/react";
 
-import type { Shelter } from "./data";
+export type RowChange = NonNullable<Explanation["changes"]>[number] & {
+  /** The name of the shelter or the task that it concerns, if that is known. */
+  subject?: string;
+};
 
-export type RowChange = NonNullable<Explanation["changes"]>[number];
+export type Explained = Omit<Explanation, "changes"> & { changes?: RowChange[] };
 
-/** The shelter that a change concerns, if any. */
-export function placeOf({ table, row }: RowChange, shelters: Shelter[]): string | undefined {
-  const [org, id] = table === "supplies" ? row.slice(1) : table === "shelters" ? row : [];
-  return shelters.find((s) => s.org === org && s.id === id)?.name;
+type Subject = [table: "shelters" | "tasks", key: Value[]];
+
+function subjectOf({ table, row, sets }: RowChange): Subject | undefined {
+  if (table === "shelters") return [table, row];
+  if (table === "supplies") return ["shelters", row.slice(1, 3)];
+  if (table === "tasks" || table === "assignments") return ["tasks", row.slice(0, 2)];
+  const parent = sets.find(({ column, value }) => (column === "shelter" || column === "task") && value !== null);
+  return parent && [parent.column === "task" ? "tasks" : "shelters", [row[0]!, parent.value]];
+}
+
+/** Finds what a shelter or a task is called, or was until it was deleted. */
+async function findName(db: Tidewatch, [table, key]: Subject, signal: AbortSignal): Promise<string | undefined> {
+  const column = table === "tasks" ? "title" : "name";
+  const { rows } = await db.query(`SELECT ${column} FROM ${table} WHERE org = ? AND id = ?`, key, { stale: true, signal });
+  if (rows[0]) return String(rows[0][column]);
+  const writes = (await db.history(table, key, { signal })).toSorted((a, b) => Number(b.status === "live") - Number(a.status === "live") || b.position - a.position);
+  return writes.flatMap((write) => write.sets).find((set) => set.column === column)?.value?.toString();
+}
+
+async function explain(db: Tidewatch, ops: string[], signal: AbortSignal): Promise<Explained[]> {
+  const explained: Explained[] = await Promise.all(ops.map((op) => db.explain(op, { signal })));
+  const names = new Map<string, string | undefined>(), mostNames = 100;
+  for (const change of explained.flatMap((op) => op.changes ?? [])) {
+    const subject = subjectOf(change), id = String(subject);
+    if (subject && !names.has(id) && names.size < mostNames) names.set(id, await findName(db, subject, signal).catch(() => undefined));
+    change.subject = names.get(id);
+  }
+  signal.throwIfAborted();
+  return explained;
+}
+
+/** Explains some operations. The answer is undefined until it has come, and empty if it cannot be had. */
+export function useExplained(ops: string[]): Explained[] | undefined {
+  const db = useTidewatch();
+  const [explained, setExplained] = useState<Explained[]>();
+  useEffect(() => {
+    const stop = new AbortController();
+    explain(db, ops, stop.signal).then(setExplained, () => stop.signal.aborted || setExplained([]));
+    return () => stop.abort();
+  }, [ops.join()]);
+  return explained;
+}
+
+/** Lists a device's latest changes, newest first. */
+export async function latestOps(db: Tidewatch, author: string, most: number): Promise<string[]> {
+  const latest = [];
+  for await (const { op, kind } of db.log({ author })) {
+    if (kind !== "merge" && latest.push(op) >= most) break;
+  }
+  return latest;
+}
+
+/** Begins a sentence about one of this phone's changes. */
+export function yourChange(change?: RowChange): string {
+  if (!change?.subject) return "A change of yours";
+  return subjectOf(change)?.[0] === "tasks" ? `Your change to “${change.subject}”` : `Your change at ${change.subject}`;
 }
 
 export function describeChange({ table, verb, row, sets }: RowChange): string {
@@ -27,8 +84,8 @@ export function describeChange({ table, verb, row, sets }: RowChange): string {
   }).join(", ");
 }
 
-export function describe(op: Explanation, shelters: Shelter[]): { what: string; where?: string } {
+export function describe(op: Explained): { what: string; where?: string } {
   const [first, ...rest] = op.changes ?? [];
   if (!first) return { what: op.kind === "grants" ? "Let a device in" : op.summary };
-  return { what: describeChange(first) + (rest.length ? `, and ${rest.length} more` : ""), where: placeOf(first, shelters) };
+  return { what: describeChange(first) + (rest.length ? `, and ${rest.length} more` : ""), where: first.subject };
 }

@@ -2,7 +2,10 @@
 
 import { Minus, Plus, X } from "lucide-react";
 import { Component, type FormEvent, type ReactNode, useEffect, useRef, useState } from "react";
+import { createPortal } from "react-dom";
 import { TidewatchError } from "tidewatch/index";
+
+import { closeOnBack } from "./gestures";
 
 /** Keeps what cannot be shown from blanking the rest of the app. Other devices write the rows, and some of them lie. */
 export class Boundary extends Component<{ children: ReactNode }, { failed: boolean }> {
@@ -19,9 +22,12 @@ export class Boundary extends Component<{ children: ReactNode }, { failed: boole
 /** A dialog that slides up from the bottom of a phone's screen. */
 export function Sheet({ title, note, onClose, children }: { title: string; note?: ReactNode; onClose(): void; children: ReactNode }) {
   const dialog = useRef<HTMLDialogElement>(null);
-  useEffect(() => dialog.current!.showModal(), []);
+  useEffect(() => {
+    dialog.current!.showModal();
+    return closeOnBack(() => dialog.current?.close());
+  }, []);
   const ifOwn = (event: { target: EventTarget }) => event.target === dialog.current && onClose();
-  return (
+  return createPortal(
     <dialog ref={dialog} aria-label={title} onClose={ifOwn} onClick={ifOwn}>
       <div className="sheet" tabIndex={-1} ref={(sheet) => sheet?.setAttribute("autofocus", "")}>
         <header>
@@ -30,7 +36,8 @@ export function Sheet({ title, note, onClose, children }: { title: string; note?
         </header>
         {children}
       </div>
-    </dialog>
+    </dialog>,
+    document.body,
   );
 }
 
@@ -40,11 +47,15 @@ const explanations: Record<string, string> = {
   catching_up: "This phone is still catching up. Try again in a moment.",
   disk_full: "This phone has no room left.",
   unreachable: "The app cannot reach this phone's database.",
+  ticket_wrong: "That is not a whole invitation. Scan or paste it again.",
+  ticket_used: "That invitation has been used already. Ask for a new one.",
+  ticket_void: "That invitation has been withdrawn. Ask for a new one.",
+  ticket_expired: "That invitation has expired. Ask for a new one.",
 };
 
 function explain(error: unknown): string {
   if (!(error instanceof TidewatchError)) return String(error);
-  return `${explanations[error.code] ?? error.message} ${error.maybeSaved ? "It may have been saved." : "Nothing was changed."}`;
+  return `${explanations[error.code] ?? `That did not work: ${error.message}.`} ${error.maybeSaved ? "It may have been saved." : "Nothing was changed."}`;
 }
 
 /** Runs what a button does, and keeps its failure to show beside it. */
@@ -60,22 +71,58 @@ export function useAttempt(): [attempt: (action: () => Promise<unknown>) => Prom
 }
 
 /** A form whose button cannot be pressed twice. */
-export function Form({ action, onSubmit, children }: { action: string; onSubmit(fields: Record<string, string>): Promise<unknown>; children: ReactNode }) {
+export function Form({ action, onSubmit, children }: { action: string; onSubmit(fields: Record<string, string>): Promise<unknown>; children?: ReactNode }) {
   const [attempt, problem, busy] = useAttempt();
   function submit(event: FormEvent<HTMLFormElement>) {
     event.preventDefault();
+    // An entry of spaces then counts as missing.
+    for (const input of event.currentTarget.querySelectorAll<HTMLInputElement>("input:not([type])")) input.value = input.value.replace(/\s+/g, " ").trim();
+    if (!event.currentTarget.reportValidity()) return;
     const fields = [...new FormData(event.currentTarget)].map(([name, value]) => [name, String(value).trim()]);
     void attempt(() => onSubmit(Object.fromEntries(fields)));
   }
   return <form onSubmit={submit}>{children}{problem}<button className="primary" disabled={busy}>{action}</button></form>;
 }
 
-/** A number with a button on each side. */
-export function Stepper({ value, less, more, onStep }: { value: ReactNode; less: string; more: string; onStep?(by: number): void }) {
+interface ConfirmProps {
+  question: string;
+  /** What will be lost. */
+  warning: string;
+  /** The text of the button that goes ahead. */
+  action: string;
+  onConfirm(): Promise<unknown>;
+  className?: string;
+  /** The name of the button that asks, if its children are no text. */
+  label?: string;
+  children: ReactNode;
+}
+
+/** A button for what cannot be undone, which asks first. */
+export function Confirm({ question, warning, action, onConfirm, className, label, children }: ConfirmProps) {
+  const [isAsking, setAsking] = useState(false);
+  const [attempt, problem, busy] = useAttempt();
+  const close = () => setAsking(false);
   return (
-    <div className="stepper">
-      {onStep && <button className="round" aria-label={less} onClick={() => onStep(-1)}><Minus /></button>}
-      <output>{value}</output>
+    <>
+      <button className={className} aria-label={label} onClick={() => setAsking(true)}>{children}</button>
+      {isAsking && (
+        <Sheet title={question} onClose={close}>
+          <p>{warning}</p>
+          {problem}
+          <button className="primary danger" disabled={busy} onClick={() => attempt(() => onConfirm().then(close))}>{action}</button>
+          <button onClick={close}>Go back</button>
+        </Sheet>
+      )}
+    </>
+  );
+}
+
+/** A number with a button on each side. It cannot be taken below zero. */
+export function Stepper({ value, note, less, more, onStep }: { value: number; note?: string; less: string; more: string; onStep?(by: number): void }) {
+  return (
+    <div className="stepper" data-repeats>
+      {onStep && <button className="round" aria-label={less} disabled={value <= 0} onClick={() => onStep(-1)}><Minus /></button>}
+      <output>{value}{note && <small>{note}</small>}</output>
       {onStep && <button className="round" aria-label={more} onClick={() => onStep(1)}><Plus /></button>}
     </div>
   );

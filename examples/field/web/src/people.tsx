@@ -1,14 +1,14 @@
-// A coordinator's people: inviting them, topping them up, and their tickets.
+// A coordinator's people: finding them, naming them and topping them up.
 
 import { ChevronRight, QrCode } from "lucide-react";
 import { useEffect, useState } from "react";
-import { type Alert, type IssuedTicket, type NamedRole, type Ticket, TidewatchError } from "tidewatch/index";
+import { type Alert, type NamedRole, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
-import { encode } from "uqr";
 
-import { count, Empty, nameOf, outranks, peopleSql, type Person, rolesBelow, useRolesLeft, useRows, useWorld } from "./data";
+import { count, Empty, nameOf, outranks, peopleSql, type Person, useRolesLeft, useRows, useWorld } from "./data";
 import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
+import { InviteSheet, Tickets } from "./tickets";
 
 const alertLabels: Partial<Record<Alert["kind"], string>> = {
   still_member: "Revoke again", suspended: "On hold", forked: "Copied", disputed_cut: "Check what was undone", low_allowance: "Needs a top-up", unaccepted_grant: "New role", heavy_writer: "Writing a lot", older_peer: "Needs an update", carrier: "Suspicious",
@@ -128,62 +128,6 @@ function Reconsider({ person, onMove }: { person: Person; onMove(): void }) {
       <p className="banner warn">Whoever has this phone can then read and write again, and all that was undone comes back.</p>
       {problem}
       <button className="danger" disabled={busy || standing.length === 0} onClick={() => attempt(withdraw)}>Let this phone back in</button>
-    </>
-  );
-}
-
-function InviteSheet({ onClose }: { onClose(): void }) {
-  const db = useTidewatch(), { me } = useWorld();
-  const [ticket, setTicket] = useState<Ticket>();
-  const [uses, setUses] = useState(1);
-  const invite = async ({ name, role }: Record<string, string>) =>
-    setTicket(await db.invite({ role: role!, scope: me.org, uses, seconds: 12 * 3600, ...uses > 1 ? { label: name } : { name } }));
-  return (
-    <Sheet title="Invite" onClose={onClose}>
-      {ticket ? <TicketCode ticket={ticket} /> : (
-        <Form action="Show the code" onSubmit={invite}>
-          <div className="pair">
-            <label>As<select name="role" defaultValue="volunteer">{rolesBelow(me.role).map((role) => <option key={role}>{role}</option>)}</select></label>
-            <label>Phones<input type="number" min={1} max={1000} required defaultValue={1} onChange={(e) => setUses(Number(e.target.value))} /></label>
-          </div>
-          <label>{uses > 1 ? "What it is for" : "Their name"}<input name="name" required maxLength={60} /></label>
-        </Form>
-      )}
-    </Sheet>
-  );
-}
-
-export function TicketCode({ ticket }: { ticket: Ticket }) {
-  const { size, data } = encode(ticket.ticket.toUpperCase(), { border: 3 }); // capitals make a smaller code
-  const path = data.flatMap((row, y) => row.map((dark, x) => dark ? `M${x} ${y}h1v1h-1z` : "")).join("");
-  const until = new Date(ticket.expires).toLocaleTimeString([], { hour: "2-digit", minute: "2-digit" });
-  return (
-    <>
-      <svg className="code" viewBox={`0 0 ${size} ${size}`} role="img" aria-label="The ticket, as a QR code"><path d={path} /></svg>
-      <p className="quiet centred">Scan this with the new phone before {until}, while yours is online.</p>
-      <input readOnly aria-label="The ticket, as text" value={ticket.ticket} onFocus={(e) => e.target.select()} />
-    </>
-  );
-}
-
-function Tickets({ refresh }: { refresh: string }) {
-  const db = useTidewatch();
-  const [attempt, problem] = useAttempt();
-  const [open, setOpen] = useState<IssuedTicket[]>([]);
-  const load = async () => setOpen((await db.tickets()).filter((ticket) => ticket.status === "open"));
-  useEffect(() => void attempt(load), [refresh]);
-  return (
-    <>
-      {open.length > 0 && <h3>Open invitations</h3>}
-      {problem}
-      <ul className="list">
-        {open.map((ticket) => (
-          <li className="row" key={ticket.id}>
-            <span className="grow"><b>{ticket.name || ticket.label}</b><small>{ticket.role} · {ticket.joined.length} of {ticket.uses} used</small></span>
-            <button className="small" onClick={() => attempt(() => db.voidTicket(ticket.id).then(load))}>Withdraw</button>
-          </li>
-        ))}
-      </ul>
     </>
   );
 }

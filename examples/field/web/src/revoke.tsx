@@ -4,11 +4,10 @@ import { useEffect, useState } from "react";
 import { type Cut, type Effect, type Entry, type ProposedCut, type Ticket, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { ago, clock, count, nameOf, type Person, useRolesLeft, useWorld } from "./data";
-import { describe } from "./describe";
+import { ago, clock, count, nameOf, type Person, useRolesLeft } from "./data";
+import { describe, latestOps, useExplained } from "./describe";
 import { useAttempt } from "./parts";
-import { TicketCode } from "./people";
-import { useExplained } from "./sync";
+import { TicketCode, useWhyNoInvitations } from "./tickets";
 
 const reasons = {
   stolen: ["It was stolen", "Undo what the thief did, and invite a new phone"],
@@ -30,7 +29,7 @@ const keepsWork = (cut: Cut) => Boolean(cut.keep_all || cut.keep_live || cut.kee
 
 /** With `move`, it replaces the cut of a phone that is revoked already. `sinceMs` is then the time of a disputed cut. */
 export function Revoke({ person, move, sinceMs }: { person: Person; move?: true; sinceMs?: number }) {
-  const db = useTidewatch();
+  const db = useTidewatch(), whyNoInvitations = useWhyNoInvitations();
   const [attempt, problem, busy] = useAttempt();
   const [reason, setReason] = useState<Reason | undefined>(move && "stolen");
   const [cut, setCut] = useState<Cut | undefined>(sinceMs ? { since: new Date(sinceMs) } : undefined);
@@ -89,7 +88,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
           {done.ticket && ` The phone that scans this takes over as ${nameOf(person)}, with their tasks.`}
         </p>
         {done.warning && <p className="banner warn">Note: {done.warning}.</p>}
-        {done.whyNoTicket && <p className="banner warn">No ticket could be made, so invite the new phone separately. The reason: {done.whyNoTicket}.</p>}
+        {done.whyNoTicket && <p className="banner warn">No ticket could be made, so invite the new phone separately. {done.whyNoTicket}</p>}
         {done.ticket && <TicketCode ticket={done.ticket} />}
       </>
     );
@@ -132,8 +131,9 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
       // The lack of those must not spare a thief. A broken phone can wait, unless its roles lie in groups that are left out here.
       if (!(error instanceof TidewatchError) || error.maybeSaved) throw error;
       const goesOnWithout = reason === "stolen" || revocation.partial && error.code === "forbidden";
-      if (!goesOnWithout) throw error;
-      whyNoTicket = error.message;
+      const lacksAddress = error.code === "bad_request" && whyNoInvitations;
+      if (!goesOnWithout) throw lacksAddress || error;
+      whyNoTicket = lacksAddress || `The reason: ${error.message}.`;
     }
     const { warning } = await db.revoke(revocation);
     setDone({ warning, whyNoTicket });
@@ -187,9 +187,8 @@ function LastSync({ cut }: { cut: ProposedCut }) {
 
 /** Says what some operations did, and when. */
 function useDescribed(ops: string[]) {
-  const { shelters } = useWorld();
   return (useExplained(ops) ?? []).map((op) => {
-    const { what, where } = describe(op, shelters);
+    const { what, where } = describe(op);
     return { op: op.op, what, note: [where, `says ${clock(op.time_ms)}`, `arrived ${clock(op.received_ms)}`].filter(Boolean).join(" · ") };
   });
 }
@@ -201,13 +200,7 @@ function useRecent(person: Person, most = page, refresh = 0) {
   const db = useTidewatch();
   const [ops, setOps] = useState<string[]>([]);
   useEffect(() => {
-    (async () => {
-      const latest = [];
-      for await (const { op, kind } of db.log({ author: person.key })) {
-        if (kind !== "merge" && latest.push(op) === most) break;
-      }
-      setOps(latest);
-    })().catch(() => {}); // a time can still be chosen
+    latestOps(db, person.key, most).then(setOps, () => {}); // a time can still be chosen
   }, [person.key, most, refresh]);
   return useDescribed(ops);
 }

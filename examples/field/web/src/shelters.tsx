@@ -14,16 +14,22 @@ function roomText(s: Shelter) {
 
 const mean = (numbers: number[]) => numbers.reduce((a, b) => a + b) / numbers.length;
 
+const page = 50;
+
+const folded = (text: string) => text.trim().toLowerCase();
+
 export function Shelters() {
   const { shelters } = useWorld();
   const [moved, setMoved] = useState<Place>();
+  const [search, setSearch] = useState(""), [most, setMost] = useState(page);
   const [picked, setPicked] = useState<Shelter>();
   const [attempt, problem] = useAttempt();
   if (shelters.length === 0) return <Empty>No shelters have been entered yet.</Empty>;
 
   const here = moved ?? { lat: mean(shelters.map((s) => s.lat)), lon: mean(shelters.map((s) => s.lon)) };
   const takesPeople = (s: Shelter) => Number(!s.closed && room(s) > 0);
-  const nearest = shelters.toSorted((a, b) => takesPeople(b) - takesPeople(a) || kilometres(here, a) - kilometres(here, b)).slice(0, 50);
+  const found = shelters.filter((s) => folded(s.name).includes(folded(search)));
+  const nearest = found.toSorted((a, b) => takesPeople(b) - takesPeople(a) || kilometres(here, a) - kilometres(here, b)).slice(0, most);
   const open = shelters.find((s) => s.org === picked?.org && s.id === picked.id);
   const locate = () => attempt(() => new Promise<void>((resolve, reject) => navigator.geolocation.getCurrentPosition(
     ({ coords }) => resolve(setMoved({ lat: coords.latitude, lon: coords.longitude })),
@@ -38,6 +44,7 @@ export function Shelters() {
       <section className="page">
         {problem}
         <h3>Nearest with room{!moved && <small>Tap the map where you are</small>}</h3>
+        {shelters.length > 10 && <input type="search" aria-label="Find a shelter" placeholder="Find a shelter" value={search} onChange={(e) => setSearch(e.target.value)} />}
         <ul className="list">
           {nearest.map((s) => (
             <li key={`${s.org}/${s.id}`}>
@@ -51,6 +58,8 @@ export function Shelters() {
             </li>
           ))}
         </ul>
+        {found.length === 0 && <p className="empty">No shelter has that name.</p>}
+        {found.length > most && <button onClick={() => setMost(most + page)}>Show more ({found.length - most} left)</button>}
       </section>
       {open && <ShelterSheet shelter={open} onClose={() => setPicked(undefined)} />}
     </>
@@ -62,33 +71,46 @@ function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): vo
   const [attempt, problem] = useAttempt();
   const [editing, setEditing] = useState(false);
   const ours = s.org === me.org, reports = me.holds("volunteer", s.org);
-  const update = (set: string, value: string | number) => write(`UPDATE shelters SET ${set} WHERE org = ? AND id = ?`, [value, s.org, s.id]);
+  const update = (set: string, value: number, condition = "true") => write(`UPDATE shelters SET ${set} WHERE org = ?2 AND id = ?3 AND (${condition})`, [value, s.org, s.id]);
   // Adding, and never setting, keeps the people whom another phone counts in meanwhile.
-  const countIn = (people: number) => attempt(() => update("occupancy = occupancy + ?", people));
+  const countIn = (people: number) => attempt(() => update("occupancy = occupancy + ?1", people, "?1 > 0 OR occupancy > 0"));
   return (
     <Sheet title={s.name} note={ours ? roomText(s) : `${roomText(s)} · run by the ${s.org} group`} onClose={onClose}>
       <div className="card headcount">
-        <Stepper value={<>{s.occupancy}<small>of {s.capacity} people</small></>} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
+        <Stepper value={s.occupancy} note={`of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
         <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
         {reports && <div className="buttons">{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
       </div>
       {problem}
       <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
-      {editing
-        ? (
-          <Form action="Save note" onSubmit={({ note }) => update("note = ?", note!).then(() => setEditing(false))}>
-            <textarea name="note" aria-label="Note" defaultValue={s.note} maxLength={2000} autoFocus />
-          </Form>
-        )
-        : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+      {editing ? <NoteForm shelter={s} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
       <Photos of="shelter" org={s.org} id={s.id} title={s.name} />
       <Stock shelter={s} />
       {me.holds("coordinator", s.org) && (
-        <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => update("closed = ?", 1 - s.closed))}>
+        <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => update("closed = ?1", 1 - s.closed))}>
           {s.closed ? "Reopen this shelter" : "Mark as closed"}
         </button>
       )}
+      {!me.holds("coordinator", s.org) && <p className="quiet">Only a coordinator of the {s.org} group can {s.closed ? "reopen" : "close"} this shelter.</p>}
     </Sheet>
+  );
+}
+
+/** Saves a note only over the text that its writer has seen. */
+function NoteForm({ shelter: s, onSaved }: { shelter: Shelter; onSaved(): void }) {
+  const write = useWrite();
+  const [first] = useState(s.note), [seen, setSeen] = useState(s.note);
+  async function save({ note }: Record<string, string>) {
+    const { rows_affected } = await write("UPDATE shelters SET note = ? WHERE org = ? AND id = ? AND note = ?", [note!, s.org, s.id, seen]);
+    if (rows_affected > 0) return onSaved();
+    setSeen(s.note);
+    throw "Yours is not saved yet. Add what you need of theirs, and save again to replace it.";
+  }
+  return (
+    <Form action="Save note" onSubmit={save}>
+      <textarea name="note" aria-label="Note" defaultValue={first} maxLength={2000} autoFocus />
+      {s.note !== first && <p className="banner warn" role="alert">Someone has just {s.note ? `changed the note to “${s.note}”` : "cleared the note"}.</p>}
+    </Form>
   );
 }
 
@@ -102,14 +124,16 @@ function Stock({ shelter: s }: { shelter: Shelter }) {
   );
   const add = (org: string, item: string, by: number) => write(
     `INSERT INTO supplies (org, shelter_org, shelter, item, quantity) VALUES (:org, :shelter_org, :shelter, :item, :by)
-     ON CONFLICT DO UPDATE SET quantity = quantity + :by`,
+     ON CONFLICT DO UPDATE SET quantity = quantity + :by WHERE :by > 0 OR quantity > 0`,
     { org, shelter_org: s.org, shelter: s.id, item, by },
   );
+  // With one spelling, two phones that add the same item offline make one row.
+  const spelt = (item: string) => stock.find((had) => had.org === me.org && folded(had.item) === folded(item))?.item ?? item.replace(/^./u, (first) => first.toUpperCase());
   return (
     <>
       <h3>Stock {me.reports && !adding && <button className="link" onClick={() => setAdding(true)}>Add a delivery</button>}</h3>
       {adding && (
-        <Form action="Add to stock" onSubmit={({ item, quantity }) => add(me.org, item!, Number(quantity)).then(() => setAdding(false))}>
+        <Form action="Add to stock" onSubmit={({ item, quantity }) => add(me.org, spelt(item!), Number(quantity)).then(() => setAdding(false))}>
           <div className="pair">
             <label>Item<input name="item" list="items" required maxLength={60} autoFocus /></label>
             <label>How many<input name="quantity" type="number" required min={1} max={10000} /></label>

@@ -4,3 +4,5 @@ export function parse(json: string): unknown;
 export function stringify(value: unknown): string;
 export function records(sql: string, params?: unknown[]): Promise<Record<string, unknown>[]>;
 export function writer(path: string): (body: object) => Promise<{ repeated: boolean }>;
+export function get(path: string): Promise<unknown>;
+export function quote(name: string): string;

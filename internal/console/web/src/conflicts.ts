@@ -1,6 +1,7 @@
 // The writes that wait for a person's decision, and the dialog that applies one.
 
 import { parse, records, stringify, writer } from "./api.js";
+import { ask } from "./asking.js";
 import { dialog, empty, facts, field, form, h } from "./dom.js";
 import { badge, joined, time, value } from "./format.js";
 import { keyLink, opLink, rowName } from "./history.js";
@@ -56,7 +57,11 @@ function askAndApply(conflict: Conflict, onSettled: () => void) {
 
 function drawConflict(conflict: Conflict, onSettled: () => void) {
   const { id, kind, others } = conflict;
-  const decide = (decision: "apply" | "dismiss", text: string) => form("form", () => settle({ conflict: id, decision }).then(onSettled), h("button", { "data-key": `${decision} ${id}` }, text));
+  const decide = (decision: "apply" | "dismiss", text: string) => {
+    const warning = decision === "apply" ? ["The row will have ", spell(conflict.recounts), " on every device."] : "The rows stay as they are, and the write leaves this list on every device.";
+    const onclick = () => ask(text, warning, "Settle it", () => settle({ conflict: id, decision }).then(onSettled));
+    return h("button", { "data-key": `${decision} ${id}`, onclick }, text);
+  };
   const needsInput = kind === "stranded" || kind === "hidden";
   return h("li.card",
     h("div.line", h("strong", rowName(conflict.table_name, conflict.key)), badge(kind.replace("_", " "), "warn"), h("span.push.muted", time(conflict.time))),

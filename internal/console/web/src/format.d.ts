@@ -6,3 +6,4 @@ export function badge(text: string, tone?: "good" | "bad" | "warn"): HTMLElement
 export function joined(items: Child[], separator?: string): Child[];
 export function time(ms: number): HTMLElement;
 export function value(v: unknown, most?: number): HTMLElement;
+export function plural(n: number, noun: string): string;

@@ -1,0 +1,68 @@
+package field_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+)
+
+func TestTheAppIsInstalledJoinsByALinkAndStartsOffline(t *testing.T) {
+	phone, dir, files := browser.New(t).Phone("light"), t.TempDir(), filepath.Join(t.TempDir(), "site")
+	must(exec.Command("field", "-publish", files).Output())
+	site := httptest.NewServer(http.FileServer(http.Dir(files)))
+	defer site.Close()
+	laptop := func(args ...string) string {
+		cmd := exec.Command("tidewatch", append(args, "--dir", dir)...)
+		cmd.Stderr = t.Output()
+		return strings.TrimSpace(string(must(cmd.Output())))
+	}
+	laptop("init", "--schema", "../../examples/flood.sql")
+	start(t, "tidewatch", "serve", "--dir", dir, "--no-discovery")
+	laptop("sql", "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Riverside Gym', 52.2, -2.22, 30)")
+	link := laptop("invite", "volunteer", "north", "--name", "Vera Lind", "--link", site.URL)
+	join := func(link string) {
+		phone.Open(link).Enter("Your name", "Vera Lind")
+		phone.Picture("field-join")
+		phone.Press("Join")
+	}
+	join(link)
+	phone.See("Vera Lind", "Up to date", "Riverside Gym")
+	for _, problem := range must(chromedp.Call(phone.Context(), page.GetInstallabilityErrors, cdp.Empty{})).InstallabilityErrors {
+		t.Errorf("the app cannot be installed: %s", problem.ErrorID)
+	}
+
+	site.Close()
+	phone.Open(site.URL).Press("Up to date")
+	phone.See("This browser may erase the app's data")
+	phone.Picture("field-storage")
+	phone.Press("Work offline")
+	phone.Press("Riverside Gym")
+	phone.Press("4 arrived")
+	phone.Press("Close")
+	phone.See("Offline · 1 unsent", "This browser may erase your unsent changes")
+	phone.Picture("field-evictable")
+	phone.Press("Offline")
+	phone.See("Counted 4 in Riverside Gym")
+	phone.Open(site.URL).Until("the laptop has the count", func() bool {
+		return strings.HasSuffix(laptop("sql", "--format=csv", "SELECT occupancy FROM shelters"), "4")
+	})
+
+	laptop("revoke", "Vera Lind", "--keep-all", "--yes")
+	phone.Press("Shut out")
+	phone.Press("Erase, and join again")
+	phone.Follow("Erase it")
+	phone.See("paste the invitation here")
+	join(link)
+	phone.See("That invitation has been used already")
+	join(laptop("invite", "volunteer", "north", "--link", site.URL))
+	phone.See("Up to date", "26 places")
+}

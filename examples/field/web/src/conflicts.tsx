@@ -1,0 +1,84 @@
+// The changes that wait for a person's decision. Every device lists the same ones.
+
+import { useEffect, useState } from "react";
+import type { Conflict, ConflictKind, Settlement } from "tidewatch/index";
+import { useTidewatch } from "tidewatch/react";
+
+import { clock, nameOf, useWorld } from "./data";
+import { describeChange, type Explained, useExplained } from "./describe";
+import { Confirm, Form, Sheet, useAttempt } from "./parts";
+
+/** What became of a change, and why. */
+export const outcomes: Record<ConflictKind, { fate: string; why: string }> = {
+  stranded: { fate: "was not kept", why: "Someone who had not seen it removed what it belongs to." },
+  hidden: { fate: "is hidden", why: "It clashes with another entry, or with a new rule." },
+  entered_again: { fate: "may be counted twice", why: "Someone else entered the same thing, and the two were added up." },
+  saved_back: { fate: "may be counted twice", why: "Someone else added to the number meanwhile, and that was kept." },
+};
+
+/** The change of an operation that a conflict's id names. */
+export const changeOf = (op: Explained | undefined, conflict: string) => op?.changes?.[Number(conflict.split(".")[1])];
+
+const page = 20;
+
+export function ConflictsSheet({ onClose }: { onClose(): void }) {
+  const db = useTidewatch(), { me } = useWorld();
+  const [attempt, problem] = useAttempt();
+  const [conflicts, setConflicts] = useState<Conflict[]>();
+  const [most, setMost] = useState(page);
+  // The list reads every row, so it is no live query.
+  const load = async () => setConflicts((await db.conflicts({ stale: true })).toSorted((a, b) => Number(b.author === me.key) - Number(a.author === me.key)));
+  useEffect(() => void attempt(load), []);
+  const ours = conflicts?.filter((c) => c.author === me.key || me.holds("coordinator", String(c.key[0])));
+  return (
+    <Sheet title="Changes to decide on" onClose={onClose}>
+      {problem}
+      {ours?.length === 0 && <p className="empty">Nothing needs a decision.</p>}
+      {ours?.slice(0, most).map((conflict) => <Decision key={conflict.id} conflict={conflict} onSettled={load} />)}
+      {ours && ours.length > most && <button onClick={() => setMost(most + page)}>Show more</button>}
+    </Sheet>
+  );
+}
+
+type Target = Pick<Settlement, "row" | "set">;
+
+/** How a stranded change of each table is made at another shelter. */
+const moves: Record<string, (conflict: Conflict, org: string, id: string) => Target> = {
+  shelters: (_, org, id) => ({ row: [org, id] }),
+  supplies: ({ key }, org, id) => ({ row: [key[0]!, org, id, key[3]!] }),
+  tasks: (_, org, id) => ({ set: { shelter_org: org, shelter: id } }),
+};
+
+function Decision({ conflict, onSettled }: { conflict: Conflict; onSettled(): Promise<void> }) {
+  const db = useTidewatch(), { shelters } = useWorld();
+  const [op] = useExplained([conflict.op]) ?? [], change = changeOf(op, conflict.id);
+  const settle = (decision: Settlement["decision"], target?: Target) => db.settle({ conflict: conflict.id, decision, ...target }).then(onSettled);
+  const { kind } = conflict, [recount] = Object.values(conflict.recounts);
+  const move = kind === "stranded" && (conflict.table_name !== "tasks" || change?.verb === "insert") && moves[conflict.table_name];
+  return (
+    <article className="card">
+      <span>
+        <b>{change ? describeChange(change) : "A change"}</b>
+        <small>{[change?.subject, nameOf({ key: conflict.author, name: op?.author_name }), clock(conflict.time)].filter(Boolean).join(" · ")}</small>
+      </span>
+      <p>This {outcomes[kind].fate}. {outcomes[kind].why}</p>
+      {move && (
+        <Form action="Move it there" onSubmit={({ shelter }) => settle("apply", move(conflict, ...JSON.parse(shelter!) as [string, string]))}>
+          <select name="shelter" aria-label="Another shelter" required>
+            <option value="">Choose another shelter</option>
+            {shelters.map((s) => <option key={`${s.org}/${s.id}`} value={JSON.stringify([s.org, s.id])}>{s.name}</option>)}
+          </select>
+        </Form>
+      )}
+      {kind === "hidden" && <Form action="Bring it back" onSubmit={() => settle("apply")} />}
+      {recount !== undefined && (
+        <Confirm question="Was it a count of everything?" warning={`The number becomes ${recount} on every device.`} action={`Make it ${recount}`} onConfirm={() => settle("apply")}>
+          It was a count of everything
+        </Confirm>
+      )}
+      <Confirm question="Leave things as they are?" warning="This change then leaves the list on every device." action="Leave it" onConfirm={() => settle("dismiss")}>
+        {recount === undefined ? "Let it go" : "The sum is right"}
+      </Confirm>
+    </article>
+  );
+}

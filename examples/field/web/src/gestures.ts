@@ -1,0 +1,47 @@
+// What a double tap and the Back button do.
+
+const doubleTapMs = 500;
+const fingerPixels = 40;
+
+/**
+ * Drops the second tap of a double tap, since the first has often put another control under the finger.
+ * Controls within an element that has `data-repeats` may be tapped at any speed, if the first tap was on them too.
+ */
+export function ignoreDoubleTaps() {
+  let last: MouseEvent | undefined;
+  addEventListener("click", (tap) => {
+    const target = tap.target as Element, control = target.closest("button") ?? (target.matches("dialog") ? target : null);
+    if (tap.detail === 0) return; // It came from the keyboard.
+    const isSecond = last && tap.timeStamp - last.timeStamp < doubleTapMs && Math.hypot(tap.x - last.x, tap.y - last.y) < fingerPixels;
+    if (!control || !isSecond || control.closest("[data-repeats]") && control.contains(last!.target as Node)) return void (last = tap);
+    tap.preventDefault();
+    tap.stopImmediatePropagation();
+  }, { capture: true });
+}
+
+/** What closes each open sheet, with the topmost last. */
+const closers: (() => void)[] = [];
+
+/** The history has one entry for all the sheets. It stays after they have closed, since removing it would take a navigation. */
+let hasEntry = history.state === "sheet";
+
+function addEntry() {
+  if (!hasEntry) history.pushState("sheet", "");
+  hasEntry = true;
+}
+
+addEventListener("popstate", ({ state }) => {
+  const isBack = hasEntry && state !== "sheet" && !location.hash;
+  hasEntry = state === "sheet";
+  if (!isBack) return;
+  if (closers.length === 0) return history.back();
+  if (closers.length > 1) addEntry();
+  closers.at(-1)!();
+});
+
+/** Has Back call `close` instead of leaving the app, until the returned function is called. */
+export function closeOnBack(close: () => void): () => void {
+  closers.push(close);
+  addEntry();
+  return () => void closers.splice(closers.indexOf(close), 1);
+}

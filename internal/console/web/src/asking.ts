@@ -1,0 +1,73 @@
+// Asking before what cannot be undone.
+
+import { get, quote, records } from "./api.js";
+import { type Child, dialog, form, h } from "./dom.js";
+import { plural } from "./format.js";
+
+/** Opens a dialog whose button does `act`. The second click of a double click does not press that. */
+export function ask(title: string, warning: Child, verb: string, act: () => Promise<unknown>) {
+  const onclick = (event: Event) => {
+    if ((event as MouseEvent).detail > 1) event.preventDefault();
+  };
+  const submit = () => act().then(() => sheet.close());
+  const sheet: { close(): void } = dialog(title, form("form.stack", submit, h("div", warning), h("button.primary.danger", { onclick }, verb)));
+}
+
+type Table = { name: string; key: string[] };
+
+/** A foreign key. Its columns are spelt as in SQL. */
+type Reference = { child: string; from: string; parent: string; to: string; onDelete: string };
+
+async function listReferences(): Promise<Reference[]> {
+  const { tables } = (await get("/v1/catalog")) as { tables: Table[] };
+  const references = [];
+  for (const { name: child } of tables) {
+    const columns = await records("SELECT * FROM pragma_foreign_key_list(?) ORDER BY id, seq", [child]);
+    for (const { id, table, on_delete } of columns.filter(({ seq }) => seq === 0)) {
+      const pairs = columns.filter((column) => column.id === id);
+      const parent = tables.find(({ name }) => name.toLowerCase() === String(table).toLowerCase());
+      if (!parent) continue;
+      const from = pairs.map((pair) => quote(String(pair.from))).join();
+      const to = pairs.map((pair, i) => quote(String(pair.to ?? parent.key[i]))).join();
+      references.push({ child, from, parent: parent.name, to, onDelete: String(on_delete) });
+    }
+  }
+  return references;
+}
+
+const fates: Record<string, string> = { CASCADE: "will be deleted too", "SET NULL": "will lose the reference", "SET DEFAULT": "will lose the reference" };
+
+/** Says which rows a deletion takes with it. It goes round a cycle of references only once. */
+async function listEffects(table: string, where: string, key: unknown[]): Promise<string[]> {
+  const references = await listReferences();
+  const reached = new Map<string, { child: string; fate: string; conditions: string[] }>();
+  let hasCycle = false;
+  function follow(parent: string, condition: string, path: Reference[]) {
+    for (const reference of references.filter((r) => r.parent === parent)) {
+      const { child, from, to, onDelete } = reference;
+      const fate = fates[onDelete];
+      hasCycle ||= path.includes(reference);
+      if (!fate || path.includes(reference)) continue;
+      const refers = `(${from}) IN (SELECT ${to} FROM ${quote(parent)} WHERE ${condition})`;
+      reached.set(fate + child, { child, fate, conditions: [...(reached.get(fate + child)?.conditions ?? []), refers] });
+      if (onDelete === "CASCADE") follow(child, refers, [...path, reference]);
+    }
+  }
+  follow(table, where, []);
+  const effects = [];
+  for (const { child, fate, conditions } of reached.values()) {
+    const [counted] = await records(`SELECT count(*) AS n FROM ${quote(child)} WHERE ${conditions.join(" OR ")}`, key);
+    if (counted?.n) effects.push(`${hasCycle ? "At least " : ""}${plural(Number(counted.n), "row")} of ${child} ${fate}.`);
+  }
+  return effects;
+}
+
+/** Asks before a row is deleted. `where` finds the row, by numbered parameters for its key. */
+export function askToDelete(table: string, where: string, key: unknown[], remove: () => Promise<unknown>) {
+  const warning = h("div", { "aria-live": "polite" }, "Rows that refer to it may be deleted too.");
+  ask("Delete this row?", warning, "Delete it on every device", remove);
+  listEffects(table, where, key).then(
+    (effects) => warning.replaceChildren(...(effects.length > 0 ? effects : ["No other row goes with it."]).map((text) => h("p", text))),
+    () => warning.append(" They could not be counted."),
+  );
+}
