@@ -10,8 +10,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"net/http/pprof"
 	"reflect"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,11 +78,13 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	for _, r := range s.writeRoutes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(r.strict))))
 	}
-	for _, r := range s.openRoutes() {
-		s.mux.Handle(r.pattern, s.answering(r.handle))
-	}
-	for _, r := range s.hranaRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(s.chargingReaders(r.handle))))
+	if runtime.GOOS != "js" { // Only the TypeScript client calls a replica in a browser.
+		for _, r := range s.openRoutes() {
+			s.mux.Handle(r.pattern, s.answering(r.handle))
+		}
+		for _, r := range s.hranaRoutes() {
+			s.mux.Handle(r.pattern, s.answering(s.authorized(s.chargingReaders(r.handle))))
+		}
 	}
 	s.mux.Handle("/", s.answering(s.otherPath))
 	return s.answering(s.guarded)
@@ -155,7 +157,7 @@ func (s *server) hranaRoutes() []route {
 
 // writeRoutes refuse the read-only token.
 func (s *server) writeRoutes() []route {
-	return []route{
+	return append([]route{
 		{"POST /v1/execute", call(retrying(s, s.execute))},
 		{"POST /v1/settlements", call(retrying(s, s.settle))},
 		{"POST /v1/values", s.putValue},
@@ -185,12 +187,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
 		{"DELETE /v1/groups/{group}", get(s.dropGroup)},
-
-		{"/debug/pprof/", plain(pprof.Index)},
-		{"/debug/pprof/profile", plain(pprof.Profile)},
-		{"/debug/pprof/symbol", plain(pprof.Symbol)},
-		{"/debug/pprof/trace", plain(pprof.Trace)},
-	}
+	}, profileRoutes...)
 }
 
 func (s *server) answering(h handler) http.HandlerFunc {

@@ -1,14 +1,6 @@
 package api
 
-import (
-	"net/http"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"tidewatch.example/tidewatch"
-)
+import "net/http"
 
 func (s *server) status(*http.Request) (any, error) { return s.db.Status() }
 
@@ -79,34 +71,4 @@ func (s *server) dropPeer(r *http.Request) (any, error) {
 
 func (s *server) dropGroup(r *http.Request) (any, error) {
 	return struct{}{}, s.db.DropGroup(r.Context(), r.PathValue("group"))
-}
-
-func metricsHandler(db *tidewatch.DB) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{db}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
-}
-
-// collector describes nothing in advance, which Prometheus calls unchecked.
-type collector struct{ db *tidewatch.DB }
-
-func (collector) Describe(chan<- *prometheus.Desc) {}
-
-func (c collector) Collect(out chan<- prometheus.Metric) {
-	for _, m := range c.db.Metrics() {
-		kind := prometheus.GaugeValue
-		if m.Counter {
-			kind = prometheus.CounterValue
-		}
-		var labels prometheus.Labels
-		if m.Label != "" {
-			labels = prometheus.Labels{"reason": m.Label}
-		}
-		desc := prometheus.NewDesc("tidewatch_"+m.Name, m.Help, nil, labels)
-		metric, err := prometheus.NewConstMetric(desc, kind, m.Value)
-		if err != nil {
-			metric = prometheus.NewInvalidMetric(desc, err)
-		}
-		out <- metric
-	}
 }

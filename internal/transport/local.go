@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net/netip"
-	"runtime"
 	"slices"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 // the wait between looks doubles with each link that we have.
 func (d *discovery) watchLAN() {
 	m := d.mesh
-	if runtime.GOOS == "js" {
-		return // a browser cannot multicast
-	}
 	if len(m.listening) > 0 && !slices.ContainsFunc(m.listening, notLoopback) {
 		return // it keeps to this machine
 	}

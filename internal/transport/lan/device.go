@@ -1,3 +1,5 @@
+// Package lan finds this device's addresses, and announces and finds replicas on the local network by
+// multicast DNS. Anyone there can forge an answer, so what it finds are only hints.
 package lan
 
 import (

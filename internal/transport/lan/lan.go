@@ -1,5 +1,5 @@
-// Package lan finds this device's addresses, and announces and finds replicas on the local network by
-// multicast DNS. Anyone there can forge an answer, so what it finds are only hints.
+//go:build !js
+
 package lan
 
 import (
