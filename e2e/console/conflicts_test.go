@@ -50,8 +50,9 @@ func TestConflictsAreSettled(t *testing.T) {
 	page.Press("Apply")
 	page.SeeNo("hidden")
 	press("apply", "cots")
-	page.SeeNo("cots")
+	page.Press("Settle it")
 	page.See("soap")
+	page.SeeNo("cots")
 	page.Until("has only the soap left to dismiss", func() bool {
 		return page.Eval(`document.querySelectorAll('[data-key^="dismiss "]').length`) == "1"
 	})

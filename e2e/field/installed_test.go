@@ -66,3 +66,23 @@ func TestTheAppIsInstalledJoinsByALinkAndStartsOffline(t *testing.T) {
 	join(laptop("invite", "volunteer", "north", "--link", site.URL))
 	phone.See("Up to date", "26 places")
 }
+
+func TestABrowserJoinsTheExamplesTownAndTradesAPhoto(t *testing.T) {
+	b := browser.New(t)
+	town := start(t, "field").URL
+	must(http.Get(town + "new/browser")).Body.Close() // This waits for the engine to be compiled.
+	you := b.Phone("dark").Open(town + "new/browser")
+	you.Enter("Your name", "Tom Reyes")
+	you.Press("Join")
+	report(you, "4 arrived", "136", "Use the side door")
+	you.Eval(`new OffscreenCanvas(8, 8).getContext("2d").canvas.convertToBlob().then((picture) => {
+		const chooser = document.querySelector("dialog input[type=file]"), chosen = new DataTransfer();
+		chosen.items.add(new File([picture], "photo.png"));
+		chooser.files = chosen.files;
+		chooser.dispatchEvent(new Event("change", { bubbles: true }));
+	})`)
+	you.See("Tom Reyes", "Sent")
+	sam := pickUp(b, town+"sam", "light")
+	sam.Press("Riverside School")
+	sam.See("136 of 180", "Use the side door", "Tom Reyes")
+}

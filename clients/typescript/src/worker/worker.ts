@@ -31,7 +31,7 @@ async function run({ replica, wasm, follow, tunnels }: Start): Promise<never> {
   throw new Error("the engine has stopped");
 }
 
-onmessage = ({ data }: MessageEvent<Start | "ping">) => {
+self.onmessage = ({ data }: MessageEvent<Start | "ping">) => {
   if (data === "ping") postMessage(data);
   else run(data).catch(reportError);
 };
