@@ -26,7 +26,7 @@
 //
 // Memory holds the recent past, bounded caches, and what there is to know of
 // each author, head and control operation. Beyond that it grows by about a
-// sixth of a byte an operation.
+// thirtieth of a byte an operation.
 //
 // # Errors
 //
