@@ -58,6 +58,7 @@ Each commit ran beside its parent three times, with 20,000 rows. These are media
 - **The fork's journal in memory:** 25 to 31 µs, so no gain, and a large transaction would have had to fit in SQLite's heap.
 - **Reading the CSV on another goroutine** (commit 78af72db, reverted): 4 to 7%, where the profile had promised 15.
 - **The guess that the fork is what a small write waits for.** Its whole life takes 27 µs in a loop, and about 165 in a replica that has slept in an fsync since the last write. The likely cause is cold caches, which no counter has confirmed.
+- **The guess that a query's timer wakes a thread.** Without the timer a point read took 277, 156 and 172 µs, and beside those runs 278, 149 and 181 with it. One thread in place of two saves 9 to 23%, and a lightly loaded replica has just one already.
 - **The collector** ran every few megabytes, since the heap is small. `GOGC=400` took 24 to 33% off bulk writes, in one run. A busy process now gathers 16 MB.
 
 ## Where the rest goes
