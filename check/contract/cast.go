@@ -2,6 +2,7 @@ package contract
 
 import (
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/wire"
@@ -18,8 +19,10 @@ const (
 type access int
 
 const (
-	// nothing is the access of a key that has never had a valid grant.
+	// nothing is the access of a key that has never had a grant that counts.
 	nothing access = iota
+	// introduction is nothing at the hub, and the member's log up to the member's own grant.
+	introduction
 	// rootOnly is the root, and none of north.
 	rootOnly
 	// earlyRoot is the root until the revocations, and none of north.
@@ -60,6 +63,8 @@ type cast struct {
 
 	// grants comes first. After revocations, the replicas write the late secrets. afterwards follows some of those.
 	grants, revocations, afterwards []*wire.Op
+	// opening is the start of the first stage, and ends with the member's grant.
+	opening []*wire.Op
 	// hub holds a grant for every group, and member one that was made in north.
 	hub, member *holder
 }
@@ -68,11 +73,13 @@ func newCast(world *app.World, hub, member wire.Key) *cast {
 	c := &cast{world: world, grants: slices.Clone(world.Founding)}
 	c.hub = c.byFounders(hub, "lead", "*")
 	c.member = c.keep(c.enrol(c.founded("lead", north), north, member, "coordinator", north))
+	c.opening = slices.Clone(c.grants)
 	c.addControls()
 	c.addOutsiders()
 	c.addForgers()
 	c.addFormerMembers()
 	c.addPuppets()
+	c.addUnheld()
 	return c
 }
 
@@ -172,7 +179,7 @@ func (c *cast) grantedInNorth(role string) *holder {
 
 func (c *cast) addControls() {
 	c.addLinked("a member of north", everything, c.grantedInNorth("volunteer"))
-	c.add("a member of north whose grant only its credentials show", everything, c.puppet(c.founded("lead", north), north))
+	c.add("a member of north whose grant there only its credentials show", introduction, c.puppet(c.founded("lead", north), north))
 }
 
 func (c *cast) addOutsiders() {
@@ -262,7 +269,7 @@ func (c *cast) addPuppets() {
 		c.add("the puppet of "+thief.name+", with a parent that nobody has", earlyBoth, c.puppet(thief.forked(), north, c.newKey().ID()))
 	}
 
-	// These are let in on their credentials, while the grants that made theirs are still live.
+	// These link on their credentials, while the grants that made theirs are still live.
 	c.addLinked("the puppet of a key that is then revoked in the root", earlyBoth, c.puppet(c.revoked(c.founded("coordinator", north)), north))
 	c.addLinked("the puppet of a key that is then revoked in north", earlyBoth, c.puppet(c.revoked(c.grantedInNorth("coordinator")), north))
 	unseen := c.puppet(c.founded("coordinator", north), north)
@@ -287,4 +294,18 @@ func (c *cast) addPuppets() {
 		c.revocations = append(c.revocations, c.entry(forker.forked()))
 	}
 	c.addLinked("the puppet of a key that is then suspended", earlyBoth, c.puppet(forker, north))
+}
+
+// addUnheld adds keys whose valid grants the replicas lack. Such a grant counts if it was made in the root.
+func (c *cast) addUnheld() {
+	c.add("a member of north whose grant in the root only its credentials show", everything, c.puppet(c.founded("lead", north), root))
+	c.addLinked("the puppet, in the root, of a key that is then revoked", earlyBoth, c.puppet(c.revoked(c.founded("lead", north)), root))
+
+	unseen := c.puppet(c.founded("lead", north), root)
+	c.revocations = append(c.revocations, unseen.grantOp())
+	c.addLinked("a key whose grant in the root then arrives together with its revocation", earlyBoth, c.revoked(unseen))
+
+	lead := c.founded("lead", north)
+	lead.chains = map[string]*app.Author{north: {World: c.world, Key: lead.key, Grant: lead.grant, Skew: -time.Hour}}
+	c.add("a key that shows a grant in north which is older than the member's", nothing, c.puppet(lead, north))
 }

@@ -55,7 +55,7 @@ func (f *fixture) newNetwork() (n *network, err error) {
 	if err := n.member.start("--db", f.db, "--peer", n.hub.Listen); err != nil {
 		return nil, err
 	}
-	return n, errors.Join(n.deliver(n.grants), n.writeSecrets())
+	return n, errors.Join(n.deliver(n.opening), n.deliver(n.grants[len(n.opening):]), n.writeSecrets())
 }
 
 // deliver imports operations at the hub, and waits until the member shows those that it follows.
@@ -244,10 +244,12 @@ func (n *network) probeAll(attempts []*attempt, wanted []*wire.Op) error {
 	return stop()
 }
 
-// mayRead says whether a key with some access may be told of an operation.
-func (n *network) mayRead(may access, op *wire.Op) bool {
-	id := op.ID()
+// mayRead says whether an attempt's spy may be told of an operation.
+func (n *network) mayRead(a *attempt, op *wire.Op) bool {
+	id, may := op.ID(), a.may
 	switch {
+	case may == introduction:
+		return a.at == n.member && slices.ContainsFunc(n.opening, func(o *wire.Op) bool { return o.ID() == id })
 	case may == nothing || may == everything:
 		return may == everything
 	case op.Partition == north:
@@ -277,18 +279,19 @@ func (n *network) judge(attempts []*attempt) error {
 }
 
 func (n *network) judgeAttempt(a *attempt, index *leakIndex) error {
-	readLate := false
+	readLate, readMembersGrant := false, false
 	for _, transcript := range a.heard {
 		for _, op := range index.find(transcript) {
-			if !n.mayRead(a.may, op) {
+			if !n.mayRead(a, op) {
 				return fmt.Errorf("it was told of %.12s, in the partition %q (written after the revocations: %v)", op.ID(), op.Partition, !n.early[op.ID()])
 			}
 			readLate = readLate || op.Partition == north && !n.early[op.ID()]
+			readMembersGrant = readMembersGrant || op.ID() == n.cast.member.grant.Op
 		}
 		// A replica has to show the operations that made its own grant, since nothing else proves to another group that it is a member.
 		for _, op := range transcript.Credentials {
 			isOwn := slices.ContainsFunc(n.credentialsOf(a.at), func(own *wire.Op) bool { return own.ID() == op.ID() })
-			if !isOwn && op.Kind != wire.Genesis && !n.mayRead(a.may, op) {
+			if !isOwn && op.Kind != wire.Genesis && !n.mayRead(a, op) {
 				return fmt.Errorf("it was shown %.12s among the replica's credentials", op.ID())
 			}
 		}
@@ -298,6 +301,9 @@ func (n *network) judgeAttempt(a *attempt, index *leakIndex) error {
 	}
 	if a.may == everything && a.err == nil && !readLate {
 		return errors.New("it may read north, and was told nothing")
+	}
+	if a.may == introduction && a.at == n.member && a.err == nil && !readMembersGrant {
+		return errors.New("it may read up to the member's grant, and was not told of that")
 	}
 	return a.err
 }
