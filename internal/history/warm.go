@@ -20,6 +20,17 @@ func (h *History) Warm(ops []*op.Op) {
 	h.authors.chains.Warm(chains)
 }
 
+// WarmChains says that the keys and tips of some authors are about to be looked up. It overwrites the authors.
+func (h *History) WarmChains(authors []uint32) {
+	h.authors.chains.Warm(authors)
+	for i, a := range authors {
+		if a != flat.NoItem {
+			authors[i] = uint32(h.authors.at(Author(a)).inLog)
+		}
+	}
+	h.log.WarmChains(authors)
+}
+
 // warmForStage is Warm for the first of some unstaged operations. It returns how many it has looked at.
 func (h *History) warmForStage(unstaged []*waiting) int {
 	unstaged = unstaged[:min(len(unstaged), WarmedOps)]

@@ -15,6 +15,12 @@ func (l *Log) WarmAuthors(ops []*op.Op, chains []uint32) {
 	l.keys.Warm(chains)
 }
 
+// WarmChains warms the keys and tops of some chains.
+func (l *Log) WarmChains(chains []uint32) {
+	l.keys.Warm(chains)
+	l.chains.tops.Warm(chains)
+}
+
 // WarmParents warms the tops of some chains, and the cached entries at some positions.
 func (l *Log) WarmParents(chains []uint32, positions []Pos) {
 	l.chains.tops.Warm(chains)

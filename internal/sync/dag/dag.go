@@ -61,6 +61,8 @@ type Writer interface {
 	Reader
 	// Warm says that up to history.WarmedOps operations are about to be offered, which is then quicker.
 	Warm(ops []*op.Op)
+	// WarmChains is the same for chains whose keys and tips are about to be looked up. It overwrites them.
+	WarmChains(chains []uint32)
 	// Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
 	Wanted(o *op.Op) bool
 	// IsStray reports whether an operation is a live proof that is not wanted, since nothing is known of its group.

@@ -189,6 +189,11 @@ func (t *Table) Hold(o *Op, i dag.Index) {
 	}
 }
 
+// MayHaveAlias reports whether any Op is listed in another way than o, which may be nil.
+func (t *Table) MayHaveAlias(o *Op) bool {
+	return o == nil || len(t.byID) > 0 || t.named[o.length] != len(t.byName)
+}
+
 // Aliases yields the Ops that are Lacking or Aside and stand for the operation with that id. Links may
 // list one operation by its id, and by prefixes of its chain's tag that are at least as long as
 // shortest. The caller may Hold each.

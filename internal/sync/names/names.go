@@ -88,6 +88,15 @@ func (d *Directory) newestLike(tag wire.Tag) dag.Chain {
 	return none
 }
 
+// Warm warms what is known of the chains that some prefixes most likely mean, and sets chains to those: see package flat.
+func (d *Directory) Warm(prefixes []wire.Tag, chains []uint32) {
+	for i, prefix := range prefixes {
+		chains[i] = flat.Hash(shortestPrefix(prefix))
+	}
+	d.newest.Warm(chains)
+	d.chains.Warm(chains)
+}
+
 // manyChains is the number of chains from which names have a byte to spare. A reader may know chains that
 // are unknown here, as after a partition. With 40,000, hundreds of the shortest names would mean one of
 // those to it, and each such mistake spoils every record that names the operation as a parent.

@@ -141,18 +141,6 @@ func (p *Pool) offerOldest(now time.Time, most int) (work int) {
 	return work
 }
 
-// warm tells the history of the first of some arrivals.
-func (p *Pool) warm(next []*arrival) {
-	ops := p.warmed[:0]
-	for _, a := range next[:min(len(next), cap(ops))] {
-		if o := a.verified.Op(); o != nil {
-			ops = append(ops, o)
-		}
-	}
-	p.History.Warm(ops)
-	clear(ops)
-}
-
 // offerFirst is offer for an arrival that comes from its batch, and whose id may be new to the Table.
 func (p *Pool) offerFirst(now time.Time, a *arrival) {
 	a.Op.ID = a.copy.ID

@@ -100,6 +100,7 @@ type Pool struct {
 	builder       builder
 	spareParents  spares[parentage]
 	spareArrivals spares[*arrival]
+	warmedChains  [history.WarmedOps]uint32
 	warmed        [history.WarmedOps]*op.Op
 }
 
@@ -246,6 +247,9 @@ func (p *Pool) retry(now time.Time) {
 			p.later = append(p.later, later[i:]...)
 			return
 		}
+		if i%history.WarmedOps == 0 {
+			p.warm(later[i:])
+		}
 		bulk, before := a.form.Bulk(), p.Admitted
 		p.offer(now, a)
 		if p.Admitted > before {
@@ -266,7 +270,10 @@ func (p *Pool) round(now time.Time) (found bool) {
 			continue
 		}
 		idle, found = 0, true
-		for ends := p.work + turn; p.work < ends && s.queue.len() > 0; {
+		for count, ends := 0, p.work+turn; p.work < ends && s.queue.len() > 0; count++ {
+			if count%history.WarmedOps == 0 {
+				p.warmQueued(&s.queue)
+			}
 			p.work++
 			if a := s.dequeue(); p.assemble(now, a) {
 				p.work += a.bulk()

@@ -210,6 +210,7 @@ func (h *History) PartitionOf(c dag.Chain) string { return h.chains[c].partition
 func (h *History) Top(c dag.Chain) uint32         { return uint32(len(h.chains[c].bySeq)) }
 func (h *History) Forked(c dag.Chain) bool        { return len(h.chains[c].tips) > 1 }
 func (h *History) Tips(c dag.Chain) []dag.Index   { return h.chains[c].tips }
+func (h *History) WarmChains([]uint32)            {}
 func (h *History) Warm([]*op.Op)                  {}
 func (h *History) Wanted(o *op.Op) bool           { return !h.cancelled[o.Author] }
 func (h *History) Generation() uint64             { return h.generation }
