@@ -67,6 +67,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [opening-a-list.md](opening-a-list.md): guessing where two histories part, and checking the guess by the heads
 - [partial-exports.md](partial-exports.md): what a file may leave out, when there is no asking again
 - [join.md](join.md): joining a long history
+- [backlog-pipeline.md](backlog-pipeline.md): taking a backlog through all cores
+- [rejoin.md](rejoin.md): where the time of a rejoin goes
+- [compact-exports.md](compact-exports.md): a backup no larger than its log
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
 - [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [groups-under-load.md](groups-under-load.md): what a process costs when 156 share a machine, and why hubs starved
