@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,14 +76,7 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 // replay runs four stages at once: reading, checking signatures, judging and folding.
 func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS, meter *Meter, report *VerifyReport) (refusals []Refusal, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	records, stop := iter.Pull2(s.log.Scan(1, s.Position()))
-	defer stop()
-	ops := pipeline.NewReader(func() (*op.Op, error) {
-		if p, record, found := records(); found {
-			return s.log.Assemble(p, record)
-		}
-		return nil, cmp.Or(s.log.Err(), errEndOfLog)
-	})
+	ops := pipeline.NewReader(opsOf(s.log, s.Position()))
 	defer ops.Close()
 	judged := make(chan Saved)
 	var stages sync.WaitGroup
@@ -107,6 +100,30 @@ func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS
 }
 
 var errEndOfLog = errors.New("the end of the log")
+
+// opsOf returns a function that gives a log's operations up to last, one by one, and then errEndOfLog.
+func opsOf(log *oplog.Reader, last Pos) func() (*op.Op, error) {
+	const scannedBytes = 1 << 20
+	var given Pos
+	var records []oplog.Record // those that follow given
+	return func() (*op.Op, error) {
+		if bytes := 0; len(records) == 0 {
+			for _, record := range log.Scan(given+1, last) {
+				record.Rest = slices.Clone(record.Rest)
+				records = append(records, record)
+				if bytes += len(record.Rest) + 8*len(record.Parents); bytes > scannedBytes {
+					break
+				}
+			}
+		}
+		if len(records) == 0 {
+			return nil, cmp.Or(log.Err(), errEndOfLog)
+		}
+		record := records[0]
+		given, records = given+1, records[1:]
+		return log.Assemble(given, record)
+	}
+}
 
 // judgeAgain hands on what the witness has saved, in stretches that suit the tables.
 // It stops at the first batch with a refusal, as the rest descend from it.
