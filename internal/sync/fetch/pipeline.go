@@ -14,8 +14,6 @@ import (
 type pipeline struct {
 	owed  ring.Ring[request]
 	bytes int // the sum of their weights
-	// advance is what a long list may owe before it has delivered anything.
-	advance int
 	// needless is a number in owed, before which every operation has been settled by another link.
 	needless uint64
 
@@ -59,7 +57,7 @@ func (d *pipeline) allows(weight int) bool {
 	if d.owed.Len() == wire.MaxWindow {
 		return false
 	}
-	return d.bytes == 0 || float64(d.bytes+weight-d.advance) <= limit.OwedBytes+limit.OwedFactor*d.delivered
+	return d.bytes == 0 || float64(d.bytes+weight) <= limit.OwedBytes+limit.OwedFactor*d.delivered
 }
 
 // waited is how long the oldest pull has gone unanswered.

@@ -83,9 +83,6 @@ func (u *Uplink) windowOf(now time.Time, l *Link) int64 {
 	case u.isScarce(now): // This is just enough to fill the uplink.
 		return u.leastWindow() + u.delivered.inRoundTrip(now, l.quickest)
 	}
-	if !u.contended && (u.isFast(now) || len(u.links) == 1) {
-		return 4*limit.UplinkBytes + int64(4*l.delivered.rate(now))
-	}
 	// This is two seconds' worth, since the link may have to double its rate many times.
 	return limit.UplinkBytes + int64(2*l.delivered.rate(now))
 }
