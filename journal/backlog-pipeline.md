@@ -33,7 +33,7 @@ The old runs went two at a time. The new ones had the machine to themselves, sin
 | --- | --- | --- |
 | The pipeline | 31,000 a second, where the old build reached 20,400 | one run each on a busy machine, half an hour apart |
 | Warming arrivals before each stage | 1 to 3% | three pairs, side by side |
-| A near link earns a sixth of the memory | 235 MB in place of 263 and 315, at 2 to 5% of the speed | two pairs, side by side, on a busy machine |
+| A near link earns a sixth of the memory | 235 MB in place of 263 and 315, at 2 to 5% of the speed | two pairs on a busy machine, with an earlier form of the rule |
 | `GOGC=200`; not kept | 7 to 13%, for 160 MB | three pairs |
 | Huge pages for all large mappings; not kept | 2 to 4%, for 30 MB | three pairs |
 | Saving on the step's goroutine; not kept | 8% slower | one pair |

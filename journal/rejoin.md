@@ -35,6 +35,8 @@ The changes were added one at a time to `rejoin --history 100000 --missing 50000
 | The sender's window starts four times as large, and grows twice as fast | 4.43 | no: one form of it delayed live traffic on a narrow uplink |
 | The reader's first window and memory are several times as large | 4.29 | no: within the noise |
 
+The last three are in the commit "fetch, uplink: try wider first windows for a backlog", which the next one takes back.
+
 ## What we learnt
 
 **We guessed that our own windows made the start slow.** `ss` showed that it is mostly TCP. With 2% loss, BBR needs about 2 s to reach the line's rate, even with our windows enlarged.
