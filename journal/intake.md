@@ -4,7 +4,7 @@
 The aim was 30 µs where the whole takes 175. **That was missed.** This part is about a quarter cheaper on the busy machine, and on a quiet one of another make only 4% cheaper, which is within the noise.
 
 Two kinds of figure follow. *Hot* is the least time of a loop, with the variants run in turn, on a shared Xeon. *In the replica* is from `perf` at 5 kHz during `crowd`, on the same machine, one run each.
-The second is about 1.6 times the first for nearly everything. The first guess was that other work caused that, but a quiet EPYC gave much the same figures. Cold caches after each wait for a step are the likelier cause.
+The second is about 1.6 times the first for nearly everything. The first guess was that other work caused that, but a quiet EPYC gave much the same figures. Cold caches after each wait for a step are the likelier cause, but that was not tested.
 
 ## The roofline
 
@@ -15,7 +15,7 @@ The second is about 1.6 times the first for nearly everything. The first guess w
 | decoding the distances to them | 1.3 | about 0.6 | |
 | the signature: 630 multiplications and 280 squarings in the field | 10 | 10 | at 12 and 9 ns each. With additions, SHA-512 and scalars it takes 15 |
 
-So 30 µs is what 390 parents cost in a hot loop, with nothing else. In the replica it is within reach only with 128 parents, and that was not measured.
+So 30 µs is what 390 parents cost in a hot loop, with nothing else. Fewer parents do not bring a replica down to that either. Among 1,000 real replicas with the narrower frontier, a profile of 70 gave signatures 17% of 148 µs and assembling 12%, which is about 43 µs.
 
 ## What each change gained by itself
 
