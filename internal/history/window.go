@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -64,7 +65,7 @@ type window struct {
 	base  Index      // every operation up to here is saved
 	slots []*waiting // for the Indexes after base; nil if saved. The first is never nil
 	// byID has the waiting operations up to indexed. Few are ever sought by id, so find extends it.
-	byID    map[op.ID]Index
+	byID    flat.Map[op.ID, Index]
 	indexed Index
 
 	count, bytes int // of the waiting operations
@@ -81,7 +82,7 @@ type window struct {
 	holding bool
 }
 
-func newWindow(base Index) window { return window{base: base, byID: map[op.ID]Index{}} }
+func newWindow(base Index) window { return window{base: base} }
 
 func (w *window) end() Index { return w.base + Index(len(w.slots)) }
 
@@ -120,10 +121,11 @@ func (w *window) find(id op.ID) Index {
 	for w.indexed = max(w.indexed, w.base); w.indexed < w.end(); {
 		w.indexed++
 		if o := w.at(w.indexed); o != nil {
-			w.byID[o.ID] = o.index
+			w.byID.Set(o.ID, o.index)
 		}
 	}
-	return w.byID[id]
+	i, _ := w.byID.Get(id)
+	return i
 }
 
 // isFuller reports whether the window has reached 1/divisor of a limit.
@@ -175,7 +177,7 @@ func (w *window) addSaved() Index {
 func (w *window) remove(o *waiting) {
 	w.slots[o.index-w.base-1] = nil
 	if o.index <= w.indexed {
-		delete(w.byID, o.ID)
+		w.byID.Delete(o.ID)
 	}
 	w.count--
 	w.bytes -= o.size
