@@ -39,7 +39,7 @@ The old runs went two at a time. The new ones had the machine to themselves, sin
 | Saving on the step's goroutine; not kept | 8% slower | one pair |
 | Not yielding between batches; not kept | 2%, within the noise | one pair |
 
-Importing the million took 19 s, and verifying it 19 s, in one run each on a busy machine before the stages were made cheaper.
+On four threads of a busy machine, in one run side by side, importing the million took 18.7 s where 4376b9f1 took 22.3. Verifying it took 20.4 s against 25.3. All four runs kept three of the four threads busy.
 
 ## A device that is writing
 

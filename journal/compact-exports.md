@@ -4,7 +4,7 @@
 
 A backup of a million operations took 701 MB, where their log took 159. The file had each operation's full form: a header of
 about 135 bytes, and 32 bytes for each of a dozen parents. At the peak rate an operation has over a hundred parents, so the ratio would be over twenty.
-The limit is the operations' rests, about 135 bytes each, of which 64 are a signature.
+The limit is the operations' rests, about 125 bytes each, of which 64 are a signature.
 
 ## The options
 
@@ -14,10 +14,11 @@ The limit is the operations' rests, about 135 bytes each, of which 64 are a sign
 | Compress the full forms | not measured | A parent's id is not in the file before its first child names it, so each id would be spelt once, and a prev or a grant lies beyond a compressor's window |
 | Copy the log's records | as the log | They have this replica's positions, marks and notes, and a partial export has gaps in those positions |
 | The records of a link | about 150 | Their names are guesses, which a peer mends by asking again. A file cannot be asked |
-| **Compact forms** | **157**, where the log had 171 | Kept |
-| Compact forms, and then DEFLATE | 133 in blocks of 8 KB, and 122 in blocks of 256 KB | Not built. `gzip` gives that to whoever wants it |
+| **Compact forms** | **144**, where the log has 159 | Kept |
+| Compact forms, and then DEFLATE | 15% less in blocks of 8 KB, and 22% less in blocks of 256 KB | Not built. `gzip` gives that to whoever wants it |
 
-The last two rows are of this round's history of a million, whose operations are longer than those of the first row.
+Under rules 2 the operations are longer, and the backup took 157 MB where the log took 171. No history with a hundred parents an operation was measured.
+Exporting took 19.3 s, where 4376b9f1 took 20.6 beside it.
 
 ## What was built
 
