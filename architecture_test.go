@@ -117,8 +117,8 @@ func TestTheCoreFusesNoFloats(t *testing.T) {
 	build := exec.Command("go", "build", "-gcflags=-S", "./internal/core/...")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOARCH=arm64")
 	assembly, err := build.CombinedOutput()
-	if err != nil || !bytes.Contains(assembly, []byte("\tFMULD\t")) {
-		t.Fatalf("compiling for arm64 gave no multiplication: %v\n%.2000s", err, assembly)
+	if err != nil || !bytes.Contains(assembly, []byte("\tFADDD\t")) {
+		t.Fatalf("compiling for arm64 gave no arithmetic on floats: %v\n%.2000s", err, assembly)
 	}
 	fused := regexp.MustCompile(`\tFN?M(ADD|SUB)[SD]\t`)
 	for line := range bytes.Lines(assembly) {

@@ -107,11 +107,15 @@ func (w *world) link(a, b int) engine.LinkID {
 
 func (w *world) run(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(StepEvery) {
+		sent := make([][]engine.Output, len(w.actors))
 		for from, a := range w.actors {
 			out, err := a.Step(w.now, func(engine.LinkID) int { return 0 })
 			if err != nil && !errors.Is(err, ErrDropped) {
 				w.t.Fatal(err)
 			}
+			sent[from] = out
+		}
+		for from, out := range sent {
 			for _, o := range out {
 				w.deliver(from, o)
 			}
