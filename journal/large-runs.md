@@ -1,14 +1,14 @@
-# Runs on many machines
 
-Each run is listed with the question that it was to answer. The machines have 8 shared cores. Links between them have a round trip of 100 ms, 2% loss each way and an MTU of 1,500,
-and go through tunnels that use the machines' own cores.
+**The runs** were 20f99635 with each change added to the last, one after another, for 20 s each.
 
-## 1,000 replicas with stripes
+| | p50, ms | p99 | most stolen | `ok` |
+| --- | --- | --- | --- | --- |
+| as it was | 333 | 3,550 | 46% | yes |
+| only a replica that is behind reads fewer lists | 341 | 3,010 | 30% | no, see below |
+| and steps lengthen to 30 ms, not 80 | 346 | 906 | 40% | yes |
+| and late receipts are ignored | 560 | 7,150 | 54% | yes |
 
-**The question.** [Stripes](stripes.md) halve the delay in a model of 1,000 replicas, and in the simulator with 200. An earlier trial of them on 1,000 real processes gained nothing.
-Was the allowance for pushes the cause, or do the extra packets cost a real replica more than they save? One machine holds too few replicas for a write to take more than two hops, or to have 128 parents.
+Where machines have a third to spare, stripes work on real processes: the median is about 340 ms. The p99 follows the stolen time as much as the build, so single runs settle little.
+The second and third changes were kept, since they did no worse, and since steps of 40 ms save only 3 or 4% of the processor.
 
-## 300 replicas on 24 machines: what a busy replica should give up
-
-**The question.** Which of the three things that a busy replica does turns the stripes off: reading fewer lists, taking longer steps, or taking late receipts for a queue?
-The hosts steal time unevenly, which one machine does not imitate. The density is the same as above.
+The second run is void. All four had one seed, and so one set of keys, and its replicas started while a slow machine still served the first run's operations. The lab's check of the order caught that. Give each run its own seed.

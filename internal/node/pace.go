@@ -10,12 +10,13 @@ import (
 //
 // Short steps relay sooner, and long ones cost less, since much of what a step costs is the
 // same however little it does. So the interval grows with the share of the time that steps
-// take, counting their waits for a processor. A longer interval lowers that share in turn.
+// take, counting their waits for a processor. It grows only a little, since every hop waits for it, and saves
+// are spaced out further. See journal/large-runs.md.
 type pacer struct {
 	share float64       // of the time, averaged over about paceMemory
 	noted time.Time     // when the last step ended
 	took  time.Duration // how long that step took, with its waits
-	// strainEnds is when the processor will have had room for long enough. See isStrained.
+	// strainEnds is when the replica will have kept up for long enough. See isStrained.
 	strainEnds time.Time
 }
 
@@ -28,9 +29,9 @@ const (
 	// about a sixth of the time at 2,000 writes a second, on an otherwise idle laptop.
 	calmShare, crowdedShare = 0.3, 0.6
 	// savesLead is how much sooner saves are spaced out, as a share. An operation waits for a
-	// step three times at every hop, and for a save only once.
+	// step at every hop, and for a save only once.
 	savesLead = 0.1
-	// strainMemory is how long the processor must have had room for a strain to end.
+	// strainMemory is how long the replica must have kept up for a strain to end.
 	strainMemory = 5 * time.Second
 )
 
@@ -51,23 +52,22 @@ func (p *pacer) noteStep(due, now time.Time) {
 func (p *pacer) skip(began, now time.Time) { p.noted, p.took = now, now.Sub(began) }
 
 // interval is the time from the start of one step to the start of the next.
-func (p *pacer) interval() time.Duration { return intervalAt(p.share) }
+func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, limit.LongestStep) }
 
-func intervalAt(share float64) time.Duration {
+// stretch goes from least to most as a share goes from calmShare to crowdedShare.
+func stretch(share float64, least, most time.Duration) time.Duration {
 	crowding := min(max((share-calmShare)/(crowdedShare-calmShare), 0), 1)
-	return limit.Step + time.Duration(crowding*float64(limit.LongestStep-limit.Step))
+	return least + time.Duration(crowding*float64(most-least))
 }
 
 // isStarved reports whether steps, with their waits for a processor, take most of the time.
 // A process that is seldom run finds little work in each step, so that is the only sign.
 func (p *pacer) isStarved() bool { return p.share > starvedShare }
 
-// isStrained reports whether the replica should do without its less useful links. That begins when it
-// is starved, or is behind for want of processor time. The saving would at once end those, so the
-// strain lasts until there is room to spare.
+// isStrained reports whether the replica should do without its less useful links, which is so while it is
+// behind for want of processor time. One that is only busy keeps them, since their readers count on its pushes.
 func (p *pacer) isStrained(now time.Time, behind bool) bool {
-	goesOn := now.Before(p.strainEnds) && p.share > calmShare
-	if behind || p.isStarved() || goesOn {
+	if behind {
 		p.strainEnds = now.Add(strainMemory)
 	}
 	return now.Before(p.strainEnds)
@@ -77,10 +77,9 @@ func (p *pacer) isStrained(now time.Time, behind bool) bool {
 // comes early, and splits a batch in two, so it too waits longer as the interval grows.
 func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.interval() - limit.Step }
 
-// saveInterval is the least time between two saves of what the peers have sent. At its
-// longest it is a little less than the interval, so that every step is followed by one.
+// saveInterval is the least time between two saves of what the peers have sent.
 func (p *pacer) saveInterval() time.Duration {
-	return max(limit.ShowEvery, intervalAt(p.share+savesLead)*4/5)
+	return stretch(p.share+savesLead, limit.ShowEvery, limit.LongestShowEvery)
 }
 
 // patience is the longest that a step waits for a local write to end.

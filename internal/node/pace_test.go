@@ -45,14 +45,14 @@ func TestAStarvedReplicaAllowsItsWritesLonger(t *testing.T) {
 	}
 }
 
-func TestAStrainLastsUntilTheProcessorHasRoom(t *testing.T) {
+func TestOnlyAReplicaThatIsBehindIsStrained(t *testing.T) {
 	var p pacer
 	now := time.Unix(1, 0)
 	for _, phase := range []struct {
 		share        float64
 		behind, want bool
 	}{
-		{0.4, false, false}, {0.7, false, true}, {0.4, false, true}, {0.1, false, false}, {0.1, true, true},
+		{0.4, false, false}, {0.7, false, false}, {0.1, true, true}, {0.7, false, false},
 	} {
 		p.share = phase.share
 		var strained bool
