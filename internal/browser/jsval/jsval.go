@@ -24,8 +24,8 @@ func errorOf(thrown js.Value) error {
 	return e
 }
 
-// Call calls a method, and returns what it throws as an error.
-func Call(object js.Value, method string, args ...any) (_ js.Value, err error) {
+// Try makes a call of the script's, and returns what that throws as an error.
+func Try(call func() js.Value) (_ js.Value, err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -35,7 +35,7 @@ func Call(object js.Value, method string, args ...any) (_ js.Value, err error) {
 			panic(cause)
 		}
 	}()
-	return object.Call(method, args...), nil
+	return call(), nil
 }
 
 // Await blocks its goroutine until a promise settles.

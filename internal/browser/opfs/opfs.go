@@ -66,22 +66,34 @@ type file struct{ handle js.Value }
 // All bytes pass through one array, since the browser would free a new one only after Go's next collection.
 const passageBytes = 256 << 10
 
-var passage = jsval.Uint8Array.New(passageBytes)
+var (
+	passage = jsval.Uint8Array.New(passageBytes)
+	// The script makes the arguments of these two methods, since each object that Go makes costs it a finalizer.
+	read, write = jsval.Host().Get("read"), jsval.Host().Get("write")
+)
+
+func (f file) transfer(function js.Value, bytes int, at int64) (int, error) {
+	count, err := jsval.Try(func() js.Value { return function.Invoke(f.handle, passage, bytes, at) })
+	if err != nil {
+		return 0, classify(err)
+	}
+	return count.Int(), nil
+}
 
 func (f file) call(method string, args ...any) (js.Value, error) {
-	result, err := jsval.Call(f.handle, method, args...)
+	result, err := jsval.Try(func() js.Value { return f.handle.Call(method, args...) })
 	return result, classify(err)
 }
 
 func (f file) ReadAt(b []byte, at int64) (n int, _ error) {
 	for part := range slices.Chunk(b, passageBytes) {
 		turn.YieldIfOverdue()
-		count, err := f.call("read", passage.Call("subarray", 0, len(part)), map[string]any{"at": at + int64(n)})
+		count, err := f.transfer(read, len(part), at+int64(n))
 		if err != nil {
 			return n, err
 		}
-		n += js.CopyBytesToGo(part[:count.Int()], passage)
-		if count.Int() < len(part) {
+		n += js.CopyBytesToGo(part[:count], passage)
+		if count < len(part) {
 			return n, io.EOF
 		}
 	}
@@ -92,11 +104,11 @@ func (f file) WriteAt(b []byte, at int64) (n int, _ error) {
 	for part := range slices.Chunk(b, passageBytes) {
 		turn.YieldIfOverdue()
 		js.CopyBytesToJS(passage, part)
-		count, err := f.call("write", passage.Call("subarray", 0, len(part)), map[string]any{"at": at + int64(n)})
+		count, err := f.transfer(write, len(part), at+int64(n))
 		if err != nil {
 			return n, err
 		}
-		if count.Int() != len(part) {
+		if count != len(part) {
 			return n, disk.ErrFull
 		}
 		n += len(part)

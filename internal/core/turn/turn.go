@@ -9,3 +9,6 @@ const Slowness = 1
 
 // Yield belongs in every loop that may run for long. Outside a browser it does nothing, and costs nothing.
 func Yield() {}
+
+// YieldIfOverdue is Yield for a caller that a call may be waiting for.
+func YieldIfOverdue() {}

@@ -13,7 +13,7 @@ const (
 	usualTurn = 8 * time.Millisecond
 	callTurn  = 40 * time.Millisecond
 	// overdue is how far a turn is overrun before YieldIfOverdue waits.
-	overdue = 100 * time.Millisecond
+	overdue = 60 * time.Millisecond
 )
 
 // No lock guards these, since nothing is preempted.
@@ -42,7 +42,7 @@ func BeginCall() { end = time.Now().Add(callTurn) }
 // Yield waits for another turn, if this one is over. The Worker hears its messages between turns.
 func Yield() { yieldBeyond(0) }
 
-// YieldIfOverdue is Yield for a caller that may hold a lock which calls need.
+// YieldIfOverdue is Yield for a caller that a call may be waiting for.
 func YieldIfOverdue() { yieldBeyond(overdue) }
 
 func yieldBeyond(grace time.Duration) {

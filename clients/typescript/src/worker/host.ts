@@ -3,8 +3,16 @@
 import type { Call } from "./calls.js";
 import type { Tunnel } from "./tunnels.js";
 
+/** The part of a FileSystemSyncAccessHandle that the script uses. */
+type OpenFile = Record<"read" | "write", (bytes: Uint8Array, options: { at: number }) => number>;
+
+/** Moves the first bytes of an array from or to a place in a file, and says how many it moved. */
+type Transfer = (file: OpenFile, array: Uint8Array, bytes: number, at: number) => number;
+
 export interface Host {
   folder: FileSystemDirectoryHandle;
+  read: Transfer;
+  write: Transfer;
   follow: string[];
   dial(address: string, certificateHashes: BufferSource[]): Tunnel;
   /** The engine calls this once, with the function that answers a call. */

@@ -5,23 +5,16 @@ import { takeCalls } from "./calls.js";
 import type { Host } from "./host.js";
 import { Tunnel } from "./tunnels.js";
 
-/** WebAssembly.compileStreaming would be no quicker from the browser's cache, and in Chromium keeps 60 MB more in memory. */
-async function compile(url: string): Promise<WebAssembly.Module> {
-  const response = await fetch(url);
-  if (!response.ok) throw new Error(`cannot load ${url}: the site answers ${response.status}`);
-  const bytes = await response.arrayBuffer(), compiled = WebAssembly.compile(bytes);
-  (bytes as { transfer?(length: number): void }).transfer?.(0); // This frees them now, where it can.
-  return compiled;
-}
-
 async function run({ replica, wasm, follow, tunnels }: Start): Promise<never> {
   const [folder, engine] = await Promise.all([
     navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(replica, { create: true })),
-    compile(wasm),
+    WebAssembly.compileStreaming(fetch(wasm)), // Only this way does the browser keep the optimized code for the next start.
     import(new URL("wasm_exec.js", wasm).href),
   ]);
   globalThis.tidewatchHost = {
     folder,
+    read: (file, array, bytes, at) => file.read(array.subarray(0, bytes), { at }),
+    write: (file, array, bytes, at) => file.write(array.subarray(0, bytes), { at }),
     follow,
     dial: (address, certificateHashes) => new Tunnel(tunnels, address, certificateHashes),
     started: (serve) => void takeCalls(replica, serve).catch(reportError),
