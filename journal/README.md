@@ -120,6 +120,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [go-libraries.md](go-libraries.md): the `database/sql` driver and the phone bindings
 - [typescript-client.md](typescript-client.md): the TypeScript client and the OpenAPI file
 - [apps.md](apps.md): what building the volunteers' app decided: shared streams, overwritten writes, names and tickets
+- [browser-replica.md](browser-replica.md): the engine in a Worker: tunnels, files, one thread and memory
+- [phones-without-a-phone.md](phones-without-a-phone.md): Android without netlink, a paused app's port, and double taps
 - [paying-for-a-briefing.md](paying-for-a-briefing.md): a ticket says how many it can pay for
 - [proofreading.md](proofreading.md): proofreading a schema before it is signed
 - [reading-files.md](reading-files.md): reading files as people save them
