@@ -95,8 +95,9 @@ type entry struct {
 	growth    int // the most bytes that its leaf loses to it
 
 	// The Editor fills these in. The path goes from the root to the page that has the entry, or is to have it.
-	path  [mostLevels]step
-	depth int
+	path    [mostLevels]step
+	depth   int
+	isFound bool // in that page, if it was searched
 }
 
 // mostLevels is SQLite's own bound on the height of a tree.
@@ -142,10 +143,14 @@ func (c *Change) add(t *Tree, row []op.Value, isRemoval bool, freed int) (fits b
 type Editor struct {
 	Pager Pager
 
+	fingers [61]finger // Pages share them, which can only spoil a guess.
+
 	// These are scratch space for a split.
 	old   Page
 	cells [][]byte
 }
+
+func (e *Editor) fingerOn(page uint32) *finger { return &e.fingers[page%uint32(len(e.fingers))] }
 
 // Make makes a change in all its trees, or declines and makes it in none. After an error it may be half made.
 func (e *Editor) Make(c *Change) (isMade bool, err error) {
@@ -175,7 +180,8 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		i, order := p.search(&k)
+		i, order := e.fingerOn(n).search(p, &k)
+		en.path[depth].child, en.isFound = int32(i), order == 0
 		switch {
 		case order == undecided:
 			return false, nil
@@ -189,7 +195,7 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 		case !p.IsInterior():
 			return !en.isRemoval, nil
 		}
-		en.path[depth].child, n = int32(i), p.child(i)
+		n = p.child(i)
 	}
 	return false, ErrMalformed
 }
@@ -206,7 +212,13 @@ func (e *Editor) edit(en *entry, edit []byte) error {
 	}
 	cell := edit[1:]
 	k, _ := keyOf(cell, int(edit[0]))
-	i, order := p.search(&k)
+	i, order := e.fingerOn(last.page).search(p, &k)
+	if order == undecided { // The page has records that overflow, so locate has searched it, and no removal has changed it.
+		i, order = int(last.child), 1
+		if en.isFound {
+			order = 0
+		}
+	}
 	if en.isRemoval {
 		p.remove(i)
 		return nil

@@ -122,12 +122,18 @@ func keyOf(cell []byte, fields int) (_ key, size int) {
 	return key{fields, record, rowID}, size
 }
 
+const noGuess = -1
+
 // search finds the first cell that does not precede a key. The order is 0 if that cell has the key, and may be undecided.
-func (p *Page) search(k *key) (i, order int) {
+// It first looks at the cell that is guessed and at its neighbour, unless the guess is noGuess.
+func (p *Page) search(k *key, guess int) (i, order int) {
 	low, high, offsets := 0, p.count(), p.offsetAt(0)
 	childBytes := offsets - leafHeaderBytes // in a cell as in the header
-	for low < high {
+	for probes := 0; low < high; probes++ {
 		middle := int(uint(low+high) / 2)
+		if guess != noGuess && probes < 2 {
+			middle = min(max(guess, low), high-1)
+		}
 		at := p.short(offsets + offsetBytes*middle)
 		if k.fields == 0 {
 			rowID, _, _, _ := parseCell(p[0], p[at:])
@@ -149,6 +155,22 @@ func (p *Page) search(k *key) (i, order int) {
 		}
 	}
 	return low, 1
+}
+
+// A finger remembers the searches of one page. Once two have ended side by side, the keys are taken to come in order.
+type finger struct {
+	last      int
+	isInOrder bool
+}
+
+func (f *finger) search(p *Page, k *key) (i, order int) {
+	guess := noGuess
+	if f.isInOrder {
+		guess = f.last
+	}
+	i, order = p.search(k, guess)
+	f.last, f.isInOrder = i, i == f.last || i == f.last+1
+	return i, order
 }
 
 // fill makes a page of the same kind that has just these cells, which must fit and lie elsewhere.
@@ -250,9 +272,10 @@ func (p *Page) Room() (room int, takesEdits bool) {
 //
 //	edit = the number of fields in the tree's key (one byte)  cell
 func (p *Page) Apply(edits []byte) error {
+	var f finger
 	for len(edits) > 0 {
 		k, size := keyOf(edits[1:], int(edits[0]))
-		i, order := p.search(&k)
+		i, order := f.search(p, &k)
 		if order == undecided || !p.put(i, edits[1:1+size], order == 0) {
 			return ErrMalformed
 		}
