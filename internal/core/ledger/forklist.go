@@ -66,6 +66,12 @@ func (v View) ChangedForks(since View) iter.Seq[Fork] {
 	}
 }
 
+// HasAuthorityOf reports whether no verdict on an act and no fork differs from those of another view. Unlike
+// ChangedVerdicts and ChangedForks, it allocates nothing.
+func (v *View) HasAuthorityOf(since *View) bool {
+	return slices.Equal(v.forks, since.forks) && len(v.changedActs(since)) == 0
+}
+
 // listForks brings an earlier view's list up to date with v.
 func (l *Ledger) listForks(before, v *View) forkList {
 	f := &l.forks

@@ -222,7 +222,9 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 		f.adopt(v.Catalog, forwards)
 	}
 	f.showGroups(v.Following)
-	f.showAuthority(since, v)
+	if since.Catalog == nil || v.Catalog != since.Catalog || !v.Following.Equal(since.Following) || !v.HasAuthorityOf(&since) {
+		f.showAuthority(since, v)
+	}
 	cancelled, revived = f.verdictChanges(v.Cancelled)
 	f.changeVerdicts(v.Cancelled, cancelled, revived)
 	return cancelled, revived
@@ -233,9 +235,11 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 func (f *fold) changeVerdicts(next bitmap.Set, cancelled, revived []Pos) {
 	positions := slices.Concat(cancelled, revived)
 	slices.Sort(positions)
-	if len(positions) > 0 {
-		f.settlements.wake(f)
+	if len(positions) == 0 {
+		f.cancelled = next
+		return
 	}
+	f.settlements.wake(f)
 	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
 	causes := causeCursor{fold: f}
 	f.readEach(positions, func(o *rowsOp) bool {
@@ -251,9 +255,7 @@ func (f *fold) changeVerdicts(next bitmap.Set, cancelled, revived []Pos) {
 		}
 		return true
 	})
-	if len(positions) > 0 {
-		f.settle()
-	}
+	f.settle()
 	f.cancelled, f.next, f.changedTo = next, bitmap.Set{}, 0
 }
 

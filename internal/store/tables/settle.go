@@ -70,6 +70,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	if f.db.err != nil {
 		return
 	}
+	f.edits = slices.Grow(f.edits, len(o.rows))
 	id := func() op.ID { return o.id }
 	for place := range o.rows {
 		c := &o.rows[place]
