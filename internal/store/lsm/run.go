@@ -117,11 +117,15 @@ func appendEntry(b []byte, e *Entry) []byte {
 // hash are in one word, so a probe costs one access to memory.
 type filter []uint64
 
-// filterBits is the room for each key. About one absent key in fifty then passes.
-const filterBits = 10
+// These are the room for each key. About one absent key in fifty then passes, or one in six. A shard's oldest run has
+// most of the keys, and only a key that was never stored can be looked for there in vain.
+const (
+	filterBits       = 10
+	oldestFilterBits = 4
+)
 
-func newFilter(hashes []Hash) filter {
-	f := make(filter, len(hashes)*filterBits/64+1)
+func newFilter(hashes []Hash, bitsEach int) filter {
+	f := make(filter, len(hashes)*bitsEach/64+1)
 	for _, hash := range hashes {
 		word, bits := f.locate(hash)
 		f[word] |= bits

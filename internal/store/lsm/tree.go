@@ -113,10 +113,13 @@ func (t *Tree) rewrite(old *shard, kept int, entries []Entry) (shards []*shard, 
 			t.writer.run.frees += run.frees
 		}
 	}
-	low := old.low
+	low, bits := old.low, filterBits
+	if kept == 0 && len(t.index.shards) > manyShards {
+		bits = oldestFilterBits
+	}
 	endPart := func() error {
 		t.lastRun++
-		run, err := t.writer.finish(t.lastRun, low)
+		run, err := t.writer.finish(t.lastRun, low, bits)
 		shards = append(shards, &shard{low, append(old.runs[:kept:kept], run)})
 		return err
 	}
@@ -136,6 +139,9 @@ func (t *Tree) rewrite(old *shard, kept int, entries []Entry) (shards []*shard, 
 	err = endPart()
 	return shards, err
 }
+
+// manyShards is the size of a tree whose filters take enough memory to be worth thinning.
+const manyShards = 64
 
 // estimateMerged guesses the size of a merge's result. Half of what is newer than the oldest
 // run is taken to replace older values.

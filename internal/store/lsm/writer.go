@@ -54,12 +54,12 @@ func (w *runWriter) writeGroup() error {
 }
 
 // finish ends the run, which must have an entry, as one of the shard that starts at low.
-func (w *runWriter) finish(id RunID, low Hash) (*run, error) {
+func (w *runWriter) finish(id RunID, low Hash, filterBits int) (*run, error) {
 	if err := w.writeGroup(); err != nil {
 		return nil, err
 	}
 	r := new(w.run)
-	r.id, r.filter = id, newFilter(w.hashes)
+	r.id, r.filter = id, newFilter(w.hashes, filterBits)
 	w.run, w.hashes = run{}, w.hashes[:0]
 	if cap(w.body) > 2*w.blockBytes {
 		w.body = nil

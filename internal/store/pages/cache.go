@@ -128,13 +128,16 @@ func (r *baseRing) add(slot uint32) *page {
 	r.next = (i + 1) % ringPages
 	r.slots[i] = slot
 	if r.bufs[i] == nil {
-		r.bufs[i] = new(page)
+		r.bufs[i] = buffers.Get().(*page)
 	}
 	return r.bufs[i]
 }
 
 // reset forgets every slot, as it must before any of them can be freed and written again.
 func (r *baseRing) reset(patching bool) {
-	clear(r.slots[:])
+	for i := 0; i < ringPages && r.bufs[i] != nil; i++ {
+		buffers.Put(r.bufs[i])
+		r.slots[i], r.bufs[i] = 0, nil
+	}
 	r.next, r.patching = 0, patching
 }
