@@ -187,11 +187,15 @@ func (p *projector) advance(saved replica.Saved) {
 		p.node.fail(err)
 		return
 	}
-	if !p.bulk && p.node.replica.IsDearToReplay() {
+	isDear := !p.bulk && p.node.replica.IsDearToReplay()
+	if isDear {
 		p.checkpointNow()
 	}
 	p.noteRereads(snapshot.Rereads())
 	p.node.shown.publish(snapshot)
+	if isDear {
+		p.showCheckpointed()
+	}
 	p.busyNanos.Add(int64(time.Since(start)))
 	p.tend()
 }
@@ -316,9 +320,18 @@ func (p *projector) checkpointAfter(slice bool) (more bool) {
 	p.timer = nil
 	if n.replica.Dirty() > 0 {
 		p.checkpoint()
+		p.showCheckpointed()
 		p.tend() // in case it fails
 	}
 	return false
+}
+
+// showCheckpointed shows the same rows again, from the pages that the last checkpoint has. Otherwise an idle
+// replica's snapshot would keep all that the checkpoint has replaced, and the file could not shrink.
+func (p *projector) showCheckpointed() {
+	if same, err := p.node.replica.Flush(p.node.shown.last()); err == nil { // An error is lasting, and is met again.
+		p.node.shown.publish(same)
+	}
 }
 
 func (p *projector) isCheckpointing() bool {
@@ -376,9 +389,13 @@ func (p *projector) close(sound bool) {
 		p.timer.Stop()
 	}
 	<-p.checkpointing
-	if sound && p.node.replica.Dirty() > 0 {
-		p.checkpoint()
-		<-p.checkpointing
+	for range 3 { // All but the first are for a file that has been left mostly free.
+		if sound && p.node.replica.Dirty() > 0 {
+			p.checkpoint()
+			p.showCheckpointed()
+			<-p.checkpointing
+			sound = p.failure.Load() == nil
+		}
 	}
 }
 

@@ -332,7 +332,7 @@ func (c *Census) gatherNotes(slot int, since Stamp) error {
 func (c *Census) readValue(cell *cell) (err error) {
 	switch {
 	case !cell.isSet:
-	case cell.winner.isSame(c.row.Winner(cell.slot)):
+	case cell.winner.isSame(c.row.Winner(cell.slot)) && !c.row.slots[cell.slot].isElided:
 		cell.value = c.row.slots[cell.slot].value
 	default:
 		cell.value, err = c.log.Value(cell.winner, cell.slot)

@@ -176,6 +176,8 @@ type Row struct {
 type slot struct {
 	winner Stamp // the greatest live write that sets the slot
 	value  op.Value
+	// isElided says that value has been left out, since the row was deleted. The log still has it.
+	isElided bool
 
 	counted bool  // it is a counter, and has been added to or recounted
 	sum     int64 // of all live additions, so that losing the only recount needs no walk
@@ -256,7 +258,7 @@ func (r *Row) change(write Stamp, lives op.Lives, items []Item, isCancelled bool
 		case isCancelled:
 			s.lost = s.lost || write == s.winner
 		case write.After(s.winner, log):
-			s.winner, s.value = write, it.Value
+			s.winner, s.value, s.isElided = write, it.Value, false
 		}
 	}
 }
@@ -274,7 +276,8 @@ func (r *Row) Resolve(a Archive, log Log) error {
 func (r *Row) resolve(sieve *sieve) (err error) {
 	hasNoValues := r.divided && (r.unjoined || len(r.members) == 0)
 	for i := 0; i < len(r.slots) && err == nil; i++ {
-		if s := &r.slots[i]; s.lost && !s.counted && (i < FirstSlot || !hasNoValues) {
+		s := &r.slots[i]
+		if needsValue := s.lost || s.isElided && r.Exists(); needsValue && !s.counted && (i < FirstSlot || !hasNoValues) {
 			err = r.elect(i, sieve)
 		}
 	}
@@ -290,7 +293,21 @@ func (r *Row) resolve(sieve *sieve) (err error) {
 		r.slots[i].lost, r.slots[i].moved = false, false
 	}
 	r.endedMoved, r.birthMoved = false, false
+	if !r.Exists() && r.first != op.OldLife { // The writer of rules 1 reads the values of deleted rows.
+		r.elide()
+	}
 	return cmp.Or(err, sieve.err)
+}
+
+// longestKeptValue is the most bytes of a value that the state of a deleted row keeps.
+const longestKeptValue = 128
+
+func (r *Row) elide() {
+	for i := FirstSlot; i < len(r.slots); i++ {
+		if s := &r.slots[i]; len(s.value.Text()) > longestKeptValue {
+			s.value, s.isElided = op.Value{}, true
+		}
+	}
 }
 
 // resetUnknownColumns voids the values that the row's last insert follows. An insert sets every
@@ -306,8 +323,8 @@ func (r *Row) resetUnknownColumns(log Log) {
 
 func (r *Row) elect(slot int, sieve *sieve) error {
 	s, a, log := &r.slots[slot], sieve.archive, sieve.log
-	former, formerValue := s.winner, s.value
-	s.winner, s.value = Stamp{}, op.Value{}
+	former, formerValue, wasElided := s.winner, s.value, s.isElided
+	s.winner, s.value, s.isElided = Stamp{}, op.Value{}, false
 	var floor Stamp
 	if slot >= FirstSlot {
 		floor = sieve.floor(Set)
@@ -319,7 +336,7 @@ func (r *Row) elect(slot int, sieve *sieve) error {
 	})
 	switch {
 	case err != nil || s.winner.Pos == 0:
-	case s.winner.isSame(former):
+	case s.winner.isSame(former) && !wasElided:
 		s.value = formerValue
 	default:
 		s.value, err = log.Value(s.winner, slot)

@@ -34,14 +34,14 @@ type draft struct {
 // Checkpoint saves a published snapshot, which the caller holds. After a crash at
 // any point, Open finds either it or the checkpoint before. On failure nothing
 // is lost, and a later call may succeed. A snapshot no newer than the last one
-// saved is skipped.
+// saved is skipped, unless it is that very one and Tidy has found the file sparse.
 func (s *Store) Checkpoint(snap *Snapshot) error {
 	if snap.store != s || snap.parent != nil {
 		return errors.New("checkpoint: not a snapshot that this store published")
 	}
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
-	if snap.epoch <= s.saved.epoch {
+	if snap.epoch < s.saved.epoch || snap.epoch == s.saved.epoch && s.compactEnd.Load() == 0 {
 		return nil
 	}
 	var d draft
@@ -98,7 +98,8 @@ func (s *Store) writePages(snap *Snapshot) error {
 // writeChunk writes a chunk's page of the map, if it has changed.
 func (s *Store) writeChunk(d *draft, snap *Snapshot, c int) error {
 	var places [placesPerPage]place
-	changed := d.maps[c].slot == 0
+	end := s.compactEnd.Load()
+	changed := d.maps[c].slot == 0 || end != 0 && d.maps[c].slot >= end
 	s.mu.RLock()
 	for i := range places {
 		v := s.versions.at(uint32(c*placesPerPage+i), snap.epoch)
@@ -181,5 +182,5 @@ func (s *Store) supersede(d *draft, snap *Snapshot) {
 	s.slots.release(du.doubtfulSlots...)
 	du.sequence++
 	du.directory, du.maps, du.doubtful, du.doubtfulSlots = d.directory, d.maps, nil, nil
-	s.slots.shrink()
+	s.shrink()
 }

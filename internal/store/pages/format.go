@@ -111,6 +111,7 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
+	s.slots.length = int(size / Size)
 	if err := s.loadMap(r, size/Size); err != nil {
 		return err
 	}

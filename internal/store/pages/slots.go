@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -63,11 +62,13 @@ type slots struct {
 	cache  cache
 	frames framePool
 
-	mu     sync.Mutex
-	used   []uint64          // a bit for each slot from firstSlot on
-	states flat.Array[state] // of the same slots
-	lowest int               // no word of used before this one has a free slot
-	syncs  uint32            // how many have been begun
+	mu        sync.Mutex
+	used      []uint64          // a bit for each slot from firstSlot on
+	states    flat.Array[state] // of the same slots
+	usedCount int               // of the bits that are set in used
+	length    int               // of the file, in slots
+	lowest    int               // no word of used before this one has a free slot
+	syncs     uint32            // how many have been begun
 
 	// These belong to the caller of sync.
 	synced     uint32 // the number of the last sync that succeeded
@@ -275,7 +276,10 @@ func (s *slots) refer(slot uint32) {
 			s.states.Append(state{})
 		}
 	}
-	s.used[i/64] |= 1 << (i % 64)
+	if s.stateOf(slot).references == 0 {
+		s.used[i/64] |= 1 << (i % 64)
+		s.usedCount, s.length = s.usedCount+1, max(s.length, int(slot)+1)
+	}
 	s.stateOf(slot).references++
 }
 
@@ -304,6 +308,7 @@ func (s *slots) release(places ...place) {
 			if st.references == 0 {
 				i := int(slot - firstSlot)
 				s.used[i/64] &^= 1 << (i % 64)
+				s.usedCount--
 				s.lowest, st.awaits = min(s.lowest, i/64), 0
 			}
 		}
@@ -319,20 +324,5 @@ func (s *slots) discard(fr frame) {
 	}
 	if fr.slot != 0 {
 		s.release(fr.place)
-	}
-}
-
-// shrink gives back the file's free tail if that is most of it, as after a
-// large sort. A failure only leaves the file longer than it need be.
-func (s *slots) shrink() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	words := len(s.used)
-	for words > 0 && s.used[words-1] == 0 {
-		words--
-	}
-	end := int64(firstSlot+words*64) * Size
-	if size, err := s.file.Size(); err == nil && size > 2*end+limit.ConnSpillBytes {
-		_ = s.file.Truncate(end)
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -57,6 +58,11 @@ type Store struct {
 
 	checkpointing sync.Mutex
 	durable       durable // guarded by checkpointing
+
+	// compactEnd is the slot at which the file could end, if Tidy has found it sparse since the last checkpoint, or else 0.
+	compactEnd atomic.Uint32
+	hasMoved   atomic.Bool // Tidy has moved pages for the next checkpoint
+	isStuck    atomic.Bool // for the last checkpoint it found none to move, so an old snapshot holds the last slots
 }
 
 // Open opens the store in the named file, as of its last checkpoint, or makes

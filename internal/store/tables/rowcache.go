@@ -83,7 +83,7 @@ func (c *rowCache) load(d *db, index lsm.Index, key string) (lsm.Hash, []byte) {
 }
 
 func (c *rowCache) put(r *cachedRow, state []byte) {
-	const large = 1 << 10 // Smaller losses are made up by growth, as when history is archived.
+	const large = 256 // Smaller losses are made up by growth, as when history is archived.
 	if lost := int(r.state.size) - len(state); lost > large {
 		r.frees = max(r.frees, uint32(lost))
 	}

@@ -224,7 +224,7 @@ func (t *Tables) Store() *pages.Store { return t.store }
 // only if there is no need for one.
 func (t *Tables) Dirty() int {
 	n := t.store.Buffered() + t.fold.unsaved*t.weight
-	if !t.flushed || !t.store.Saved() {
+	if !t.flushed || !t.store.Saved() || t.store.IsSparse() {
 		n++
 	}
 	return n
@@ -375,6 +375,9 @@ func (t *Tables) FlushSome(n int) (more bool) {
 // Checkpoint flushes, and returns the slow part: writing to disk. That must be
 // called once, on any goroutine. If it fails the tables go on in memory.
 func (t *Tables) Checkpoint() func() error {
+	if d := t.fold.db; d.err == nil {
+		d.ok(t.store.Tidy())
+	}
 	s, err := t.Flush()
 	if err != nil {
 		return func() error { return err }
