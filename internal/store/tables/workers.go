@@ -68,8 +68,8 @@ func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome
 	if len(rows) < f.options.ParallelRows || !f.rows.notesDrops || runtime.GOMAXPROCS(0) == 1 {
 		return 0
 	}
-	if p.workers == nil {
-		p.workers = make([]worker, min(poolSize, runtime.GOMAXPROCS(0)-1))
+	for len(p.workers) < min(poolSize, runtime.GOMAXPROCS(0)-1) { // A process that turns busy is given more threads.
+		p.workers = append(p.workers, worker{})
 	}
 	rows = rows[:min(len(rows), roundRows)]
 	p.outcomes = slices.Grow(p.outcomes[:0], len(rows))[:len(rows)]
