@@ -10,7 +10,6 @@ import (
 	fp "github.com/cloudflare/circl/math/fp25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // These tests hold each layer to curve25519-voi, whose arithmetic of points shares no code with this package's.
@@ -143,21 +142,14 @@ func oddSignature(random *rand.Rand) (s signed) {
 }
 
 func TestABatchPassesJustIfTheLibraryPassesEachSignature(t *testing.T) {
-	rules := &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 	random, verdicts := rand.New(rand.NewPCG(3, 4)), map[bool]int{}
 	var b Batch
 	for range 600 {
 		var all []signed
-		want := true
 		for range random.IntN(20) {
-			s := oddSignature(random)
-			b.Add(&s.key, &s.sig, s.message)
-			all, want = append(all, s), want && ed25519.VerifyWithOptions(s.key[:], s.message, s.sig[:], rules)
+			all = append(all, oddSignature(random))
 		}
-		if b.Verify() != want {
-			t.Fatalf("the verdict should be %v on %x", want, all)
-		}
-		verdicts[want]++
+		verdicts[wantLibrarysVerdict(t, &b, all...)]++
 	}
 	if min(verdicts[true], verdicts[false]) < 100 {
 		t.Errorf("the verdicts were %v, so the test shows little", verdicts)
