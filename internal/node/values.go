@@ -230,14 +230,22 @@ func (v *valueHost) Peers() (peers []values.Peer) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, p := range n.engine.Peers() {
-		if link := n.links[p.Link]; p.Member && link != nil {
-			peer := valuePeer(p, n.history.Access(p.Key, limit.Rules, nil), view.Rules())
-			peer.Link = link
+		link := n.links[p.Link]
+		if !p.Member || link == nil {
+			continue
+		}
+		// The engine hears of a revocation only at its next step.
+		if access := n.history.Access(p.Key, limit.Rules, nil); access.Member || access.Until == 0 {
+			peer := valuePeer(p, access, view.Rules())
+			peer.Link, peer.Generation = link, view.Generation
 			peers = append(peers, peer)
 		}
 	}
 	return peers
 }
+
+// Generation implements values.Host.
+func (v *valueHost) Generation() uint64 { return v.node.shown.last().View().Generation }
 
 // valuePeer says whose values a linked member may have. A value has no place in the history, so only a right without an end counts.
 func valuePeer(p engine.PeerStatus, access history.Access, rules uint32) values.Peer {
@@ -245,12 +253,16 @@ func valuePeer(p engine.PeerStatus, access history.Access, rules uint32) values.
 	if !p.IsCutShort {
 		peer.Reads = p.Reads
 	}
+	held := wire.Scope{Groups: slices.Sorted(slices.Values(access.Groups))}
+	if len(access.Lost) > 0 && !access.All {
+		peer.Reads = peer.Reads.Intersect(held)
+	}
 	switch {
 	case !access.Member || access.Until != 0:
 	case access.All:
 		peer.MayRead = wire.Everything
 	case rules > 1: // Under rules 1 a grant may be revoked inside its group, where only a follower would see that.
-		peer.MayRead.Groups = slices.Sorted(slices.Values(access.Groups))
+		peer.MayRead = held
 	}
 	return peer
 }

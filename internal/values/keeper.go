@@ -60,6 +60,8 @@ type Host interface {
 	Standing(group string) Standing
 	// Peers describes the links to members.
 	Peers() []Peer
+	// Generation changes whenever the replica shows a change in who may read what. It is cheap.
+	Generation() uint64
 	// Changed hears that a small value has come or gone.
 	Changed()
 }

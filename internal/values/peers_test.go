@@ -48,6 +48,8 @@ type device struct {
 	disk  *disktest.FS
 	peers []Peer
 	stop  func()
+
+	generation atomic.Uint64
 }
 
 func (d *device) Standing(string) Standing { return Synced }
@@ -58,6 +60,8 @@ func (d *device) Peers() []Peer {
 	defer d.net.mu.Unlock()
 	return slices.Clone(d.peers)
 }
+
+func (d *device) Generation() uint64 { return d.generation.Load() }
 
 func (d *device) Census(context.Context, Depth) (map[value.Handle]Naming, error) {
 	d.net.mu.Lock()
@@ -273,6 +277,35 @@ func TestAPeerGetsNothingOfAnotherGroupAndFreesNothing(t *testing.T) {
 			t.Errorf("the hub has %+v, and has given %d bytes", s, given.Load())
 		}
 	})
+}
+
+// The keeper reviews its peers only now and then. The revocation and the value both come between two reviews.
+func TestAPeerGetsNothingThatComesJustAfterItsRevocation(t *testing.T) {
+	for _, staysMember := range []bool{true, false} {
+		inNetwork(t, func(t *testing.T, n *network) {
+			hub, revoked := n.add(), n.add()
+			toRevoked := n.connect(hub, revoked, func(m *message) bool {
+				if m.kind == kindHave || m.kind == kindOffer || m.kind == kindData && len(m.data) > 0 {
+					t.Errorf("the hub has sent %+v", m)
+				}
+				return m.kind == kindOpen
+			})
+			time.Sleep(10*peersGap + time.Millisecond)
+
+			n.mu.Lock()
+			hub.peers[0].Reads, hub.peers[0].Generation = wire.Scope{}, 1
+			if hub.generation.Store(1); !staysMember {
+				hub.peers = nil
+			}
+			n.mu.Unlock()
+
+			own := hub.name(must(hub.Put("north", []byte("diabetes"))), "north")
+			(*hub.sessions.Load())[toRevoked].remind(false)
+			get := message{kind: kindGet, length: own.BodyBytes(), handle: own}
+			hub.Receive(toRevoked, get.encode())
+			time.Sleep(2 * peersGap)
+		})
+	}
 }
 
 func TestAFullDiskOnlyDelaysAValue(t *testing.T) {

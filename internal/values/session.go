@@ -43,6 +43,8 @@ type Peer struct {
 	Reads wire.Scope
 	// MayRead is the groups in which the peer is known to have a live grant, whether or not this replica follows them.
 	MayRead wire.Scope
+	// Generation is the host's, from before it worked out those rights.
+	Generation uint64
 }
 
 func (p *Peer) mayRead(group string) bool { return p.Reads.Has(group) || p.MayRead.Has(group) }
@@ -53,6 +55,8 @@ type session struct {
 	link   Link
 	peer   atomic.Pointer[Peer]
 	end    context.CancelFunc
+	// rechecked is the peer as currentPeer last had it from the host.
+	rechecked atomic.Pointer[Peer]
 
 	// replies has the messages of kindData, and inbox the others.
 	inbox   chan message
@@ -101,6 +105,24 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		s.askForAll()
 		s.send(message{kind: kindOpen})
 	}
+}
+
+// currentPeer has the peer's rights as they are now, and not at the last review. It is nil if the peer is no longer a member.
+// Whatever gives away a value or its handle goes by these, since the value may have come after a revocation.
+func (s *session) currentPeer() *Peer {
+	generation := s.keeper.host.Generation()
+	for _, p := range []*Peer{s.peer.Load(), s.rechecked.Load()} {
+		if p != nil && p.Generation == generation {
+			return p
+		}
+	}
+	for _, p := range s.keeper.host.Peers() {
+		if p.Link == s.link {
+			s.rechecked.Store(&p)
+			return &p
+		}
+	}
+	return nil
 }
 
 // Receive takes in a message from a link, and may keep it. It does not block.
@@ -175,7 +197,9 @@ func (s *session) answer(ctx context.Context) {
 			count := min(len(offers), offersAtOnce)
 			for _, h := range offers[:count] {
 				e, _ := s.keeper.vault.Entry(h)
-				s.send(message{kind: kindOffer, handle: h, data: []byte(e.Group)})
+				if peer := s.currentPeer(); peer != nil && peer.mayRead(e.Group) {
+					s.send(message{kind: kindOffer, handle: h, data: []byte(e.Group)})
+				}
 			}
 			if offers = offers[count:]; len(offers) > 0 {
 				offersDue = time.After(offerGap)
@@ -200,9 +224,10 @@ func (s *session) listOffers() (offers []value.Handle) {
 }
 
 func (s *session) handle(m message) {
-	k, h, peer := s.keeper, m.handle, s.peer.Load()
+	k, h := s.keeper, m.handle
 	e, _ := k.vault.Entry(h)
-	isReadable := e.IsWhole && h.IsOf(e.Group) && peer.mayRead(e.Group)
+	peer := s.currentPeer()
+	isReadable := e.IsWhole && h.IsOf(e.Group) && peer != nil && peer.mayRead(e.Group)
 	switch m.kind {
 	case kindOpen:
 		select {
@@ -265,7 +290,7 @@ func (s *session) askFor(h value.Handle) {
 func (s *session) answerOffer(h value.Handle, group string) {
 	k := s.keeper
 	e, _ := k.vault.Entry(h)
-	if peer := s.peer.Load(); e.IsWhole && (peer.mayRead(e.Group) || peer.Key == e.Author) {
+	if peer := s.currentPeer(); e.IsWhole && peer != nil && (peer.mayRead(e.Group) || peer.Key == e.Author) {
 		s.send(message{kind: kindHave, handle: h})
 	}
 	if s.peer.Load().Reads.Has(group) || !h.IsOf(group) {

@@ -173,7 +173,7 @@ func (k *Keeper) release(w *want) {
 		k.host.Changed()
 	}
 	for _, s := range *k.sessions.Load() {
-		if s.peer.Load().Reads.Has(w.label.Group) {
+		if peer := s.currentPeer(); peer != nil && peer.Reads.Has(w.label.Group) {
 			s.send(message{kind: kindHave, handle: w.handle})
 		}
 	}
