@@ -74,6 +74,8 @@ An earlier report of 24 s for the revocation was **not reproduced**, with either
 The busy machine's noise hid what each of those gained alone. The listing had taken 9.1 s there, and took 4.4 once it read each row's state once in place of four times, and remembered which operation has seen which.
 
 **`storm` misses its bar,** which is half of the released build's time. In the same runs `apply_ms` was 1,288, 946 and 1,005 before, and 1,181, 920 and 776 after.
+One timed run on the busy machine gave these shares: 5% for flushing and branching, 19% for reading and queueing the operations, begun on two threads, 61% for the one step, 5% for writing it out and 10% for the save.
+In a profile the step's own goroutine spent over half of its time in the trees. A cancelled insert is a delete, which reads and rewrites a leaf in each tree, and a speculation begins with no interior page cached. Neither was mended.
 
 ## What failed, and wrong guesses
 
