@@ -49,7 +49,7 @@ var mechanisms = []mechanism{
 	{"one hop is believed only from the author", "engine", "TestARelayCannotPassForTheAuthor",
 		"engine/reading.go", "if hops == 1 && !l.isPeers(d.Name) {", "if false {"},
 	{"entries are gathered", "engine", "TestEntriesAreGatheredAtALowRate",
-		"engine/serve.go", "return l.out.sentAt.Add(limit.ListDelay)", "return now"},
+		"engine/serve.go", "return l.out.sentAt.Add(l.listDelay(now))", "return now"},
 
 	// Pulling.
 	{"a link may owe more as it delivers", "engine", "TestARejoinFillsALossyLinkBothWays",
@@ -225,7 +225,7 @@ var mechanisms = []mechanism{
 	{"nothing is listed beyond an unsaved revocation", "engine", "TestNothingIsListedBeyondARevocationThatIsNotSaved",
 		"engine/engine.go", "e.feeds.Observe(e.history.Horizon())", "e.feeds.Observe(e.observed)"},
 	{"a refused newcomer shows its grants", "engine", "TestNewcomersWhoHaveNotHeardOfEachOtherShowCredentials",
-		"engine/reading.go", "\tl.showCredentials()\n", ""},
+		"engine/reading.go", "\tl.showCredentials(now, queued)\n", ""},
 }
 
 // Run it with: go test ./internal/sync -switch-off -parallel 4
