@@ -106,6 +106,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [outside-the-heap.md](outside-the-heap.md): large arrays in mappings that the collector frees, what makes peaks, and signatures in assembly
 - [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
 - [a-light-load.md](a-light-load.md): fewer steps, one thread and smaller caches when little comes, and what a hub does for its groups
+- [a-quiet-member.md](a-quiet-member.md): steps by the square root of the rate, and fewer frames on many links
+- [links-at-peak.md](links-at-peak.md): entries and records made once for all links, and a hundred replicas on one machine
 - [a-full-disk.md](a-full-disk.md): what a replica says while it cannot save, and addresses across a long cut
 - [author-and-enrol.md](author-and-enrol.md): authoring leaves the ledger, and tickets leave the node
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them

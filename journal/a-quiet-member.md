@@ -1,0 +1,75 @@
+# A quiet member
+
+## The problem
+
+Most of the 40,000 devices follow one group, and see a few operations a second. At 4376b9f1, `field --nodes 12 --rate 8` took 1,750 to 2,370 µs an operation, by how busy the machine was, and 53 to 60 MB.
+The bars are 0.4 of that time, and 45 MB. **Both are missed:** the time is 0.6, and the memory 52 to 55 MB.
+
+A profile showed little work and much waking. A process that has slept finds its caches cold, and everything takes three to five times as long as at peak.
+A step cost about 280 µs, a save with its change stream 700, and a frame 40 to send and to receive. An operation paid for three steps, most of a save and six frames.
+The roofline is one waking with one frame, one signature, one upsert and one fsync, which is about 490 µs.
+
+## Each change by itself
+
+The variants ran side by side on a busy machine, once each, for 30 s. Two copies of one program differed by 7%, so the small gains are not certain.
+
+| change | µs before | after | its price |
+| --- | --- | --- | --- |
+| read a socket before resuming its reader, and hold the links whenever a step is due anyway | 1,773 | 1,755 | |
+| steps of up to 120 ms in place of 40, with a save at every other | 1,755 | 1,304 | 110 ms at the median and 250 at p99, while showing still waited for two thirds of the links |
+| scrub the log through one buffer | 1,261 | 1,162 | |
+| look at the load after each 50 ms of processor time, and not twice a second | 1,162 | 1,087 | a tuned process uses `SIGVTALRM` on Linux |
+| bare entries wait four steps, unless the reader pulls | 999 | 923 | none seen; it saves a fifth of the bytes |
+| *not kept:* a save at every third step | 923 | 881 | 70 ms |
+| *not kept:* steps of 160 ms | 923 | 881 | 45 ms at the median, 30 at p99 |
+| *not kept:* steps of 80 ms, and a save at every third | 923 | 1,051 | it gains 70 ms at p99 |
+
+**The step goes as one over the square root of the rate** (`engine/cadence.go`). That minimises a fixed cost for each step plus a delay for each operation. It is 20 ms from 900 operations a second, and 120 ms below 25.
+A replica with few links waits less, so two devices talk as quickly as before.
+
+## A real group has more links
+
+With 40 replicas that choose 20 peers each, all the above gained only a tenth. Half of the time went on links: each had several frames a second of bare entries or credit, and each new link brought three seconds of short steps.
+So short steps now last only until the link's lists are level, and bare frames are spaced so that all links together get about one a step. A peer's own writes are acknowledged as soon as before.
+
+These are single runs of `sim latency --nodes 60 --rate 8 --length 40s --warmup 6s`.
+
+| | median, ms | p99 | steps a second | frames, thousands | bytes an operation |
+| --- | --- | --- | --- | --- | --- |
+| steps of 40 ms, two stripes | 171 | 431 | 25.6 | | 2,069 |
+| steps of 120 ms, entries every four steps | 291 | 661 | 10.3 | | 1,544 |
+| steps of 120 ms, or 40 while something listed is missing; entries every 200 ms | 252 | 555 | 13.6 | 238 | 1,793 |
+| and bare frames a second apart, unless the reader has pulled within 10 s | 258 | 572 | 12.7 | 143 | 1,271 |
+| within 2 s | 260 | 577 | 12.2 | 118 | 1,158 |
+| **and three stripes** | **247** | **477** | **10.6** | **123** | **1,223** |
+| four stripes | 239 | 441 | 10.0 | 125 | 1,439 |
+
+The third stripe is nearly free, because its frames carry the entries that would otherwise need their own, and it spares most pulls.
+
+## The result
+
+4376b9f1 and the new build ran side by side, three times for 40 s, on a machine with three times as much work as cores.
+
+| `field --nodes 12 --rate 8` | 4376b9f1 | now |
+| --- | --- | --- |
+| µs an operation | 2,213; 2,371; 2,079 | 1,336; 1,453; 1,217 |
+| median, ms | 279; 296; 286 | 183; 193; 185 |
+| p99, ms | 425; 738; 525 | 557; 595; 541 |
+| bytes an operation | 1,075; 1,038; 1,015 | 675; 699; 686 |
+| MB | 60; 60; 59 | 54; 54; 55 |
+
+On a calmer machine 4376b9f1 has a p99 of 415 to 456 ms, so **the p99 of this run is about 100 ms worse.** Its tail is the few pairs of replicas with no link between them, which pull.
+
+## Where the rest goes
+
+Of 1,290 µs in the last profile, saves take 240, local writes and streams 240, and admitting 190. Those alone are 0.3 of the old cost. The rest of the step takes 300, the scheduler and its monitor 145, the collector 70,
+and the first pass of the scrubber 65. Two things were reasoned about and not built. Skipping idle links in `Flush` would save about 60 µs, but every change in the engine would have to rouse the links that it concerns.
+A kernel timer for the step would spare the monitor thread a waking, about 30 µs.
+
+Of the memory, 30 to 32 MB are pages of the program's file, which all processes on a machine share. A replica's own memory is 22 MB, so 190 replicas need about 4 GB.
+
+## Wrong guesses
+
+- That the empty reads mattered, and called for a poller of our own. All reads of all sockets take about 20 µs an operation in the kernel, once steps are few.
+- That the garbage came from operations. Much of it was the scrubber's, which took a new buffer for each 256 KB of the log.
+- That a quiet network should push less than a busy one.
