@@ -118,4 +118,26 @@ func TestAnIdleReplicaReviewsItsRollCallWhenThatIsDue(t *testing.T) {
 	if _, again := h.catchUp.review(start, peers, readyState{}); !again.Equal(due) {
 		t.Errorf("the next review is at %v, though one was due at %v", again, due)
 	}
+
+	deadline := start.Add(time.Second / 2)
+	h.catchUp.roll, h.peers.changed = newRollCall(deadline, []op.Key{{3}}, nil), true
+	if again := h.reviewPeers(start); again.IsZero() || again.After(deadline) {
+		t.Errorf("the step next reviews its peers at %v, though a review is due at %v", again, deadline)
+	}
+}
+
+func TestACopyWaitsTenSecondsForAnAbsentPeerBesideTwoWorkingMembers(t *testing.T) {
+	working := func(k byte) engine.PeerStatus {
+		return engine.PeerStatus{Key: op.Key{k}, Member: true, CaughtUp: true, Absence: wire.MaxAbsence}
+	}
+	r := started(true, op.Key{3})
+	for second := range 17 {
+		peers := []engine.PeerStatus{working(1), working(2)}
+		if second == 5 { // The wait begins again when the second member is back.
+			peers = peers[:1]
+		}
+		if r.review(after(second), peers, 0, nil); r.holdsBack() != (second < 16) {
+			t.Errorf("after %d s it holds back: %t", second, r.holdsBack())
+		}
+	}
 }
