@@ -261,7 +261,7 @@ func TestAPeerGetsNothingOfAnotherGroupAndFreesNothing(t *testing.T) {
 		handles := []value.Handle{hub.name(must(hub.Put("south", []byte("diabetes"))), "south"), hub.addPhoto()}
 		var given atomic.Int64
 		n.connect(hub, liar, func(m *message) bool {
-			if given.Add(int64(len(m.data))); m.kind == kindOffer && m.handle == handles[0] || bytes.Contains(m.data, []byte("diab")) {
+			if given.Add(int64(len(m.data))); (m.kind == kindOffer || m.kind == kindHave) && m.handle == handles[0] || bytes.Contains(m.data, []byte("diab")) {
 				t.Errorf("the hub has sent %+v", m)
 			}
 			return false
