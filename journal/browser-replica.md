@@ -64,4 +64,7 @@ is cached, and optimizing SQLite's huge functions again would explain both the t
 Field arithmetic for signatures is a third of a join, since WebAssembly has no wide multiplication, and the library builds each from four narrow ones. The runtime takes 10%, software AES for the
 state hash 8 to 10%, SHA-256 5% and SQLite 3 to 5%. Limbs of 26 bits might save a fifth of the whole, by a count of instructions. That would be a second implementation of what decides validity, so it was not written.
 
-At 61.5 MB, Brotli gave 9,997,632 bytes. Leaving out metrics, profiles, libSQL, the console and mDNS took the module to 58.7 MB.
+Three runs up to e629b4ca, with turns and without, reached 3,200 to 3,700 operations a second, and one before them 2,600. No later run passed 2,900. Whether closer checkpoints, other changes to the engine or the
+machine's load cost that is not known: the builds were never run alternately on a quiet machine.
+
+At 61.5 MB, Brotli gave 9,997,632 bytes. Leaving out metrics, profiles, libSQL, the console and mDNS took the module to 58.8 MB, and the download to 9,633,898 bytes.
