@@ -82,3 +82,5 @@ The pass from indexes to positions would go if the log were in the order of admi
 
 A save's frames are written to the log, and twice to the journal, so that [one fsync](one-journal.md) is enough. Commit 5fe73656 fsyncs the log instead for a save of over 8 KiB, and the next commit takes that back.
 Side by side in `crowd --parents 128`, it wrote 1,523 bytes an operation against 1,952, for the same processor time (157.5 µs against 157.3).
+It is not kept. At peak nearly every save would wait for two fsyncs again, and among 100 replicas on one disk, fsyncs have decided the p99. That run was not made for this variant.
+A quiet member's saves are too small for it to matter. Most of their cost is the fsync: 22 of the 41 µs that a commit of one operation takes in the benchmark, with 6 for its four writes.

@@ -12,6 +12,8 @@ With the command above, on an idle machine of 32 cores, the longest wait of a wr
 
 A start still reads every live grant, until the thief is revoked. One cure was built, measured and dropped. The checkpoint listed the operations none of whose grants had been used, with a short hash of each key in them, and a start left those unread until something asked about one of their keys or grants. That passed the test below and eight random histories, and opening a ledger with 450,000 grants fell from 0.7 s of processor time to 2 ms. But it failed in three ways. The thief's first call then took 0.8 s, which would be under the step's lock, and is worse than a slow start. A thief who used one grant of each operation, for 110 more operations, brought the start back to 0.6 s. And the node's list of members still read every grant. A cure needs the grants on disk, indexed by key and by id, with changes that can be undone. That was not built, and nothing shows it to be impossible.
 
+Opening a ledger with 450,000 grants still takes 0.7 s on one processor. Five sixths of that is filling the tables in memory, and an eighth is decoding, so reading less would not be enough.
+
 **Test.** `TestBugAStartReadsNoMoreForMoreGrants` in internal/core/ledger/bug_many_grants_test.go is expected to fail. It counts the bytes that are read, which grow tenfold with ten times the grants. The mended part is held by `TestSavingARevocationTakesNoMoreForMoreGrants` in speculate_test.go there, by `TestVerdictsThatAreWorkedOutOnACopyAgreeWithTheModel` in random_test.go, and by `TestABarrierThatChangesManyGrantsIsWorkedOutOnACopy` in internal/node/speculation_test.go.
 
 **Cost.** The authority's state is in memory twice while such a barrier is worked out.
