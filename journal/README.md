@@ -103,6 +103,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-thousand-for-less.md](a-thousand-for-less.md): the same among a thousand, where an operation has four hundred parents
 - [runtime-settings.md](runtime-settings.md): threads and garbage
 - [what-is-left-of-the-cost.md](what-is-left-of-the-cost.md): where an operation's time and a replica's memory go, and what did not help
+- [from-admit-to-the-log.md](from-admit-to-the-log.md): parents as words of a bitmap, one record for each chain, and overlapping cache misses
+- [memory-at-12-million.md](memory-at-12-million.md): where a replica's memory is, what grows, and what a backlog leaves behind
 - [outside-the-heap.md](outside-the-heap.md): large arrays in mappings that the collector frees, what makes peaks, and signatures in assembly
 - [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
 - [a-light-load.md](a-light-load.md): fewer steps, one thread and smaller caches when little comes, and what a hub does for its groups
