@@ -60,6 +60,22 @@ The third stripe is nearly free, because its frames carry the entries that would
 
 On a calmer machine 4376b9f1 has a p99 of 415 to 456 ms, so **the p99 of this run is about 100 ms worse.** Its tail is the few pairs of replicas with no link between them, which pull.
 
+With `--nodes 40 --discovery`, in one such pair of runs, an operation took 1,440 µs against 2,648. The median was 256 ms against 423, and the p99 598 against 1,158.
+
+## With liars
+
+These pairs also ran side by side on the busy machine, and every run was `ok`. The new build has all the other changes since 4376b9f1 too.
+
+| | 4376b9f1 | now |
+| --- | --- | --- |
+| `equivocate --nodes 20`: p99, ms; branches stored | 632; 5 | 400; 6 |
+| `thief`: p99 of three runs | 4,166; 482; 507 | 5,218; 419; 404 |
+| `hostile`: p99 of four runs | 929; 610; 7,079; 470 | 929; 897; 3,212; 613 |
+| `hostile`: growth, MB | 41; 49; 51; 48 | 53; 49; 51; 51 |
+
+**The p99 of `hostile` is worse in the two calmest pairs,** and is over twice the calm p99, which has fallen from about 295 ms to 235. The cause was not found.
+In the last pair, quiet steps of 40 ms gave 910, and the old batch of 128 on a device that writes gave 667.
+
 ## Where the rest goes
 
 Of 1,290 µs in the last profile, saves take 240, local writes and streams 240, and admitting 190. Those alone are 0.3 of the old cost. The rest of the step takes 300, the scheduler and its monitor 145, the collector 70,

@@ -37,6 +37,7 @@ Each row is one run of `field --nodes 100 --seconds 15`, with nothing else on th
 
 **The bars of 550 and 50 ms are missed.** So is the bar for 160 replicas, which had a p99 of 18 s with the first group's build and steps of 60 ms.
 The lab takes four cores, which leaves 147 µs an operation for each of a hundred replicas, and 92 for each of 160. So the machine is full, and a few percent of stolen time decide a run.
+The final build has not been run at this size, nor beside 4376b9f1.
 Longer steps seem to help a full machine. The product's least step is unchanged, since stolen time spoilt the second comparison, and since long steps cost delay where there is room.
 
 ## Where the rest goes
