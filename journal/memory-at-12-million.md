@@ -53,7 +53,7 @@ At 2,000 a second for eight minutes, at 07a045f6, memory rose from 135 MB to 151
 
 A second run, at ad493553, took 6 million operations in 25 minutes, from a history of one million, with 128 parents. That is as many as in 50 minutes at peak.
 Other work starved it four times, by up to 320,000 operations, so it says little about a level. It shows what a backlog leaves behind: 135 MB before the first, 153 after it, and about 180 for the last six minutes.
-The peak was over 440.
+The peak was 454, and the run was `ok`.
 
 The largest part that stayed was 7 MB of heap in the window's map of ids, since a Go map never shrinks. That is a flat map since cf405ed8, and the run has not been repeated.
 The tables' pages added 8 MB as the database grew sevenfold, and spare lists of parents kept 1.
