@@ -41,7 +41,10 @@ So readings belong to a cohort of values, and begin after its wait does. The mod
 
 - **`contents()` left values in `tables.db`.** A sort of over 4 MiB spills into that file's free pages, where no erasure looks. A test found the text there. Such a query now sorts in memory.
 - **A member who was revoked in one group could still fetch its values.** The engine counts that group as readable, up to the revocation. A value has no place in the history, so only a right without an end counts now.
-  This was found by reading, and is tested only at that seam, with no lying process.
+  This was found by reading.
+- **It could also fetch what was stored in the half second after its revocation.** The keeper polled its peers' rights, and offered each new handle by the last poll. An independent check ran a device that asked for every handle that it heard of.
+  In four runs of four it got nine or ten of twelve values that the hub had stored after showing the revocation. Rights are now looked up again whenever the shown generation has changed, and it got none in four runs.
+  A key that the log does not know, and that reads by credentials alone, still loses its values only at the engine's next step.
 - **An import skipped a stranded write's value,** since only sweeps read conflicts. An import now sweeps first.
 - **A phone that ran for ten seconds never erased,** since it swept before it had heard the hub. Sweeps now come at 1, 3 and 7 seconds after a start.
 - **An import into a device with no grant stored no values, and said nothing.** Such a device shows no group's rows. The report now counts what was skipped.

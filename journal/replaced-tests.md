@@ -118,3 +118,26 @@ Faults were planted at the edge of each excuse, and the usual 3,000 stories caug
 
 **The bound on named branches.** docs/protocol.md was enough to write the rule of 22848f0a into `check/model`. A liar now names 16 branches and then one more, in each way of delivery but through a merge.
 The product took the 16 and refused the next, with and without groups, and took all 17 under rules 1. With the bound taken out, the liar's record and the model each caught all six attempts. No attack reaches the bound through cuts, withdrawals or puppets.
+
+## A third independent check
+
+It covers the changes that their authors listed during the work on cost. Each diff was read. Faults were planted only where that is said.
+
+| change | what was lost | now |
+| --- | --- | --- |
+| c6384e0b, the roll call | The test of an idle replica no longer went through `reviewPeers` | It does again, and catches a planted step that drops the time that is due |
+| 729b613e, a copy beside two working members | Its wait became ten seconds on purpose, as docs/protocol.md says. The table counts in minutes, and passed with a planted wait of 1 ms | A test counts the seconds, and catches that |
+| `TestAPeerGetsNothingOfAnotherGroupAndFreesNothing` | It allowed `Have` as well as `Spare` and `Unnamed` | It forbids `Have` |
+| bda71382, a grant from a group counts once it has arrived | The eavesdroppers' second control failed, and the puppets in the group were no longer let in before their revocation | That key must get nothing from the hub, and the member's grant but nothing later from the member. An older grant gets nothing. A control and two puppets have grants in the root. The old rule, planted, is caught |
+
+These are as strict as the documents allow:
+
+- **The other tests of bda71382, and 8377de5a.** The added file is the documented cost of the fix. New tests refuse the key without it, and serve it over a link.
+- **The stories' judge (322b066a, ac446e9a).** One excuse needs a full disk, and the other a status that says what is lacking. The second takes any reason, and does not check that it names the group.
+- **`check/wire/compact.go`** follows docs/protocol.md field by field. It does not insist that a spare half byte is zero, and it reads only the product's own exports.
+- **048db93a and ee05a702.** The liars' frames now take a step for each link, with no assertion changed. The rule for strain changed with its mechanism.
+
+These are weaker, on purpose:
+
+- **Stripes (d9d01834).** An operation may cost 1,000 bytes where it could cost 750, and the test among liars bounds bytes and no longer second copies. Delays must be shorter, and without second copies the bar is 500 bytes. A replica that is behind may show 128 heads, not 32.
+- **`.ci/run encrypted`** leaves out eight tests, which run unchanged on plain disks. So salvage on a nearly full encrypted disk has no test.
