@@ -49,11 +49,21 @@ func wasPutBack(path, stamp string) bool {
 // origin sums up this machine and the folder's stamp. Moving a folder within a disk keeps
 // it, and copying or restoring one does not. It is empty if there is no stamp.
 func origin(dir string) string {
-	machine, _ := os.ReadFile("/etc/machine-id")
 	identity := fileIdentity(filepath.Join(dir, stampFile))
 	if identity == "" {
 		return ""
 	}
+	return markOf(identity)
+}
+
+// hostMark is the mark that 4376b9f1 made on Windows, where it told only machines apart.
+func hostMark() string {
+	name, _ := os.Hostname()
+	return markOf("on " + name)
+}
+
+func markOf(identity string) string {
+	machine, _ := os.ReadFile("/etc/machine-id")
 	return fmt.Sprintf("%x\n", sha256.Sum256(append(machine, identity...)))
 }
 
@@ -61,7 +71,7 @@ func origin(dir string) string {
 func IsCopy(dir string) bool {
 	marked, _ := os.ReadFile(filepath.Join(dir, originFile))
 	present := origin(dir)
-	return strings.TrimSpace(string(marked)) != "" && present != "" && string(marked) != present
+	return strings.TrimSpace(string(marked)) != "" && present != "" && string(marked) != present && string(marked) != hostMark()
 }
 
 // NoteRestore has a folder count as a copy if its log has been put back since it was last marked. A restore that

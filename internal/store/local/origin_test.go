@@ -23,3 +23,17 @@ func TestAFolderStaysMarkedWhenNoFileCanBeReplaced(t *testing.T) {
 		t.Errorf("the folder is taken for a copy: %t, and so is its backup: %t", IsCopy(dir), IsCopy(backup))
 	}
 }
+
+func TestAFolderThatTheReleaseMarkedOnWindowsIsACopyOnlyOnAnotherMachine(t *testing.T) {
+	host, _ := os.Hostname()
+	for name, want := range map[string]bool{host: false, host + "2": true} {
+		dir := t.TempDir()
+		MarkOrigin(dir)
+		if err := os.WriteFile(filepath.Join(dir, originFile), []byte(markOf("on "+name)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if IsCopy(dir) != want {
+			t.Errorf("marked on %q, it is a copy: %t", name, !want)
+		}
+	}
+}
