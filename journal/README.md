@@ -20,6 +20,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
 - [stripes.md](stripes.md): three links push each operation, and a replica shows at once within 128 heads
+- [cost-against-the-release.md](cost-against-the-release.md): the whole replica, timed beside 4376b9f1
 - [large-runs.md](large-runs.md): each run on many machines since 4376b9f1, with its question
 - [the-cost-of-parents.md](the-cost-of-parents.md): why there cannot be fewer, and validating by the few that differ
 - [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
