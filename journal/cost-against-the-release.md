@@ -20,3 +20,17 @@ The figures are medians, with the worst run in brackets. The newer lab's operati
 
 **Every bar on time is missed.** The [fold](editing-leaves.md) went from 39 to 16 µs, and [admitting and saving](from-admit-to-the-log.md) from about 37 to 25. [Signatures and parents](intake.md) hardly moved,
 and [stripes](stripes.md) added about 8. In a running replica each part costs about 1.7 times what it does in a loop. `crowd` still gives an operation 390 parents, where replicas now make about 138.
+
+## Under attack
+
+The same method, at 349bfa95, with 8 s of calm and 15 to 20 s of attack. Every run was `ok`.
+
+| run | figure | 4376b9f1 | 349bfa95 |
+| --- | --- | --- | --- |
+| `hostile` | p99; calm p99, ms | 695 (1,267); 307 | 688 (791); 239 |
+| | growth of memory; of the folder, MB | 41; 0.1 | 47; 2.8 |
+| `equivocate` | p99, ms | 583 | 274 |
+| `thief --role volunteer` | p99, ms | 447 (463) | 415 (497) |
+| | growth of the folder, MB | 18.8 | 24.5 |
+
+Both builds miss `hostile`'s bar of twice the calm p99 in these short runs. Why the folders grow more is not known.

@@ -63,9 +63,9 @@ const fifty = `<!doctype html><body><script type="module">
 			}
 		})();
 	}
-	window.write = async (n) => {
+	window.write = async (from, to) => {
 		let slowest = 0;
-		for (let i = 0; i < n; i++) {
+		for (let i = from; i < to; i++) {
 			const began = performance.now();
 			await db.execute("INSERT INTO groceries (item, wanted) VALUES (?, ?)", ["item" + i, i]);
 			slowest = Math.max(slowest, performance.now() - began);
@@ -85,14 +85,16 @@ func TestAPageFromAnotherOriginFollowsFiftyQueries(t *testing.T) {
 
 	page := b.Open(start(t, "tidewatch", "app", "--dir", dir, site.URL).URL)
 	page.See("[49: 0 from undefined]")
-	t.Log("the slowest of 200 writes took", page.Eval("write(200)"), "ms")
+	for from := 0; from < 200; from += 10 { // The deadline of one call is for finding hangs, and must not be a bar for 200 writes.
+		t.Log("the slowest of ten writes took", page.Eval("write(%d, %d)", from, from+10), "ms")
+	}
 	for i := range 50 {
 		page.See("[" + strconv.Itoa(i) + ": " + strconv.Itoa(200-i) + " from item199]")
 	}
 
 	display := b.NewTab().Open(start(t, "tidewatch", "app", "--dir", dir, "--read-only", site.URL).URL)
 	display.See("[49: 151 from item199]")
-	if refusal := display.Eval("write(1).catch((error) => error.message)"); !strings.Contains(refusal, "read-only") {
+	if refusal := display.Eval("write(0, 1).catch((error) => error.message)"); !strings.Contains(refusal, "read-only") {
 		t.Errorf("a read-only page wrote: %s", refusal)
 	}
 }
