@@ -86,7 +86,7 @@ func TestAPageFromAnotherOriginFollowsFiftyQueries(t *testing.T) {
 	page := b.Open(start(t, "tidewatch", "app", "--dir", dir, site.URL).URL)
 	page.See("[49: 0 from undefined]")
 	for from := 0; from < 200; from += 10 { // The deadline of one call is for finding hangs, and must not be a bar for 200 writes.
-		t.Log("the slowest of ten writes took", page.Eval("write(%d, %d)", from, from+10), "ms")
+		t.Log("the slowest of ten writes took", page.Eval("write(%v, %v)", from, from+10), "ms")
 	}
 	for i := range 50 {
 		page.See("[" + strconv.Itoa(i) + ": " + strconv.Itoa(200-i) + " from item199]")
