@@ -80,7 +80,14 @@ func TestAThiefCannotSplitHubsByCancellingTheGrantThatOpenedAGroup(t *testing.T)
 	must(0, honest.Pause())
 	task := must(AddTask(t, thief, "east", "bogus"))
 	Eventually(t, "one hub has the task", func() bool { return second(c.Hub.Op(ctx, *task.Op)) == nil })
-	revocation := must(thief.Revoke(ctx, tidewatch.Revocation{Key: puppet.Key(), KeepNone: true}))
+	ofPuppet := tidewatch.Revocation{Key: puppet.Key(), KeepNone: true}
+	revocation, refusal := thief.Revoke(ctx, ofPuppet)
+	Eventually(t, "the thief has fetched the new group, and so may revoke", func() bool {
+		if refusal != nil {
+			revocation, refusal = thief.Revoke(ctx, ofPuppet)
+		}
+		return refusal == nil
+	})
 	var all, root bytes.Buffer
 	must(0, thief.Export(ctx, &all, tidewatch.Holdings{}))
 	r, w := opfile.NewReader(&all), opfile.NewWriter(&root, op.ID(c.Id))
