@@ -29,7 +29,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [members-in-memory.md](members-in-memory.md): other groups' members in a phone's memory
 - [membership-checked.md](membership-checked.md): an independent check of membership, successions and accepted grants
 - [named-branches.md](named-branches.md): how many branches a revoker may name
-- [keeping-all-revives.md](keeping-all-revives.md): an open fault, in which keeping all of a forked key's work brings back a revocation
+- [keeping-all-revives.md](keeping-all-revives.md): why keeping all of a forked key's work brought back a revocation, and the rule for suspended grants
 - [merging-schemas.md](merging-schemas.md): merging schemas under rules 2: check again, and mend nothing
 - [schema-transactions.md](schema-transactions.md): a transaction that changes the schema is one operation
 

@@ -83,7 +83,16 @@ func (p *planner) cutOf(g authority.Grant) cut {
 	if len(p.tips) == 0 {
 		return nil
 	}
-	return p.cutFor(g, func(chain oplog.Author) []Pos { return p.tips[p.a.log.PartitionOf(chain)] })
+	return p.cutFor(g, func(chain oplog.Author) []Pos {
+		partition := p.a.log.PartitionOf(chain)
+		s, isSuspended := p.a.suspensionOf(g.ID, chain)
+		if !isSuspended {
+			return p.tips[partition]
+		}
+		isElsewhere := func(tip Pos) bool { return p.a.desk.Mark(tip).Partition != partition }
+		c, _ := p.cutThrough(s.keeps(slices.DeleteFunc(slices.Clone(p.given), isElsewhere))) // These are on the branches of p.tips.
+		return c[partition]
+	})
 }
 
 // cutFor gathers the tips of each chain that has used a grant, or on which the grant stands by.

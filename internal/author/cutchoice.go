@@ -41,7 +41,7 @@ const EndOfTime int64 = math.MaxInt64
 
 // A Cut is the answer to a Keep.
 type Cut struct {
-	Tips []Pos // the last operation to keep on each branch, ascending
+	Tips []Pos // the last operation to keep on each branch, and the last to bring back under each suspended grant; ascending
 	// Disputed lists, for a cut by time, the operations that claim to be on one side of that time and
 	// were received on the other. It is ascending, and stops at limit.Listed.
 	Disputed []Pos
@@ -146,24 +146,20 @@ func (p *proposer) checkStandbys(g authority.Grant) {
 	}
 }
 
-// suspendedOn is the grants that a proof has suspended on a chain.
-func (p *proposer) suspendedOn(chain oplog.Author) []authority.Grant {
-	isSpared := func(g authority.Grant) bool { return p.a.desk.Authority().Proof(g.ID, p.a.log.PartitionOf(chain)) == 0 }
-	return slices.DeleteFunc(slices.Clone(p.grantsUsedOn(chain)), isSpared)
-}
-
-// survivingOn is the last operations that a suspension has left of a chain. An earlier revocation
+// survivingOn is the last operations that some suspensions have left of a chain. An earlier revocation
 // may have chosen among the branches, and that choice stands.
-func (p *proposer) survivingOn(chain oplog.Author, suspended []authority.Grant) []Pos {
+func (p *proposer) survivingOn(chain oplog.Author, suspensions []suspension) []Pos {
 	a := p.a
 	tips := a.desk.TipsBefore(a.log.Tips(chain), a.desk.Now().Cancelled.Has)
-	for _, g := range suspended {
-		tips = append(tips, a.desk.Authority().Kept(g.ID, authority.Chain(chain))...)
-		if !a.desk.IsRevoked(g.ID) {
+	for _, s := range suspensions {
+		tips = append(tips, s.spared...)
+		if !a.desk.IsRevoked(s.grant) {
 			p.warn("key %s is suspended, so the work that this has cancelled stays so; to bring some back, name the operations to keep, or a time", p.target.Short())
 		}
 	}
-	return tips
+	return a.desk.TipsBefore(tips, func(at Pos) bool {
+		return slices.ContainsFunc(suspensions, func(s suspension) bool { return s.cancels(at) })
+	})
 }
 
 // checkUnfollowed is for a grant that reaches into groups of which the device can keep nothing. The default
@@ -235,7 +231,12 @@ func (p *proposer) keptOn(chain oplog.Author) []Pos {
 	if len(tips) > 1 {
 		tips = p.firstBranches(tips)
 	}
-	slices.Sort(tips)
+	if !p.keepsAll() {
+		for _, s := range p.suspensionsOn(chain) {
+			tips = append(tips, s.lastCancelled(tips)...)
+		}
+	}
+	tips = slices.Compact(slices.Sorted(slices.Values(tips)))
 	p.chains[chain] = tips
 	return tips
 }
@@ -247,8 +248,8 @@ func (p *proposer) endsOn(chain oplog.Author) []Pos {
 	case p.keep.SinceMs != nil:
 		return p.receivedBy(chain, *p.keep.SinceMs)
 	case p.keepsAll():
-		if suspended := p.suspendedOn(chain); len(suspended) > 0 {
-			return p.survivingOn(chain, suspended)
+		if suspensions := p.suspensionsOn(chain); len(suspensions) > 0 {
+			return p.survivingOn(chain, suspensions)
 		}
 		return p.inHistory(chain)
 	case p.named[partition] != nil:

@@ -143,9 +143,10 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 // A planner drafts the revocations that keep some tips, and nothing else.
 type planner struct {
 	*revoker
-	acceptsPartial bool // see Keep.Partial
-	moves          bool // see Keep.Move
-	tips           cut
+	acceptsPartial bool  // see Keep.Partial
+	moves          bool  // see Keep.Move
+	given          []Pos // the tips
+	tips           cut   // those that no other follows
 
 	revocations []op.Revocation
 	withdrawals []op.Withdrawal
@@ -153,6 +154,7 @@ type planner struct {
 }
 
 func (p *planner) plan(tips []Pos) (err error) {
+	p.given = tips
 	if p.tips, err = p.cutThrough(tips); err != nil {
 		return err
 	}
