@@ -22,7 +22,7 @@ type crowd struct {
 
 func newCrowd(t *testing.T, own op.Key) crowd {
 	c := crowd{fixture: newFixture(t)}
-	c.own, c.mostHeads = own, fewHeads
+	c.own, c.gauge.busyHeads = own, fewHeads
 	for i := range 5 * fewHeads {
 		author, grant := c.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
 		c.replica.Add(grant)
@@ -41,7 +41,7 @@ func newCrowd(t *testing.T, own op.Key) crowd {
 func (c crowd) keepBusy(after time.Duration) {
 	c.now = c.now.Add(after)
 	for range limit.PaceOps {
-		c.pace.observe(c.now)
+		c.gauge.pace.observe(c.now)
 	}
 }
 

@@ -44,7 +44,7 @@ func (r *callsRun) smallCalls(ctx context.Context) error {
 	if err := r.priced(ctx, "small_write", calls, write); err != nil {
 		return err
 	}
-	watcher := load.Watch(ctx, r.old, past.Len(), load.Sample{Every: 1}, nil)
+	watcher := load.Watch(ctx, r.old, past.Len(), load.Sample{Every: 1})
 	if err := cmp.Or(awaitSaved(watcher), r.priced(ctx, "watched_write", calls, write), awaitSaved(watcher)); err != nil {
 		return err
 	}

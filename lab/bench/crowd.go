@@ -188,7 +188,7 @@ func (c *crowdRun) attach(ctx context.Context) {
 	const group = 3
 	for _, replica := range c.fixture.Replicas {
 		c.writer.Replicas[replica.Index] = replica
-		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.fixture.Past.Len(), load.Sample{Every: 1}, nil))
+		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.fixture.Past.Len(), load.Sample{Every: 1}))
 		c.liveQueries = append(c.liveQueries, load.OpenLiveQuery(ctx, replica, group))
 		if c.Live != "" {
 			c.liveQueries = append(c.liveQueries, load.Subscribe(ctx, replica, cluster.Statement{SQL: c.Live}))

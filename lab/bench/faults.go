@@ -55,7 +55,7 @@ func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
 	busy.Go(func() {
 		r.at(ctx, r.Partition.From)
 		slog.Info("partitioning", "for", r.Partition.Length())
-		r.link.Partition(r.rng(streamPartition).Perm(r.Nodes)[:percentOf(r.CutOff, r.Nodes)]...)
+		r.link.Partition(r.withGateways(r.rng(streamPartition).Perm(r.Nodes)[:percentOf(r.CutOff, r.Nodes)])...)
 		r.at(ctx, r.Partition.To)
 		r.link.Partition()
 	})

@@ -321,12 +321,7 @@ func (r *Run) attach(ctx context.Context) {
 	phones := r.phones(r.Common, r.Fixture.members)
 	for _, replica := range r.Replicas {
 		r.writer.Replicas[replica.Index] = replica
-		var each func(load.Tag)
-		if r.population != nil {
-			gateway := r.population.gateways[replica.Index]
-			each = func(tag load.Tag) { gateway.Shown(uint64(tag)) }
-		}
-		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.start(replica), r.sample(r.Common, r.record.Machine), each))
+		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.start(replica), r.sample(r.Common, r.record.Machine)))
 		r.liveQueries = append(r.liveQueries, load.OpenLiveQuery(ctx, replica, groups[replica.Index]))
 		r.record.Replicas = append(r.record.Replicas, ReplicaRecord{
 			Node: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),

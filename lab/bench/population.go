@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +56,7 @@ func (r *Run) prepareVirtualWriters() error {
 		if err != nil {
 			return err
 		}
-		r.population.Population = liar.NewPopulation(head, grants)
+		r.population.Population = liar.NewPopulation(head, uint64(l.Log().Len()), grants)
 		for _, replica := range r.Replicas {
 			r.population.gateways[replica.Index] = r.population.NewGateway()
 		}
@@ -87,7 +88,7 @@ func (r *Run) adopt(ctx context.Context, origin *cluster.Replica, id op.ID) erro
 			return err
 		}
 	}
-	r.population.Adopt(id, o.Author, o.Seq, o.Parents)
+	r.population.Adopt(time.Now(), id, o.Author, o.Seq, o.Parents)
 	return nil
 }
 
@@ -107,6 +108,16 @@ func (r *Run) linkGateways(ctx context.Context) {
 	}
 }
 
+// withGateways adds to some nodes the gateways of the replicas among them.
+func (r *Run) withGateways(nodes []int) []int {
+	for i, replica := range r.Replicas {
+		if r.population != nil && slices.Contains(nodes, replica.Index) {
+			nodes = append(nodes, r.Nodes+i)
+		}
+	}
+	return nodes
+}
+
 // writeVirtually makes the planned writes of those who have no replica.
 func (r *Run) writeVirtually(ctx context.Context, busy *sync.WaitGroup) {
 	if r.population == nil {
@@ -124,7 +135,11 @@ func (r *Run) writeVirtually(ctx context.Context, busy *sync.WaitGroup) {
 				sent := time.Since(r.Began)
 				signer := &r.population.signers[write.Author]
 				signer.Time = time.Now().UnixMilli()
-				id := gateway.Write(signer, r.Past.Births().Rows(write.Write))
+				id, err := gateway.Write(time.Now(), signer, r.Past.Births().Rows(write.Write))
+				if err != nil {
+					r.crashed(err)
+					return
+				}
 				r.writer.Note(load.Answer{N: int64(n), Op: id, Sent: sent, Saved: time.Since(r.Began), Rows: int32(len(write.Changes)), Tries: 1})
 			}
 		})

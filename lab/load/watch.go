@@ -41,7 +41,6 @@ type Arrival struct {
 type Watcher struct {
 	replica *cluster.Replica
 	sample  Sample
-	each    func(Tag)
 
 	mu       sync.Mutex
 	position int
@@ -50,9 +49,9 @@ type Watcher struct {
 }
 
 // Watch follows the changes after a position until ctx ends, across restarts.
-// It notes when those in the sample show. It tells each, if that is set, of every new one.
-func Watch(ctx context.Context, r *cluster.Replica, position int, sample Sample, each func(Tag)) *Watcher {
-	w := &Watcher{replica: r, position: position, sample: sample, each: each}
+// It notes when those in the sample show.
+func Watch(ctx context.Context, r *cluster.Replica, position int, sample Sample) *Watcher {
+	w := &Watcher{replica: r, position: position, sample: sample}
 	go func() {
 		w.follow(ctx)
 		for cluster.Sleep(ctx, 50*time.Millisecond) {
@@ -102,9 +101,6 @@ func (w *Watcher) read(stream io.Reader) {
 			tag, position, ok := parseChange(line)
 			if ok && position > w.position {
 				w.position, w.last = position, now
-				if w.each != nil {
-					w.each(tag)
-				}
 			}
 			if ok && w.sample.Has(tag) {
 				w.arrivals = append(w.arrivals, Arrival{tag, now.UnixNano()})

@@ -2,10 +2,10 @@ package liar
 
 import (
 	"cmp"
-	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/ring"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -32,10 +32,9 @@ type feeder struct {
 	level   bool     // that list has had its Level
 	stuck   bool     // it has left a pull unanswered, so it may answer no later one
 
-	first  uint64 // the number of the first entry of the list
-	listed []item // the entries from there on
-	done   uint64 // the reader needs none of the entries before this one
-	limit  uint64 // its credit ends before this one
+	first  uint64          // the number of the first entry of the list
+	listed ring.Ring[item] // the entries that the reader may still need
+	limit  uint64          // its credit ends before this one
 
 	allowance uint64 // the bytes of records that it may push, over the life of the link
 	pushed    uint64
@@ -127,9 +126,7 @@ func (f *feeder) handle(m wire.Message) {
 	case *wire.Credit:
 		f.allowance = max(f.allowance, m.Allowance)
 		if m.Done >= f.first {
-			for ; f.done < min(m.Done, f.next()); f.done++ {
-				f.listed[f.done-f.first] = item{} // to free its memory
-			}
+			f.listed.DropBefore(min(m.Done, f.next()))
 			f.limit = max(f.limit, m.Done+m.Window)
 		}
 	case *wire.Pull:
@@ -148,19 +145,24 @@ func (f *feeder) handle(m wire.Message) {
 }
 
 // next is the number of the next entry.
-func (f *feeder) next() uint64 { return f.first + uint64(len(f.listed)) }
+func (f *feeder) next() uint64 { return f.listed.End() }
 
 // undelivered is the operations that the reader has not taken, and all that is waiting.
 func (f *feeder) undelivered() []item {
-	left := slices.DeleteFunc(slices.Clone(f.listed), func(i item) bool { return i.op == nil })
+	var left []item
+	for entry := f.listed.First(); entry < f.next(); entry++ {
+		if i := f.listed.At(entry); i.op != nil {
+			left = append(left, *i)
+		}
+	}
 	return append(left, f.waiting...)
 }
 
 // start opens a list, with the operations that the reader had not taken from the last.
 func (f *feeder) start() {
 	f.waiting = f.undelivered()
-	f.first, f.listed = f.next(), nil
-	f.done = f.first
+	f.first = f.next()
+	f.listed.Reset(f.first)
 	f.limit = f.first + wire.FirstWindow
 	f.open, f.level, f.stuck = true, false, false
 	f.send(&wire.Start{First: f.first, Scope: wire.Everything})
@@ -188,16 +190,16 @@ func (f *feeder) announce() {
 	f.waiting = f.waiting[len(items):]
 	if len(items) > 0 {
 		m := wire.Entries{Backlog: f.backlog + uint64(len(f.waiting))}
-		for n, i := range items {
+		for _, i := range items {
 			if i.listed != nil {
-				i.listed(f.next() + uint64(n))
+				i.listed(f.next())
 			}
+			f.listed.Push(i)
 			m.Entries = append(m.Entries, i.Entry)
 			if id := i.id(); id != nil {
 				m.Sum += f.salt.Hash(id)
 			}
 		}
-		f.listed = append(f.listed, items...)
 		f.send(&m)
 		f.push(items)
 	}
@@ -225,7 +227,7 @@ func (f *feeder) push(items []item) {
 
 // recordOf is nil for an item that has none. It first sends the catalog that the record needs.
 func (f *feeder) recordOf(entry uint64) []byte {
-	i := &f.listed[entry-f.first]
+	i := f.listed.At(entry)
 	if i.op != nil && f.catalog != i.op.Catalog {
 		f.catalog = i.op.Catalog
 		f.send(&wire.Catalog{Hash: f.catalog})
@@ -241,10 +243,10 @@ func (f *feeder) recordOf(entry uint64) []byte {
 
 // pulled is the item that a pull names, or nil if the pull must go unanswered.
 func (f *feeder) pulled(entry uint64) *item {
-	if !f.open || f.stuck || entry < f.first {
+	if !f.open || f.stuck || !f.listed.Has(entry) {
 		return nil
 	}
-	return &f.listed[entry-f.first]
+	return f.listed.At(entry)
 }
 
 func (f *feeder) answer(entry uint64) {
@@ -271,11 +273,12 @@ func (f *feeder) answerInFull(entry uint64) {
 
 // identify stays silent about entries that have no id, since any answer would prove it a liar.
 func (f *feeder) identify(run wire.Run) {
-	if run.First < f.first {
+	if !f.listed.Has(run.First) {
 		return
 	}
 	var m wire.IDs
-	for _, i := range f.listed[run.First-f.first:][:run.Count] {
+	for n := range run.Count {
+		i := f.listed.At(run.First + n)
 		if i.id() == nil {
 			return
 		}

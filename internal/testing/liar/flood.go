@@ -237,7 +237,7 @@ func (f *Flooder) stranger(record *wire.Record) item {
 
 // parentBomb names as many of the entries before it as may be.
 func (f *Flooder) parentBomb() item {
-	near := make([]uint32, min(limit.Parents, len(f.listed)+len(f.waiting)))
+	near := make([]uint32, min(limit.Parents, int(f.next()-f.first)+len(f.waiting)))
 	for i := range near {
 		near[i] = uint32(i + 1)
 	}
@@ -288,7 +288,7 @@ func (f *Flooder) request() {
 // pen does not move past that one, so the next batch is good again.
 func (f *Flooder) badBatch() {
 	const good = 63
-	if len(f.waiting) > 0 || !f.open || f.done < f.next() {
+	if len(f.waiting) > 0 || !f.open || f.listed.Len() > 0 {
 		return
 	}
 	for range good {

@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -348,54 +347,5 @@ func TestAThiefSpendsMostOfItsAllowanceOnValidOperations(t *testing.T) {
 				t.Errorf("it spent %d of %d, on %v", spent, allowance, kinds)
 			}
 		})
-	}
-}
-
-func TestAPopulationsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
-	const writers = 3
-	w := newWorld(t, 2+writers)
-	replica := w.honest(0)
-	var grants []*op.Op
-	var pens []Pen
-	for i := range writers {
-		pens = append(pens, w.pen(2+i))
-		grants = append(grants, pens[i].Past...)
-	}
-	gateway := NewPopulation(w.founder.Next(op.Merge{}).Op(), grants).NewGateway()
-	gateway.heads = []uint64{0} // the replica lacks that merge
-	w.link(0, w.add(1, gateway))
-	parents := func(id op.ID) []op.ID {
-		w.run(10 * StepEvery)
-		p := replica.Log().Find(id)
-		if p == 0 {
-			t.Fatalf("a write did not arrive; closed: %v", w.closed)
-		}
-		return replica.Get(p).Op().Parents
-	}
-	shown := func(id op.ID) { gateway.Shown(binary.BigEndian.Uint64(id[:])) }
-
-	first := gateway.Write(&pens[0], op.Merge{})
-	second := gateway.Write(&pens[1], op.Merge{})
-	if slices.Contains(parents(second), first) {
-		t.Error("a writer named its neighbour's write before that was shown")
-	}
-	shown(first)
-	shown(second)
-	third := gateway.Write(&pens[0], op.Merge{})
-	if got := parents(third); !slices.Contains(got, first) || !slices.Contains(got, second) {
-		t.Error("a writer did not name every head")
-	}
-	shown(third)
-	if got := parents(gateway.Write(&pens[2], op.Merge{})); len(got) != 2 || !slices.Contains(got, third) {
-		t.Errorf("a writer named %d parents, and not just the one head and its grant", len(got))
-	}
-
-	// A real replica's write covers heads too, once the population has been told of it.
-	real := op.ID{1}
-	shown(real)
-	gateway.population.Adopt(real, op.Key{1}, 1, []op.ID{third})
-	shown(gateway.Write(&pens[1], op.Merge{}))
-	if heads := gateway.headNumbers(); len(heads) != 2 || gateway.population.all()[heads[0]].ID != real {
-		t.Errorf("the gateway's heads are %v, and not the real write and the one beside it", heads)
 	}
 }

@@ -157,7 +157,7 @@ func (t *Thief) mayMake(elapsed time.Duration) int {
 	if t.theft.Style != Patient {
 		return math.MaxInt
 	}
-	if !slices.ContainsFunc(t.links, func(l dealerLink) bool { return len(l.waiting) == 0 && l.done == l.next() }) {
+	if !slices.ContainsFunc(t.links, func(l dealerLink) bool { return len(l.waiting) == 0 && l.listed.Len() == 0 }) {
 		return 0
 	}
 	if elapsed-t.batchAt < quick {

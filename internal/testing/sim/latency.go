@@ -58,6 +58,7 @@ type Load struct {
 type Delays struct {
 	P50, P99, P999 time.Duration   // from a write's being due to its being shown elsewhere
 	P99BySecond    []time.Duration // by when the write was due
+	Recovery       time.Duration   // from the trouble's end until those stay under a second
 	Missing        int             // (write, replica) pairs that never came about
 	BytesPerOp     float64         // received by each replica, headers included
 	StepsPerSecond float64
@@ -215,7 +216,7 @@ func Latency(seed uint64, load Load) (Delays, error) {
 		}
 	}
 	if load.Partition {
-		w.Partition(func(h *simnet.Host) int { return nodeOf(h).index % 2 })
+		w.halve()
 		w.After(load.TroubleLasts, w.Heal)
 	}
 	w.Poisson(load.Rate, w.Now().Add(load.Length), measured)
@@ -251,6 +252,9 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	}
 	for i := range watch.bySecond {
 		d.P99BySecond = append(d.P99BySecond, watch.bySecond[i].quantile(0.99))
+		if d.P99BySecond[i] >= time.Second {
+			d.Recovery = max(time.Duration(i+1)*time.Second-load.TroubleLasts, 0)
+		}
 	}
 	for _, n := range w.nodes {
 		n.engine = nil

@@ -96,16 +96,7 @@ func TestASurgeAmongManyWritersIsMadeUpInTime(t *testing.T) {
 func TestAPartitionAtPeakIsMadeUpInTime(t *testing.T) {
 	const length = 90 * time.Second
 	r := newPeakBacklogRun(t, length, 200_000)
-	sides := map[*simnet.Host]int{}
-	for _, n := range r.replicas {
-		sides[n.Host] = n.index % 2
-	}
-	for _, n := range r.nodes {
-		if n.actor != nil { // a gateway stays with its replica
-			sides[n.Host] = sides[n.Peers()[0]]
-		}
-	}
-	r.Partition(func(h *simnet.Host) int { return sides[h] })
+	r.halve()
 	r.After(length, r.Heal)
 	r.converge(t, length)
 }

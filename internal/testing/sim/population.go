@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
-// A remoteWriter is a writer who has no replica, and sees what the replica of its gateway shows. See liar.Population.
+// A remoteWriter is a writer who has no replica, and has what the replica of its gateway lists. See liar.Population.
 type remoteWriter struct {
 	pen     liar.Pen
 	gateway *liar.Gateway
@@ -21,16 +20,11 @@ func (w *world) populate(authors []*ledgertest.Author, replicas []*node) {
 	for _, v := range w.base {
 		grants = append(grants, v.Op())
 	}
-	population := liar.NewPopulation(grants[len(grants)-1], grants)
+	population := liar.NewPopulation(grants[len(grants)-1], uint64(len(grants)), grants)
 
 	var gateways []*liar.Gateway
 	for i, replica := range replicas {
 		gateway := population.NewGateway()
-		replica.afterSave = func(_ *node, saved ledger.Batch, _ *tables.State) {
-			for _, a := range saved.Ops {
-				gateway.Shown(a.Op.ID.Word())
-			}
-		}
 		w.join(w.runActor(authors[i], gateway), replica)
 		gateways = append(gateways, gateway)
 	}
@@ -40,4 +34,22 @@ func (w *world) populate(authors []*ledgertest.Author, replicas []*node) {
 	}
 }
 
-func (w *world) writeRemotely(r *remoteWriter) op.ID { return r.gateway.Write(&r.pen, w.report()) }
+func (w *world) writeRemotely(r *remoteWriter) op.ID {
+	id, err := r.gateway.Write(w.Now(), &r.pen, w.report())
+	if err != nil {
+		w.failf("%v", err)
+	}
+	return id
+}
+
+// halve cuts the network in two. A gateway stays with its replica.
+func (w *world) halve() {
+	sides := map[*simnet.Host]int{}
+	for _, n := range w.nodes {
+		sides[n.Host] = n.index % 2
+		if _, isGateway := n.actor.(*liar.Gateway); isGateway {
+			sides[n.Host] = sides[n.Peers()[0]]
+		}
+	}
+	w.Partition(func(h *simnet.Host) int { return sides[h] })
+}

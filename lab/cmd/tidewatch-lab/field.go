@@ -56,8 +56,8 @@ func overloadCommand() *cobra.Command {
 	f.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		s := &f.field.Scenario
 		// Starving is the fault, unless another is asked for.
-		defaults := map[string]string{}
-		if s.SurgeFactor > 0 || s.Writers > 0 || f.stall.length > 0 {
+		defaults := map[string]string{"partition-at": "25"}
+		if s.SurgeFactor > 0 || s.Writers > 0 || f.stall.length > 0 || f.partition.length > 0 {
 			defaults["starve"] = "0"
 		}
 		if s.Writers > 0 {
@@ -70,7 +70,7 @@ func overloadCommand() *cobra.Command {
 		}
 		if s.Length == 0 {
 			f.schedule()
-			s.Length = max(f.stall.at, max(s.Starvation.To, s.Surge.To, s.Stall.To)-s.Warmup) + afterwards
+			s.Length = max(f.stall.at, max(s.Starvation.To, s.Surge.To, s.Stall.To, s.Partition.To)-s.Warmup) + afterwards
 		}
 		return f.execute(cmd.Context())
 	}

@@ -1,0 +1,88 @@
+package liar
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
+	const writers = 3
+	w := newWorld(t, 2+writers)
+	replica := w.honest(0)
+	var grants []*op.Op
+	var pens []Pen
+	for i := range writers {
+		pens = append(pens, w.pen(2+i))
+		grants = append(grants, pens[i].Past...)
+	}
+	length := replica.Log().Len()
+	gateway := NewPopulation(replica.Get(length).Op(), uint64(length), grants).NewGateway()
+	w.link(0, w.add(1, gateway))
+	write := func(writer int) op.ID {
+		id, err := gateway.Write(w.now, &pens[writer], op.Merge{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return id
+	}
+	parents := func(id op.ID) []op.ID {
+		w.run(time.Second)
+		p := replica.Log().Find(id)
+		if p == 0 {
+			t.Fatalf("a write did not arrive; closed: %v", w.closed)
+		}
+		return replica.Get(p).Op().Parents
+	}
+
+	first, second := write(0), write(1)
+	if slices.Contains(parents(second), first) {
+		t.Error("a writer named its neighbour's write before that was listed")
+	}
+	third := write(0)
+	if got := parents(third); !slices.Contains(got, first) || !slices.Contains(got, second) {
+		t.Error("a writer did not name every head")
+	}
+	fourth := write(2)
+	if got := parents(fourth); len(got) != 2 || !slices.Contains(got, third) {
+		t.Errorf("a writer named %d parents, and not just the one head and its grant", len(got))
+	}
+
+	// A real replica's write covers heads too, once the population has been told of it.
+	real, author := op.ID{1}, op.Key{1}
+	gateway.unknown = []wire.Name{{Prefix: wire.TagOf(author, ""), Length: wire.MaxPrefix, Seq: 1}}
+	w.run(time.Second)
+	gateway.population.Adopt(w.now, real, author, 1, []op.ID{fourth})
+	w.run(time.Second)
+	if heads := gateway.holding.frontier(nil); len(heads) != 1 || gateway.population.all()[heads[0]].ID != real {
+		t.Errorf("the gateway's heads are %v, and not the real write alone", heads)
+	}
+}
+
+func TestEachWriterChoosesItsOwnHeads(t *testing.T) {
+	const concurrent = 4000
+	h, now := newHolding(), time.Unix(1, 0)
+	h.admit(now, 0, &writtenOp{at: now})
+	for n := range number(concurrent) {
+		h.admit(now, n+1, &writtenOp{parents: []number{0}, at: now})
+	}
+	h.saveIfDue(now)
+	frontier := func(writer uint64) []number { return h.frontier(rand.New(rand.NewPCG(writer, 0))) }
+	before := frontier(1)
+	if len(before) != limit.ShownHeads || slices.Equal(before, frontier(2)) {
+		t.Fatalf("two writers show %v and %v", before, frontier(2))
+	}
+
+	const child = concurrent + 1
+	h.admit(now, child, &writtenOp{parents: before[:10], at: now})
+	h.saveIfDue(now.Add(limit.ShowEvery))
+	want := append([]number{child}, before[10:]...)
+	if after := frontier(1); len(after) != limit.ShownHeads || !slices.Equal(after[:len(want)], want) {
+		t.Errorf("after a child of its first ten heads a writer shows %v, want %v and nine more", after, want)
+	}
+}
