@@ -65,7 +65,7 @@ func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
 // between the warm-up and then.
 func (r *Run) starve(ctx context.Context, busy *sync.WaitGroup) {
 	const period = 100 * time.Millisecond
-	for _, node := range r.starved(r.Common, r.record.Machines) {
+	for _, node := range r.starved(r.Common, r.record.Machines, r.layout) {
 		i := r.place(node)
 		if i < 0 {
 			continue

@@ -52,8 +52,9 @@ type Run struct {
 	Began time.Time // when the warm-up does
 
 	field       Field
-	nodes       []cluster.Node    // on all machines
-	liars       []cluster.Node    // on this one
+	nodes       []cluster.Node // on all machines
+	liars       []cluster.Node // on this one
+	layout      layout
 	network     cluster.Interface // that leads to the other machines, if there are any
 	writer      *load.Writer
 	watchers    []*load.Watcher          // for each of the Replicas
@@ -126,7 +127,7 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 	for i := range f.Nodes {
 		r.nodes = append(r.nodes, r.Node(i))
 	}
-	r.connect(1)
+	r.connect()
 	if err := r.prepare(ctx, everyNode); err != nil {
 		return nil, err
 	}
@@ -207,7 +208,7 @@ func (r *Run) problem(err error) {
 // prepare fills and starts the nodes that are on this machine, and their clients.
 func (r *Run) prepare(ctx context.Context, here func(node int) bool) error {
 	r.record.Verify, _ = timeVerify()
-	plan, err := r.plan(r.Common, r.Past, here)
+	plan, err := r.plan(r.Common, r.Past, func(node int) bool { return here(node) || r.layout.isDeputy(r.record.Machine, node) })
 	if err != nil {
 		return err
 	}
@@ -250,17 +251,17 @@ func (r *Run) prepare(ctx context.Context, here func(node int) bool) error {
 	return nil
 }
 
-// connect gives the nodes their peers. Node i is on machine i%machines.
-func (r *Run) connect(machines int) {
+// connect gives the nodes their peers.
+func (r *Run) connect() {
 	rng := r.rng(streamTopology)
 	if r.Past.Schema == flood.Plain {
-		connect(r.nodes, cluster.Topology(rng, r.Nodes, machines))
+		connect(r.nodes, cluster.Topology(rng, r.Nodes, r.layout.Placement))
 	} else {
 		groups := make([]int, r.Nodes)
 		for i, node := range r.nodes {
 			groups[i] = node.Follows
 		}
-		connect(r.nodes, cluster.GroupTopology(rng, groups, machines))
+		connect(r.nodes, cluster.GroupTopology(rng, groups, r.layout.Placement))
 	}
 	if r.Discovery {
 		r.introduce()
@@ -478,7 +479,9 @@ func (r *Run) finish(ctx context.Context) {
 		r.record.Replicas[i].DiskUsed = r.Replicas[i].DiskUsed()
 	}
 	r.record.setArrivals(r.Began, r.watchers)
-	log, err := r.ReadLog(0, r.authors(), r.writer)
+	authors, wards := r.authors(), r.wards()
+	maps.Copy(authors, wards)
+	log, err := r.ReadLog(0, authors, r.writer)
 	r.problem(err)
 	if log == nil {
 		log = new(check.Log)
@@ -488,6 +491,7 @@ func (r *Run) finish(ctx context.Context) {
 		maps.DeleteFunc(log.Written, func(author op.Key, _ int) bool { return !slices.Contains(clients, author) })
 	}
 	r.record.setLog(r.Began, log)
+	r.record.Found = log.Find(r.writer.Plan, wards)
 	r.record.Partial = r.witness().Follows != flood.AllGroups
 	r.mu.Lock()
 	defer r.mu.Unlock()

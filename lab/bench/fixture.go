@@ -170,7 +170,7 @@ func (r *Fixture) Network(count int) []cluster.Node {
 	for i := range nodes {
 		nodes[i] = r.Node(i)
 	}
-	connect(nodes, cluster.Topology(r.rng(streamTopology), count, 1))
+	connect(nodes, cluster.Topology(r.rng(streamTopology), count, nil))
 	return nodes
 }
 

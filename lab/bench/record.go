@@ -36,6 +36,7 @@ type Record struct {
 	Restarted bool
 
 	Facts    check.Facts // the answers to this machine's writes
+	Found    check.Facts // the writes of the machines whose deputy this is, as its log has them
 	Replicas []ReplicaRecord
 	Tags     []load.Tag      // the sampled operations that any replica here showed
 	First    []time.Duration // when each first did

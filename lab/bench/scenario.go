@@ -31,6 +31,8 @@ type Scenario struct {
 	// FavourHubs raises the hubs' priority. In the field a hub has a processor of its own. A fair
 	// scheduler on a crowded machine gives the whole shortfall to those that need most.
 	FavourHubs bool
+	// HubMachines, if set, is how many of several machines hold the hubs, and no other node.
+	HubMachines int
 
 	Churn float64 // percent of the honest replicas, each killed and restarted once
 
@@ -214,13 +216,13 @@ func (s Scenario) phones(c Common, members []history.Member) []int {
 
 // starved lists the honest nodes that are starved. On several machines, they are
 // all those of the first machines.
-func (s Scenario) starved(c Common, machines int) []int {
+func (s Scenario) starved(c Common, machines int, l layout) []int {
 	honest := s.honest(c)
 	if s.Starvation.Length() == 0 {
 		return nil
 	}
 	if machines > 0 {
-		return slices.DeleteFunc(honest, func(node int) bool { return node%machines >= percentOf(s.Starved, machines) })
+		return slices.DeleteFunc(honest, func(node int) bool { return l.Placement[node] >= percentOf(s.Starved, machines) })
 	}
 	c.rng(streamStarved).Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
 	return honest[:min(len(honest), percentOf(s.Starved, s.Nodes))]

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -20,7 +21,7 @@ import (
 // A Spread is one machine's place in a Field on several. The machines' labs
 // never talk to each other: each works out the whole run from the same flags.
 type Spread struct {
-	Hosts []string // node i is on host i%len(Hosts)
+	Hosts []string
 	Index int
 	Port  int // of each machine's first node; the next listens one above it
 	Start time.Time
@@ -69,7 +70,7 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 	}
 	_, err := os.Stat(filepath.Join(r.Dir, beganFile))
 	r.record.Restarted = err == nil
-	if err := r.prepare(ctx, func(node int) bool { return node%len(s.Hosts) == s.Index }); err != nil {
+	if err := r.prepare(ctx, func(node int) bool { return r.layout.Placement[node] == s.Index }); err != nil {
 		return err
 	}
 	journal, err := r.resume()
@@ -110,17 +111,27 @@ func (r *Run) layOut(ctx context.Context, s Spread) error {
 		}
 		ips[i] = found[0].Unmap()
 	}
-	r.nodes = make([]cluster.Node, r.Nodes)
-	for i := range r.nodes {
-		r.nodes[i] = r.Node(i)
-		r.nodes[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i/len(ips))).String()
+	r.layout = r.Scenario.place(r.Common, r.Fixture.members, len(ips))
+	placed := make([]int, len(ips)) // by machine
+	ports := make([]int, r.Nodes)
+	for i, machine := range r.layout.Placement {
+		ports[i] = s.Port + placed[machine]
+		placed[machine]++
+		if ports[i] > math.MaxUint16 {
+			return errors.New("--port leaves no room for every node's")
+		}
+		node := r.Node(i)
+		node.Listen = netip.AddrPortFrom(ips[machine], uint16(ports[i])).String()
+		r.nodes = append(r.nodes, node)
 	}
-	r.connect(len(ips))
-	r.network = cluster.InterfaceTo(r.nodes[(s.Index+1)%len(ips)].Listen)
+	r.connect()
+	r.network = cluster.InterfaceTo(netip.AddrPortFrom(ips[(s.Index+1)%len(ips)], uint16(s.Port)).String())
 	// A machine's own name may stand for its loopback, or for an address that is not on it.
 	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil {
-		for i := s.Index; i < r.Nodes; i += len(ips) {
-			r.nodes[i].Listen = fmt.Sprint("0.0.0.0:", s.Port+i/len(ips))
+		for i, machine := range r.layout.Placement {
+			if machine == s.Index {
+				r.nodes[i].Listen = fmt.Sprint("0.0.0.0:", ports[i])
+			}
 		}
 	}
 	return nil

@@ -22,13 +22,16 @@ type Summary struct {
 	Scenario
 	Problems check.Problems
 
-	records  []*Record
-	machines []*machine
-	replicas []attached // all that are honest
-	byNode   map[int]attached
-	plan     []load.Planned
-	facts    []check.Fact
-	model    *oracle.Model
+	records    []*Record
+	machines   []*machine
+	replicas   []attached // all that are honest
+	byNode     map[int]attached
+	plan       []load.Planned
+	facts      []check.Fact
+	model      *oracle.Model
+	layout     layout
+	lost       []int // the machines that left no record
+	unanswered int   // writes on the other machines
 }
 
 type machine struct {
@@ -54,7 +57,11 @@ func Summarize(past *history.History, records []*Record) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.plan = plan
+	members, err := s.members(first.Common, past)
+	if err != nil {
+		return nil, err
+	}
+	s.plan, s.layout, s.lost = plan, s.place(first.Common, members, first.Machines), s.lostMachines()
 	states := map[int]check.State{}
 	for _, record := range records {
 		m := &machine{Record: record}
@@ -65,18 +72,33 @@ func Summarize(past *history.History, records []*Record) (*Summary, error) {
 		s.machines, s.facts = append(s.machines, m), append(s.facts, record.Facts...)
 		s.adopt(record, first)
 	}
-	if len(s.byNode) != s.Nodes-s.Liars {
-		s.Problems.Addf("%d records tell of %d honest replicas, of %d", len(records), len(s.byNode), s.Nodes-s.Liars)
-	}
-	check.Complete(s.plan, s.facts, first.Logged, &s.Problems)
+	s.checkCounts()
+	writes := slices.Concat(s.facts, s.writesOfTheLost())
+	check.Accounted(s.plan, writes, first.Logged, &s.Problems)
 	s.findSamples()
 	s.checkOrder()
 	s.checkReach()
 	s.model = past.Model.Clone()
-	s.model.Play(check.Changes(s.plan, s.facts))
+	s.model.Play(check.Changes(s.plan, writes))
 	check.Compare(states, s.model, &s.Problems)
 	s.estimateClocks()
 	return s, nil
+}
+
+// checkCounts checks that the records tell of every replica, and of an answer to every write, but for those of lost machines.
+func (s *Summary) checkCounts() {
+	if honest := slices.DeleteFunc(s.honest(s.records[0].Common), s.isLost); len(s.byNode) != len(honest) {
+		s.Problems.Addf("%d records tell of %d honest replicas, of %d", len(s.records), len(s.byNode), len(honest))
+	}
+	planned := 0
+	for i := range s.plan {
+		if !s.isLost(s.plan[i].Origin) {
+			planned++
+		}
+	}
+	if s.unanswered = planned - len(s.facts); s.unanswered != 0 {
+		s.Problems.Addf("%d of %d writes were answered", len(s.facts), planned)
+	}
 }
 
 // adopt takes over a machine's problems.
@@ -165,6 +187,7 @@ func (s *Summary) Result() *Result {
 		}
 		r.Set("hubs", s.count(hub))
 		r.Set("hubs_favoured", s.FavourHubs)
+		r.Set("hub_machines", s.HubMachines)
 		r.Set("inhabited_groups", len(groups)-1)
 		r.Set("busiest_hubs", s.busiestHubs())
 		r.Set("by_group", s.bands())
@@ -188,7 +211,7 @@ func (s *Summary) Result() *Result {
 	if s.Rate > 0 {
 		s.reportCourse(r)
 	}
-	return r.Judge(s.Problems)
+	return s.judge(r)
 }
 
 // A hubLoad is what a replica that follows every group had to do.
@@ -323,7 +346,7 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 			late.Add(f.Sent - write.Due)
 		}
 	}
-	for range len(s.plan) - len(s.facts) {
+	for range s.unanswered {
 		commit.Never()
 	}
 	if s.Rate == 0 {
@@ -416,7 +439,7 @@ func (s *Summary) reportNetwork(r *Result) {
 		ends += len(replica.Peers)
 		links += replica.Links
 		for _, peer := range replica.Peers {
-			if n := replica.on.Machines; n > 0 && peer%n == replica.on.Machine {
+			if !s.layout.Apart(replica.Node, peer) {
 				endsWithin++
 			}
 		}

@@ -80,6 +80,8 @@ func (f *fake) result(t *testing.T) *Result {
 	for _, r := range f.records {
 		own := slices.DeleteFunc(slices.Clone(f.answers), func(a load.Answer) bool { return f.plan[a.N].Origin%2 != r.Machine })
 		r.Facts, r.Logged = f.log.Audit(f.plan, own, keys, &r.Problems), len(f.log.Writes)
+		other := 1 - r.Machine
+		r.Found = f.log.Find(f.plan, map[int]op.Key{other: keys[other], other + 2: keys[other+2]})
 		if err := r.save(dir); err != nil {
 			t.Fatal(err)
 		}
@@ -145,14 +147,36 @@ func TestEveryWrongAnswerIsCaught(t *testing.T) {
 				}
 			}
 		},
-		"2 honest replicas": func(f *fake) { f.records = f.records[:1] },
-		"asked replica":     func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Sets[0].Value = op.Int(12345) },
-		"had shown before":  func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Lift = -4000 },
+		"left no record": func(f *fake) { f.records = f.records[:1] },
+		"5 honest replicas": func(f *fake) {
+			f.records[0].Replicas = append(f.records[0].Replicas, f.records[0].Replicas[0])
+			f.records[0].Replicas[2].Node = 4
+		},
+		"asked replica":    func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Sets[0].Value = op.Int(12345) },
+		"had shown before": func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Lift = -4000 },
 	} {
 		f := newFake()
 		spoil(f)
 		if r := f.result(t); r.OK() || !strings.Contains(fmt.Sprint(r.Get("problems")), complaint) {
 			t.Errorf("want a complaint with %q, got %v", complaint, r.Get("problems"))
+		}
+	}
+}
+
+func TestALostMachineLeavesTheOthersChecked(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil    func(*fake)
+		othersOK bool
+	}{
+		"all is well":                      {func(*fake) {}, true},
+		"a wrong table":                    {func(f *fake) { f.records[0].Replicas[1].State.Tables[flood.Supplies].Sum++ }, false},
+		"a write that no client asked for": {func(f *fake) { f.log.Writes[op.ID{1}] = check.Logged{Author: keys[1]} }, false},
+	} {
+		f := newFake()
+		f.records = f.records[:1]
+		c.spoil(f)
+		if r := f.result(t); r.OK() || r.Get("others_ok") != c.othersOK || r.Get("pairs_missing") != 0 {
+			t.Errorf("%s: ok is %t, others_ok %v, and %v pairs are missing: %v", name, r.OK(), r.Get("others_ok"), r.Get("pairs_missing"), r.Get("problems"))
 		}
 	}
 }

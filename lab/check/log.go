@@ -9,6 +9,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -140,6 +141,34 @@ func (l *Log) Audit(plan []load.Planned, answers []load.Answer, keys map[int]op.
 			continue
 		}
 		facts[i].Depth, facts[i].Times = logged.Depth, times
+	}
+	return facts
+}
+
+// Find makes facts without answers: it pairs each operation of these authors, whose keys are by node, with a planned
+// write that asks for exactly its changes. An author's writes that ask for the same are interchangeable.
+func (l *Log) Find(plan []load.Planned, keys map[int]op.Key) (facts []Fact) {
+	unpaired := map[op.Key][]op.ID{}
+	for id, logged := range l.Writes {
+		unpaired[logged.Author] = append(unpaired[logged.Author], id)
+	}
+	for _, ids := range unpaired {
+		slices.SortFunc(ids, func(a, b op.ID) int { return cmp.Compare(l.Writes[a].Depth, l.Writes[b].Depth) })
+	}
+	for n, write := range plan {
+		key, isWanted := keys[write.Author]
+		if !isWanted {
+			continue
+		}
+		asked := history.Asked(write.Write)
+		for i, id := range unpaired[key] {
+			logged := l.Writes[id]
+			if times, ok := logged.times(asked); ok {
+				facts = append(facts, Fact{load.Answer{N: int64(n), Op: id}, logged.Depth, times})
+				unpaired[key] = slices.Delete(unpaired[key], i, i+1)
+				break
+			}
+		}
 	}
 	return facts
 }

@@ -26,12 +26,16 @@ func Changes(plan []load.Planned, facts []Fact) (changes []oracle.Stamped) {
 	return changes
 }
 
-// Complete checks a whole run's facts: every write was answered, none wrote
-// nothing without a reason, and logged counts no write besides.
+// Complete checks a whole run's facts: every write was answered, and all are Accounted for.
 func Complete(plan []load.Planned, facts []Fact, logged int, problems *Problems) {
 	if len(facts) != len(plan) {
 		problems.Addf("%d of %d writes were answered", len(facts), len(plan))
 	}
+	Accounted(plan, facts, logged, problems)
+}
+
+// Accounted checks that no write wrote nothing without a reason, and that logged counts no write besides those of the facts.
+func Accounted(plan []load.Planned, facts []Fact, logged int, problems *Problems) {
 	deleted, saved := map[flood.Row]bool{}, map[op.ID]bool{}
 	for _, f := range facts {
 		if f.Op == (op.ID{}) {

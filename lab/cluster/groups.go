@@ -21,7 +21,7 @@ const (
 // discovery reaches. The hubs, which follow all, are linked as Topology would link them. Every other
 // node is linked to fellows from its group, to a hub, and to outsiders for the root. One with few
 // fellows has a second hub, and enough outsiders to make FewestPeers.
-func GroupTopology(rng *rand.Rand, groupOf []int, machines int) []Edge {
+func GroupTopology(rng *rand.Rand, groupOf []int, places Placement) []Edge {
 	groups := map[int][]int{}
 	var members []int
 	for node, group := range groupOf {
@@ -33,8 +33,8 @@ func GroupTopology(rng *rand.Rand, groupOf []int, machines int) []Edge {
 	hubs := groups[flood.AllGroups]
 	delete(groups, flood.AllGroups)
 
-	g := graph{rng: rng, machines: machines, peers: make([][]int, len(groupOf))}
-	apart := func(a, b int) bool { return onDifferentMachines(hubs[a], hubs[b], machines) }
+	g := graph{rng: rng, places: places, peers: make([][]int, len(groupOf))}
+	apart := func(a, b int) bool { return places.Apart(hubs[a], hubs[b]) }
 	for _, e := range randomGraph(rng, len(hubs), apart) {
 		g.link(hubs[e.From], hubs[e.To])
 	}
@@ -52,10 +52,10 @@ func GroupTopology(rng *rand.Rand, groupOf []int, machines int) []Edge {
 
 // A graph is a topology that is being drawn.
 type graph struct {
-	rng      *rand.Rand
-	machines int
-	peers    [][]int // by node
-	edges    []Edge
+	rng    *rand.Rand
+	places Placement
+	peers  [][]int // by node
+	edges  []Edge
 }
 
 func (g *graph) link(from, to int) {
@@ -66,7 +66,7 @@ func (g *graph) link(from, to int) {
 
 // canLink reports whether a link would be new, and would cross the network.
 func (g *graph) canLink(from, to int) bool {
-	return from != to && onDifferentMachines(from, to, g.machines) && !slices.Contains(g.peers[from], to)
+	return from != to && g.places.Apart(from, to) && !slices.Contains(g.peers[from], to)
 }
 
 // dial gives a node so many more links to random candidates, or as many as it can find.

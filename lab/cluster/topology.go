@@ -18,14 +18,11 @@ const (
 type Edge struct{ From, To int }
 
 // Topology links nodes at random: each to 8 to 30 others, 16 on average, or to
-// all others in a network of 9 or fewer. Node i is on machine i%machines, and a
-// link stays within a machine only for want of another.
-func Topology(rng *rand.Rand, nodes, machines int) []Edge {
-	return randomGraph(rng, nodes, func(a, b int) bool { return onDifferentMachines(a, b, machines) })
+// all others in a network of 9 or fewer. A link
+// stays within a machine only for want of another.
+func Topology(rng *rand.Rand, nodes int, places Placement) []Edge {
+	return randomGraph(rng, nodes, places.Apart)
 }
-
-// onDifferentMachines takes a run on one machine to have one for each node, since the lab emulates every link.
-func onDifferentMachines(a, b, machines int) bool { return machines == 1 || a%machines != b%machines }
 
 // randomGraph is Topology for any rule of which nodes are apart.
 func randomGraph(rng *rand.Rand, nodes int, apart func(a, b int) bool) (edges []Edge) {

@@ -11,9 +11,23 @@ import (
 	"tidewatch.example/tidewatch/lab/flood"
 )
 
+func place(nodes, machines int) Placement {
+	if machines == 1 {
+		return nil
+	}
+	return Deal(nodes, machines, 0, nil)
+}
+
+func TestHubsGetMachinesOfTheirOwn(t *testing.T) {
+	isHub := func(node int) bool { return node == 0 || node == 2 || node == 3 }
+	if got, want := Deal(8, 5, 2, isHub), (Placement{0, 2, 1, 0, 3, 4, 2, 3}); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestTopology(t *testing.T) {
 	for _, c := range []struct{ nodes, machines int }{{2, 1}, {9, 1}, {20, 1}, {100, 1}, {1000, 32}} {
-		edges := Topology(rand.New(rand.NewPCG(1, 2)), c.nodes, c.machines)
+		edges := Topology(rand.New(rand.NewPCG(1, 2)), c.nodes, place(c.nodes, c.machines))
 		peers, seen := make([]int, c.nodes), map[Edge]bool{}
 		for _, e := range edges {
 			if e.From == e.To || seen[e] || c.machines > 1 && e.From%c.machines == e.To%c.machines {
@@ -42,7 +56,7 @@ func TestGroupTopology(t *testing.T) {
 			groupOf = append(groupOf, zipf.Group())
 		}
 		peers, callers := make([][]int, c.nodes), make([]int, c.nodes)
-		for _, e := range GroupTopology(rng, groupOf, c.machines) {
+		for _, e := range GroupTopology(rng, groupOf, place(c.nodes, c.machines)) {
 			if e.From == e.To || slices.Contains(peers[e.From], e.To) {
 				t.Fatalf("%+v: bad link %v", c, e)
 			}

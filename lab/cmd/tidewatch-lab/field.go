@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch/lab/bench"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -86,6 +87,8 @@ func (f *fieldFlags) register() {
 
 	flags.IntVar(&s.Nodes, "nodes", 100, "replicas, liars included")
 	f.schemaFlag()
+	// See history.Params.Crowded.
+	flags.BoolVar(&f.History.Crowded, "crowded", false, "enrol all 40,000 members in the history, however few --nodes there are")
 	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
 	flags.Float64Var(&s.Phones, "phones", 0, "percent of nodes on phone links")
 	// This includes the choice of peers in the run. It is off because a fixed topology makes runs comparable. Set it
@@ -118,6 +121,7 @@ func (f *fieldFlags) register() {
 	flags.Var((*seconds)(&f.stall.at), "stall-at", "when to, from the warm-up's end")
 
 	flags.StringSliceVar(&f.spread.Hosts, "hosts", nil, "run on these machines, over their real links")
+	flags.IntVar(&s.HubMachines, "hub-hosts", 0, "with --hosts and --schema groups: so many of the first machines hold the hubs, and nothing else")
 	flags.IntVar(&f.spread.Index, "index", 0, "with --hosts: this machine's place in the list, from 0")
 	flags.IntVar(&f.spread.Port, "port", 7000, "with --hosts: the first of one port for each node on a machine")
 	flags.Int64Var(&f.start, "start", 0, "with --hosts: when writing starts, in Unix seconds")
@@ -139,6 +143,9 @@ func (f *fieldFlags) execute(ctx context.Context) error {
 	if err := s.Check(); err != nil {
 		return err
 	}
+	if s.HubMachines < 0 || s.HubMachines > 0 && (s.HubMachines >= len(f.spread.Hosts) || f.History.Schema != flood.Partitioned) {
+		return errors.New("--hub-hosts needs --schema groups, and must leave some of --hosts for the members")
+	}
 	if len(f.spread.Hosts) > 0 {
 		return f.runSpread(ctx)
 	}
@@ -158,8 +165,8 @@ func (f *fieldFlags) runSpread(ctx context.Context) error {
 	switch {
 	case s.Index < 0 || s.Index >= len(s.Hosts) || len(s.Hosts) > field.Nodes:
 		return errors.New("--index must be a place in --hosts, and there must be a node for each host")
-	case s.Port < 1 || s.Port+field.Nodes/len(s.Hosts) > math.MaxUint16:
-		return errors.New("--port leaves no room for every node's")
+	case s.Port < 1:
+		return errors.New("--port must be above 0")
 	case f.repeat != 1 || f.cmd.Flags().Changed("link"):
 		return errors.New("--hosts takes neither --repeat nor --link")
 	}
