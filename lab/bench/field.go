@@ -330,12 +330,17 @@ func (r *Run) attach(ctx context.Context) {
 	}
 }
 
+// ballastBytes is memory that the lab holds under load and never touches. The collector then allows
+// as much garbage again, and seldom runs: each run scans every client's stack, ahead of the replicas.
+const ballastBytes = 512 << 20
+
 // drive runs the load, and reads the costs from the warm-up's end until settle returns.
 func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	end := r.Began.Add(r.Warmup + r.Length)
 	limited, cancel := context.WithDeadlineCause(ctx, end.Add(r.Settle), errors.New("out of time"))
 	defer cancel()
 	defer cluster.Hurry()()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	slog.Info("writing", "rate", r.Rate, "warmup", r.Warmup, "for", r.Length)
 	var busy sync.WaitGroup
 	r.writer.Start = r.Began

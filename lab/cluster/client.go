@@ -32,9 +32,8 @@ type endpoint struct{ url, token string }
 var errDown = errors.New("the replica is down")
 
 func (c *Client) init(connections int) {
-	for _, pool := range []*http.Client{&c.writes, &c.calls} {
-		pool.Transport = &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true}
-	}
+	c.writes.Transport = newPool(connections)
+	c.calls.Transport = &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true}
 	c.streams.Transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true, ReadBufferSize: 32 << 10}
 }
 

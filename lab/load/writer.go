@@ -60,6 +60,19 @@ func (w *Writer) Resume(journal []byte) {
 func (w *Writer) Run(ctx context.Context, from, to int) error {
 	var wg sync.WaitGroup
 	failure := make(chan error, 1)
+	// A sender waits for another write when it is done, since a new goroutine would have to grow its stack.
+	next := make(chan int)
+	sender := func(n int) {
+		for more := true; more; n, more = <-next {
+			origin := w.Replicas[w.Plan[n].Origin]
+			if err := w.send(ctx, origin, n); err != nil {
+				select {
+				case failure <- fmt.Errorf("write %d to %v: %w", n, origin, err):
+				default:
+				}
+			}
+		}
+	}
 	for n := from; n < to; n++ {
 		origin := w.Replicas[w.Plan[n].Origin]
 		if origin == nil || w.Plan[n].Remote() {
@@ -71,15 +84,13 @@ func (w *Writer) Run(ctx context.Context, from, to int) error {
 		if !cluster.Sleep(ctx, time.Until(w.Start.Add(w.Plan[n].Due))) {
 			break
 		}
-		wg.Go(func() {
-			if err := w.send(ctx, origin, n); err != nil {
-				select {
-				case failure <- fmt.Errorf("write %d to %v: %w", n, origin, err):
-				default:
-				}
-			}
-		})
+		select {
+		case next <- n:
+		default:
+			wg.Go(func() { sender(n) })
+		}
 	}
+	close(next)
 	wg.Wait()
 	close(failure)
 	return <-failure
