@@ -1,16 +1,6 @@
 package tidewatch
 
-import (
-	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/replica"
-)
-
-// Founders says who may sign as the founders.
-type Founders struct {
-	Keys      []Key `json:"keys"`
-	Retired   []Key `json:"retired"`   // none can be a founder again
-	Threshold int   `json:"threshold"` // how many of Keys must sign
-}
+import "tidewatch.example/tidewatch/internal/store/replica"
 
 // A Succession retires some founders, and adds at least as many. It needs rules 2, and cancels nothing.
 // A retired key reads nothing more from a replica that has heard, once its own grants are revoked.
@@ -18,12 +8,6 @@ type Founders struct {
 type Succession struct {
 	Retire []Key `json:"retire"`
 	Add    []Key `json:"add"`
-}
-
-// IsSuccession reports whether the proposal changes the founders. Its Schema then lists the keys.
-func (p Proposal) IsSuccession() bool {
-	_, ok := schema.ParseSuccession(p.Schema)
-	return ok
 }
 
 // ForgetSuccession has the folder dir forget a succession that its key has co-signed. Until then, the

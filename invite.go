@@ -87,9 +87,11 @@ type IssuedTicket struct {
 // Tickets lists the tickets that this device has issued, newest first.
 func (db *DB) Tickets() ([]IssuedTicket, error) {
 	all, err := db.node.Load().Inviter.Tickets()
-	return mapped(all, func(l invite.Listing) IssuedTicket {
-		return IssuedTicket{l.ID, l.Label, l.Rights[0].Role, l.Rights[0].Scope, l.Name, l.Uses, l.Joined, l.Issued, l.Expires, l.Status}
-	}), db.wrap(err)
+	tickets := make([]IssuedTicket, len(all))
+	for i, l := range all {
+		tickets[i] = IssuedTicket{l.ID, l.Label, l.Rights[0].Role, l.Rights[0].Scope, l.Name, l.Uses, l.Joined, l.Issued, l.Expires, l.Status}
+	}
+	return tickets, db.wrap(err)
 }
 
 // VoidTicket stops a ticket from letting in any more devices. Those that have joined stay.
@@ -191,13 +193,4 @@ func (db *DB) Join(ctx context.Context, t Ticket) (Enrolment, error) { return db
 func (db *DB) JoinAs(ctx context.Context, t Ticket, name string) (Enrolment, error) {
 	e, err := db.node.Load().Joiner.Join(ctx, t.internal(), name)
 	return Enrolment(e), db.wrap(err)
-}
-
-// mapped never returns nil, which JSON would spell null.
-func mapped[A, B any](in []A, f func(A) B) []B {
-	out := make([]B, len(in))
-	for i, a := range in {
-		out[i] = f(a)
-	}
-	return out
 }

@@ -4,23 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
-
-	"tidewatch.example/tidewatch/internal/store/replica"
 )
-
-// A Namesake is a device that bears a name under one of its grants. A name is only
-// a claim by NamedBy, and a thief can give anyone's name to a device of its own.
-type Namesake struct {
-	Key     Key    `json:"key"`
-	Name    string `json:"name"`
-	Role    string `json:"role"`
-	Scope   string `json:"scope"`
-	Status  string `json:"status"` // of the grant: live, revoked or cancelled
-	NamedBy Key    `json:"named_by"`
-	// Asked is set if the device chose the name itself, when it joined with a ticket, or if it replaces
-	// a device whose name was not the replacer's choice.
-	Asked bool `json:"asked"`
-}
 
 // Rename gives a device a name, or corrects it. It takes a device that outranks the other.
 func (db *DB) Rename(ctx context.Context, device Key, name string) (Result, error) {
@@ -36,7 +20,7 @@ func (db *DB) Names(ctx context.Context, devices ...Key) (map[Key]string, error)
 // Named lists up to 50 grants whose holders have a name, whole or as their first name.
 func (db *DB) Named(ctx context.Context, name string) ([]Namesake, error) {
 	found, err := db.node.Load().Named(ctx, name)
-	return mapped(found, func(n replica.Namesake) Namesake { return Namesake(n) }), db.wrap(err)
+	return found, db.wrap(err)
 }
 
 // nameSlots collects the places in an answer where a device's name belongs, so that
@@ -55,16 +39,16 @@ func (s *nameSlots) addFunc(key Key, set func(name string)) {
 }
 
 // addEntry names an entry's author, and the device that its summary ends with, if any.
-func (s *nameSlots) addEntry(e *Entry, subject Key) {
+func (s *nameSlots) addEntry(e *Entry) {
 	s.add(e.Author, &e.AuthorName)
-	if subject == (Key{}) {
+	if e.Subject == (Key{}) {
 		return
 	}
-	s.addFunc(subject, func(name string) {
+	s.addFunc(e.Subject, func(name string) {
 		// The scope comes earlier, and a liar may have put the same digits in that.
-		at := strings.LastIndex(e.Summary, subject.Short())
+		at := strings.LastIndex(e.Summary, e.Subject.Short())
 		if name != "" && at >= 0 {
-			end := at + len(subject.Short())
+			end := at + len(e.Subject.Short())
 			e.Summary = fmt.Sprintf("%s %q%s", e.Summary[:end], name, e.Summary[end:])
 		}
 	})

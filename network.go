@@ -5,26 +5,12 @@ import (
 	"sync"
 )
 
-// A SyncState is the answer of [DB.CheckSync].
-type SyncState struct {
-	// Since names the moment that it speaks of.
-	Since uint64 `json:"since"`
-	// Done is true if the replica is synced, shows all that each linked member and each named peer
-	// had then, and has an acknowledgement of each write of its own that peers would take. That
-	// must have come on a present link, if any linked member reads the write's group.
-	Done bool `json:"done"`
-	// Awaited is the peers that it has yet to catch up with.
-	Awaited []Key `json:"awaited"`
-	// Unreached is the named addresses at which no peer is linked.
-	Unreached []string `json:"unreached"`
-}
-
 // CheckSync says whether the replica has what its peers had at some moment. Call it with a
 // since of zero, which means now, and then with each answer's Since until one is Done.
 // Peers names addresses, which [DB.AddPeer] has been given, that must be among them.
 func (db *DB) CheckSync(ctx context.Context, since uint64, peers ...string) (SyncState, error) {
 	state, err := db.node.Load().CheckSync(ctx, since, peers)
-	return SyncState(state), db.wrap(err)
+	return state, db.wrap(err)
 }
 
 // AddPeer connects to an address, now and after every break. Once a member has answered

@@ -32,27 +32,6 @@ type CSVOptions struct {
 	Progress func(Progress)
 }
 
-// A CSVReport is the outcome of importing rows.
-type CSVReport struct {
-	Rows int `json:"rows"` // in the file
-	// Saved counts the rows that were inserted or updated.
-	Saved int `json:"saved"`
-	// Unchanged counts the rows that the table had just so already, or that its schema ignores.
-	Unchanged  int `json:"unchanged"`
-	Operations int `json:"operations"`
-	// Failed counts the rows that cannot be saved. If there are any, none is saved.
-	Failed   int           `json:"failed"`
-	Problems []LineProblem `json:"problems"` // the first 1,000 of those
-	// Notes says what was passed over, such as a title or a generated column. It stops at about 1,000.
-	Notes []LineProblem `json:"notes"`
-}
-
-// A LineProblem says what is wrong with the row that starts at a line of a file.
-type LineProblem struct {
-	Line    int    `json:"line"`
-	Message string `json:"message"`
-}
-
 // ImportCSV inserts the rows of a file whose header names the columns. It first
 // tries them all against the constraints and the policies, and saves none unless all
 // pass. A large file then takes several operations, so an error, such as a full disk,
@@ -67,19 +46,18 @@ func (db *DB) ImportCSV(ctx context.Context, r io.Reader, o CSVOptions) (CSVRepo
 	}
 	began := time.Now()
 	told := began
-	report, err := withProgress(ctx, o.Progress, func(ctx context.Context, tell func(replica.Progress)) (transfer.CSVReport, error) {
+	report, err := withProgress(ctx, o.Progress, func(ctx context.Context, tell func(Progress)) (CSVReport, error) {
 		progress := func(rows int, fraction float64) {
 			if time.Since(told) > progressGap {
 				told = time.Now()
-				tell(replica.Progress{Ops: int64(rows), Fraction: fraction, SecondsLeft: time.Since(began).Seconds() * (1 - fraction) / fraction})
+				tell(Progress{Ops: int64(rows), Fraction: fraction, SecondsLeft: time.Since(began).Seconds() * (1 - fraction) / fraction})
 			}
 		}
 		return transfer.ImportCSV(ctx, db.node.Load(), file, transfer.CSVOptions{Table: o.Table, Update: o.Update, DryRun: o.DryRun, Progress: progress})
 	})
-	lines := func(list []transfer.LineProblem) []LineProblem {
-		return mapped(list, func(p transfer.LineProblem) LineProblem { return LineProblem(p) })
-	}
-	return CSVReport{report.Rows, report.Saved, report.Unchanged, report.Operations, report.Failed, lines(report.Problems), lines(report.Notes)}, db.wrap(err)
+	report.Problems = append([]LineProblem{}, report.Problems...) // JSON would spell nil as null.
+	report.Notes = append([]LineProblem{}, report.Notes...)
+	return report, db.wrap(err)
 }
 
 const progressGap = 200 * time.Millisecond

@@ -27,14 +27,6 @@ func statementResultOf(r sandbox.Result) StatementResult {
 	return StatementResult{r.Columns, r.Types, r.Rows, r.RowsAffected, r.LastInsertID}
 }
 
-// A Description is what a statement takes and gives.
-type Description struct {
-	Params         []string // each parameter's name with its sign, or "" for a plain ?
-	Columns, Types []string
-	ReadOnly       bool
-	Explain        bool
-}
-
 // A Session takes SQL as a SQLite connection does: each statement is a transaction of
 // its own, unless BEGIN or SAVEPOINT has opened one. It is what a driver is built on. It
 // is for one goroutine at a time, and holds nothing between transactions.
@@ -283,7 +275,7 @@ func (s *Session) Describe(ctx context.Context, sql string) (Description, error)
 		defer s.Close()
 	}
 	d, err := s.tx.Describe(ctx, sql)
-	return Description(d), s.db.wrap(err)
+	return d, s.db.wrap(err)
 }
 
 // SplitSQL cuts a script into its statements.

@@ -22,35 +22,6 @@ import (
 // string or a []byte.
 type Value = op.Value
 
-// Rows is a query's answer, from one snapshot.
-type Rows struct {
-	Columns []string  `json:"columns"`
-	Types   []string  `json:"-"` // each column's declared type, or "" for an expression
-	Rows    [][]Value `json:"rows"`
-	// Position counts the operations that were visible.
-	Position int64 `json:"position"`
-	// Synced is true while the replica has a link to a member that it has caught up with.
-	// With groups, it needs one for each group that it follows, unless it follows all.
-	Synced bool `json:"synced"`
-	// Groups is the groups whose rows the answer covers, or just "*" for all. It is nil in a
-	// database without groups. Any other group reads as empty, or as it was when last followed.
-	Groups []string `json:"groups,omitzero"`
-	// UnsyncedGroups is those of them whose rows may be out of date or missing.
-	UnsyncedGroups []string `json:"unsynced_groups,omitempty"`
-}
-
-// An Update is a live query's whole answer, and how it differs from the last.
-type Update struct {
-	Answer Rows
-	// Reset marks the first answer, and one whose columns have changed. It has no difference.
-	Reset bool
-	// Added and Removed are the difference. A row that has changed is in both.
-	Added, Removed [][]Value
-	// Order spells out the answer as runs of {start, length} in the last answer's rows
-	// followed by Added. It is for passing the difference on to a copy.
-	Order [][2]int
-}
-
 // A Change says that an operation has become visible, or that something has become of an earlier one.
 type Change struct {
 	// Position is that of the operation, or of the later one that cancels, revives or overwrites it.
@@ -194,7 +165,7 @@ func (db *DB) Read(ctx context.Context, q Query) (Rows, error) {
 		return Rows{}, err
 	}
 	rows, err := db.node.Load().Query(ctx, query)
-	return Rows(rows), db.wrap(err)
+	return rows, db.wrap(err)
 }
 
 func (q Query) bound() (node.Query, error) {
@@ -215,9 +186,7 @@ func (db *DB) Subscribe(ctx context.Context, q Query) iter.Seq2[Update, error] {
 		}
 		subscription := db.node.Load().Subscribe(query)
 		defer subscription.Close()
-		follow(ctx, db, subscription.Next, func(u node.Update, err error) bool {
-			return yield(Update{Rows(u.Answer), u.Reset, u.Added, u.Removed, u.Order}, err)
-		})
+		follow(ctx, db, subscription.Next, yield)
 	}
 }
 
@@ -255,7 +224,7 @@ func (db *DB) ChangesFrom(ctx context.Context, after Bookmark) iter.Seq2[[]Chang
 		follow(ctx, db, watch.NewCursor(db.node.Load().Watched(), after).Next, func(found []watch.Change, err error) bool {
 			batch = batch[:0]
 			for _, c := range found {
-				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By, c.Conflict, c.Kind, c.Resume})
+				batch = append(batch, Change(c))
 			}
 			return yield(batch, err)
 		})
@@ -314,7 +283,7 @@ func (t *Tx) run(ctx context.Context, sql string, args []any) (sandbox.Result, R
 	statement.Tally = t.tally
 	result, rows, err := t.tx.Run(ctx, statement)
 	t.tally = result.Tally
-	return result, Rows(rows), t.db.wrap(err)
+	return result, rows, t.db.wrap(err)
 }
 
 // Commit checks the writes against the policies, and saves them as one operation.

@@ -1,140 +1,12 @@
 package tidewatch
 
-import (
-	"tidewatch.example/tidewatch/internal/node"
-	"tidewatch.example/tidewatch/internal/node/alert"
-)
-
-// A Status describes a replica. Position, Cancelled, Heads and StateHash are of one moment.
-type Status struct {
-	DB   ID     `json:"db"`
-	Key  Key    `json:"key"`
-	Name string `json:"name,omitempty"`
-	// Home is the scope that this device was enrolled for, whatever grants a thief has added: that of its last
-	// ticket, or else of its first write, or else of a grant from the founders. It is empty if there is none of these.
-	Home string `json:"home,omitempty"`
-
-	// Ready says that it answers reads and writes.
-	Ready bool `json:"ready"`
-	// Synced is true while it has a link to a member that it has caught up with.
-	Synced bool `json:"synced"`
-	// Reason says why it is not ready, or that it lacks what was cut from a damaged log.
-	Reason string `json:"reason,omitempty"`
-
-	Position  int64 `json:"position"`  // visible operations
-	Cancelled int   `json:"cancelled"` // those of them that have no effect
-	Waiting   int   `json:"waiting"`   // saved, and not visible yet
-	Orphans   int   `json:"orphans"`   // held in memory, short of a parent
-	Heads     []ID  `json:"heads"`
-	StateHash ID    `json:"state_hash"`
-	// Partitions is the root and then the followed groups, if the database has groups. StateHash covers them all.
-	Partitions []Partition `json:"partitions,omitempty"`
-
-	// Behind is about how many operations the peers have that this replica lacks,
-	// and SecondsLeft how long they will take at the recent pace, or 0.
-	Behind      int     `json:"behind"`
-	SecondsLeft float64 `json:"seconds_left"`
-	// LimitedBy is processor, disk or link while the replica is not keeping up. LagMs is
-	// then about how long operations wait between being announced here and being taken in.
-	LimitedBy string `json:"limited_by,omitempty"`
-	LagMs     int64  `json:"lag_ms"`
-
-	// Unacknowledged counts this device's operations that no peer has said that it saved.
-	Unacknowledged int `json:"unacknowledged"`
-	// Values is nil if the database has no erasable values.
-	Values *ValueStatus `json:"values,omitempty"`
-	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
-	LastSyncMs *int64 `json:"last_sync_ms"`
-
-	// Rules is the database's rules number. UpgradeNeeded says that this build lacks
-	// those rules, and so takes nothing more from its peers.
-	Rules         uint32 `json:"rules"`
-	UpgradeNeeded bool   `json:"upgrade_needed"`
-
-	// Allowance is nil if this device has no limit. In a large database, it and the
-	// next two may be some seconds old.
-	Allowance *Allowance `json:"allowance"`
-	Alerts    []Alert    `json:"alerts"`  // the gravest first
-	Writers   []Writer   `json:"writers"` // the few that write most
-
-	// Metered and BatteryLow are what the app has said, by [DB.SetMetered] and [DB.SetBatteryLow].
-	Metered    bool `json:"metered"`
-	BatteryLow bool `json:"battery_low"`
-
-	Paused bool     `json:"paused"` // it is off the network on purpose
-	Addrs  []string `json:"addrs"`  // where peers can reach it; none while paused
-	Peers  []Peer   `json:"peers"`
-	Forked []Key    `json:"forked"`
-}
-
-// A Partition is the root, or one group that the replica follows.
-type Partition struct {
-	Group     *string `json:"group"` // nil for the root
-	StateHash ID      `json:"state_hash"`
-	Position  int64   `json:"position"` // its visible operations
-	Synced    bool    `json:"synced"`
-}
-
-// An Allowance is what a device may still write, in bytes. If it has several roles or
-// groups, this is of the one in which it has least to spare.
-type Allowance struct {
-	Left uint64 `json:"left"`
-	Each uint64 `json:"each"` // what one grant, or one top-up, gives
-	// Reserve is how much of Left only revocations may spend.
-	Reserve uint64 `json:"reserve,omitempty"`
-}
-
-// An Alert is something that a person should look at.
-type Alert struct {
-	// Kind is cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier,
-	// older_peer, failing_text or dropped_unique.
-	Kind string `json:"kind"`
-	// Key is the device that it is about, which may be this one.
-	Key            Key    `json:"key"`
-	Name           string `json:"name,omitempty"`
-	EnrolledBy     Key    `json:"enrolled_by,omitzero"`
-	EnrolledByName string `json:"enrolled_by_name,omitempty"`
-	// Message goes on from the device's name: "has 2 branches: ...".
-	Message string `json:"message"`
-	// Command deals with it, on a device that outranks the other.
-	Command string `json:"command,omitempty"`
-	// Op made an unaccepted grant, and EnrolledBy is then its author. See [DB.Accept].
-	Op ID `json:"op,omitzero"`
-	// SinceMs is the time of a disputed cut. A dry run of a move to that time lists the operations to look at.
-	SinceMs int64 `json:"since_ms,omitempty"`
-}
-
-// A Writer is a device, and how many bytes it has written or handed on.
-type Writer struct {
-	Key    Key    `json:"key"`
-	Name   string `json:"name,omitempty"`
-	Spent  uint64 `json:"spent"`  // under its live grants
-	Recent uint64 `json:"recent"` // within the last minute or two
-}
-
-// A Peer is a device that this one has a link to.
-type Peer struct {
-	Key      Key    `json:"key"`
-	Name     string `json:"name,omitempty"`
-	Addr     string `json:"addr"`
-	BytesIn  uint64 `json:"bytes_in"`
-	BytesOut uint64 `json:"bytes_out"`
-	Relayed  bool   `json:"relayed"`
-	Member   bool   `json:"member"`    // it may read here
-	CaughtUp bool   `json:"caught_up"` // this replica has had all that it had on connecting
-	Behind   int    `json:"behind"`    // about how many of its operations this replica lacks
-	Rules    uint64 `json:"rules"`     // the highest rules number that its build has
-	// Refusal is why it does not let this replica read.
-	Refusal string `json:"refusal,omitempty"`
-}
-
 // Status reports the replica's position, state hash and peers, and what needs a person's attention.
 func (db *DB) Status() (Status, error) {
-	found, err := db.node.Load().Status()
+	s, err := db.node.Load().Status()
 	if err != nil {
 		return Status{}, db.wrap(err)
 	}
-	s, told := statusOf(found), db.conditions.get()
+	told := db.conditions.get()
 	s.Metered, s.BatteryLow = told.metered, told.batteryLow
 	var names nameSlots
 	names.add(s.Key, &s.Name)
@@ -153,38 +25,5 @@ func (db *DB) Status() (Status, error) {
 	return s, nil
 }
 
-func statusOf(s node.Status) Status {
-	status := Status{
-		DB: s.DB, Key: s.Key, Home: s.Home, Ready: s.Ready, Synced: s.Synced, Reason: s.Reason,
-		Position: s.Position, Cancelled: s.Cancelled, Waiting: s.Waiting, Orphans: s.Orphans, Heads: s.Heads, StateHash: s.StateHash,
-		Behind: s.Behind, SecondsLeft: s.SecondsLeft, LimitedBy: string(s.LimitedBy), LagMs: s.LagMs,
-		Unacknowledged: s.Unacknowledged, LastSyncMs: s.LastSyncMs, Rules: s.Rules, UpgradeNeeded: s.UpgradeNeeded,
-		Values: (*ValueStatus)(s.Values), Paused: s.Paused, Addrs: s.Addrs, Forked: s.Forked,
-	}
-	status.Peers = mapped(s.Peers, func(p node.Peer) Peer {
-		return Peer{p.Key, "", p.Addr, p.BytesIn, p.BytesOut, p.Relayed, p.Member, p.CaughtUp, p.Behind, p.Rules, p.Refusal}
-	})
-	for _, p := range s.Partitions {
-		status.Partitions = append(status.Partitions, Partition(p))
-	}
-	status.Alerts = mapped(s.Alerts, func(a alert.Alert) Alert {
-		return Alert{Kind: a.Kind, Key: a.Key, EnrolledBy: a.EnrolledBy, Message: a.Message, Command: a.Command, Op: a.Op, SinceMs: a.SinceMs}
-	})
-	status.Writers = mapped(s.Writers, func(w alert.Writer) Writer { return Writer{Key: w.Key, Spent: w.Spent, Recent: w.Recent} })
-	if s.Own != nil {
-		status.Allowance = &Allowance{s.Own.Left, s.Own.Each, s.Own.Reserve}
-	}
-	return status
-}
-
-// A Metric is one measurement, named as Prometheus would have it.
-type Metric struct {
-	Name, Label, Help string // Label tells apart several of one name
-	Counter           bool   // it only grows
-	Value             float64
-}
-
 // Metrics reports the replica's counters and gauges.
-func (db *DB) Metrics() []Metric {
-	return mapped(db.node.Load().Metrics(), func(m node.Metric) Metric { return Metric(m) })
-}
+func (db *DB) Metrics() []Metric { return db.node.Load().Metrics() }

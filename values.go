@@ -35,29 +35,6 @@ func (o ValueOptions) check() error {
 	return nil
 }
 
-// ValueStatus counts a device's erasable values.
-type ValueStatus struct {
-	Held  int   `json:"held"`
-	Bytes int64 `json:"bytes"` // of those
-	// Unshared counts this device's own values that no peer has said that it has.
-	Unshared int `json:"unshared"`
-	// Missing counts the values that the device is trying to fetch, and OverQuota those that a quota keeps it from fetching.
-	Missing   int `json:"missing"`
-	OverQuota int `json:"over_quota"`
-	// Traffic counts the bytes of values that have been sent or received in this run.
-	Traffic int64 `json:"traffic"`
-}
-
-// ValueInfo says how one erasable value stands on this device.
-type ValueInfo struct {
-	Size     int64 `json:"size"`
-	Received int64 `json:"received"` // how many of those bytes have come
-	Sent     int64 `json:"sent"`     // how many a peer has taken, until the value is shared
-	Here     bool  `json:"here"`
-	// Shared is false for a value of this device's own, until a peer has said that it has it.
-	Shared bool `json:"shared"`
-}
-
 // PutValue stores bytes outside the log, such as a photo or personal data, and returns their handle once they are on this
 // device's disk. Write the handle into a column of the type ERASABLE TEXT, in a row of that group. The group is "" for a table
 // without groups. The value then travels to those who may read the row, and is erased once no row has named it for a time.
@@ -77,8 +54,7 @@ func (db *DB) GetValue(ctx context.Context, handle string) ([]byte, error) {
 
 // ValueInfo says how far a value has come, without fetching it.
 func (db *DB) ValueInfo(ctx context.Context, handle string) (ValueInfo, error) {
-	info, err := withValue(ctx, db, handle, (*values.Keeper).Info)
-	return ValueInfo(info), err
+	return withValue(ctx, db, handle, (*values.Keeper).Info)
 }
 
 // EvictValue frees the room of a value that was fetched on demand. It fails

@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -41,7 +42,7 @@ type Host interface {
 	// Names says what each of some devices is called.
 	Names(ctx context.Context, keys []op.Key) (map[op.Key]string, error)
 	// Named lists the devices that bear a name.
-	Named(ctx context.Context, name string) ([]replica.Namesake, error)
+	Named(ctx context.Context, name string) ([]apitype.Namesake, error)
 
 	// DB is the database's id.
 	DB() op.ID

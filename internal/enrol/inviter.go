@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -150,7 +151,7 @@ func (in *Inviter) addressTicket(offer invite.Offer, addrs []string) (invite.Tic
 func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {
 	a.NamesAsked = offer.NameAsked
 	for _, right := range offer.Rights {
-		a.Grants = append(a.Grants, replica.Grant{Key: key, Role: right.Role, Scope: right.Scope, Name: offer.Name})
+		a.Grants = append(a.Grants, apitype.Grant{Key: key, Role: right.Role, Scope: right.Scope, Name: offer.Name})
 	}
 	return a
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
@@ -11,9 +12,9 @@ import (
 )
 
 // Renewals is the replica's, once that has caught up.
-func (in *Inviter) Renewals(ctx context.Context, request author.RenewalRequest) (grants []replica.Grant, warning string, err error) {
-	grants, err = ready(ctx, in.host, func(context.Context) ([]replica.Grant, error) {
-		return inspect(in.host, func(r *replica.Replica) (grants []replica.Grant, err error) {
+func (in *Inviter) Renewals(ctx context.Context, request author.RenewalRequest) (grants []apitype.Grant, warning string, err error) {
+	grants, err = ready(ctx, in.host, func(context.Context) ([]apitype.Grant, error) {
+		return inspect(in.host, func(r *replica.Replica) (grants []apitype.Grant, err error) {
 			grants, warning, err = r.Renewals(request)
 			return grants, err
 		})
@@ -38,8 +39,8 @@ func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalReques
 	offer.Name = names[lost.Target]
 	namesakes, err := in.host.Named(ctx, offer.Name)
 	// The list is short, and a thief may have crowded the device out of it.
-	namesakes = slices.DeleteFunc(namesakes, func(other replica.Namesake) bool { return other.Key != lost.Target })
-	isOthersChoice := func(naming replica.Namesake) bool { return naming.Asked || naming.NamedBy != in.key }
+	namesakes = slices.DeleteFunc(namesakes, func(other apitype.Namesake) bool { return other.Key != lost.Target })
+	isOthersChoice := func(naming apitype.Namesake) bool { return naming.Asked || naming.NamedBy != in.key }
 	offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, isOthersChoice)
 	return offer, warning, err
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -24,7 +25,7 @@ func TestAcknowledgementsOutlastTheLinkAndTheRun(t *testing.T) {
 		return s.Synced && s.Unacknowledged == 0
 	})
 	a.wantNotes("ab", theirs)
-	a.eventually("b acknowledges its own write", func() bool { return len(must(a.Op(a.ctx(), theirs)).AckedBy) == 1 })
+	a.eventually("b acknowledges its own write", func() bool { return len(must(a.Explain(a.ctx(), theirs)).AckedBy) == 1 })
 
 	left := time.Now().UnixMilli()
 	b.Close()
@@ -32,7 +33,7 @@ func TestAcknowledgementsOutlastTheLinkAndTheRun(t *testing.T) {
 	gone := time.Now().UnixMilli()
 	wantAcks := func(id op.ID, want ...op.Key) {
 		t.Helper()
-		if got := must(a.Op(a.ctx(), id)).AckedBy; !slices.Equal(got, want) {
+		if got := must(a.Explain(a.ctx(), id)).AckedBy; !slices.Equal(got, want) {
 			t.Errorf("acknowledged by %v, want %v", got, want)
 		}
 	}
@@ -64,16 +65,16 @@ func TestAWriteThatWasCancelledBeforeItWasSentIsNotAcknowledged(t *testing.T) {
 	unsent := b.note("b")
 
 	// A new grant lets b go on syncing, while its write is a leftover.
-	must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: b.key, KeepNone: true}}))
-	must(a.Do(a.ctx(), replica.Action{Grants: []replica.Grant{{Key: b.key, Role: "clerk", Scope: "*"}}}))
+	must(a.Do(a.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: b.key, KeepNone: true}}))
+	must(a.Do(a.ctx(), replica.Action{Grants: []apitype.Grant{{Key: b.key, Role: "clerk", Scope: "*"}}}))
 	var file bytes.Buffer
-	must(0, a.Export(a.ctx(), &file, replica.Holdings{}))
+	must(0, a.Export(a.ctx(), &file, apitype.Holdings{}))
 	must(b.Import(b.ctx(), &file, 0, nil))
 	must(0, b.Resume())
 	later := a.note("c")
 	b.wantNotes("ac", later)
-	b.eventually("a has acknowledged all that b sent", func() bool { return len(must(b.Op(b.ctx(), later)).AckedBy) == 1 })
-	if acked := must(b.Op(b.ctx(), unsent)).AckedBy; len(acked) > 0 || must(b.Status()).Unacknowledged != 1 {
+	b.eventually("a has acknowledged all that b sent", func() bool { return len(must(b.Explain(b.ctx(), later)).AckedBy) == 1 })
+	if acked := must(b.Explain(b.ctx(), unsent)).AckedBy; len(acked) > 0 || must(b.Status()).Unacknowledged != 1 {
 		t.Errorf("it is acknowledged by %v", acked)
 	}
 }
@@ -94,7 +95,7 @@ func TestAPeerThatLacksAWriteLosesItsAcknowledgementFromThereOn(t *testing.T) {
 	acks.takeBack(engine.Retraction{Peer: b.key, From: a.history.Find(lost)})
 	a.mu.Unlock()
 	for id, want := range map[op.ID]int{kept: 1, lost: 0, later: 0} {
-		if got := must(a.Op(a.ctx(), id)).AckedBy; len(got) != want {
+		if got := must(a.Explain(a.ctx(), id)).AckedBy; len(got) != want {
 			t.Errorf("acknowledged by %v, want %d", got, want)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -148,9 +149,9 @@ func logGap(keys int) time.Duration {
 	return gap/2 + rand.N(gap/2)
 }
 
-func alertMetrics(r alert.Report) (metrics []Metric) {
+func alertMetrics(r alert.Report) (metrics []apitype.Metric) {
 	for _, kind := range alert.Kinds {
-		m := Metric{Name: "alerts", Label: kind, Help: "Things that a person should look at, by kind. The status has the details."}
+		m := apitype.Metric{Name: "alerts", Label: kind, Help: "Things that a person should look at, by kind. The status has the details."}
 		for _, a := range r.Alerts {
 			m.Value += float64(oneIf(a.Kind == kind))
 		}
@@ -158,16 +159,16 @@ func alertMetrics(r alert.Report) (metrics []Metric) {
 	}
 	for _, a := range r.Alerts {
 		label := a.Kind + " " + a.Key.Short()
-		m := Metric{Name: "alert", Label: label, Value: 1, Help: "1 for each of those, by its kind and its device's key."}
+		m := apitype.Metric{Name: "alert", Label: label, Value: 1, Help: "1 for each of those, by its kind and its device's key."}
 		if !slices.Contains(metrics, m) {
 			metrics = append(metrics, m)
 		}
 	}
 	for _, w := range r.Writers {
-		metrics = append(metrics, Metric{Name: "top_writer_recent_bytes", Label: w.Key.Short(), Value: float64(w.Recent), Help: "What the keys that write most have spent in the last minute or two."})
+		metrics = append(metrics, apitype.Metric{Name: "top_writer_recent_bytes", Label: w.Key.Short(), Value: float64(w.Recent), Help: "What the keys that write most have spent in the last minute or two."})
 	}
 	if r.Own != nil {
-		metrics = append(metrics, Metric{Name: "allowance_left_bytes", Value: float64(r.Own.Left), Help: "What this device may still write."})
+		metrics = append(metrics, apitype.Metric{Name: "allowance_left_bytes", Value: float64(r.Own.Left), Help: "What this device may still write."})
 	}
 	return metrics
 }

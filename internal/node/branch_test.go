@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -13,7 +14,7 @@ import (
 
 func (h *host) backup() []byte {
 	var file bytes.Buffer
-	must(0, h.Export(h.ctx(), &file, replica.Holdings{}))
+	must(0, h.Export(h.ctx(), &file, apitype.Holdings{}))
 	return file.Bytes()
 }
 
@@ -102,7 +103,7 @@ func TestADeviceKeepsToItsOwnBranchAfterARepairOrARestore(t *testing.T) {
 			must(0, h.WaitReady(h.ctx()))
 			last := h.note("c")
 			s.founder.restore(h.backup())
-			revocation := replica.Revocation{Key: h.key, KeepThrough: []op.ID{last}, CancelUnordered: c.isGuess}
+			revocation := apitype.Revocation{Key: h.key, KeepThrough: []op.ID{last}, CancelUnordered: c.isGuess}
 			must(s.founder.Do(s.founder.ctx(), replica.Action{Revoke: &revocation}))
 			s.founder.wantNotes("abc")
 		})
@@ -128,7 +129,7 @@ func TestNoGuessAtABranchDecidesWhatACutCancels(t *testing.T) {
 			h.note("c")
 			last := h.note("d")
 			s.founder.restore(h.backup())
-			revocation := replica.Revocation{Key: h.key, KeepThrough: []op.ID{last}}
+			revocation := apitype.Revocation{Key: h.key, KeepThrough: []op.ID{last}}
 			_, err := s.founder.Do(s.founder.ctx(), replica.Action{Revoke: &revocation})
 			if !errors.Is(err, schema.ErrConstraint) {
 				t.Fatalf("the cut was not refused: %v", err)
@@ -159,7 +160,7 @@ func TestACutDoesNotSilentlyCancelWhatARestoredDeviceHadLost(t *testing.T) {
 	last := restored.note("d")
 	founder.restore(restored.backup())
 
-	revocation := replica.Revocation{Key: owner.key, KeepThrough: []op.ID{last}}
+	revocation := apitype.Revocation{Key: owner.key, KeepThrough: []op.ID{last}}
 	_, err := founder.Do(founder.ctx(), replica.Action{Revoke: &revocation})
 	founder.wantNotes("abcd")
 	if !errors.Is(err, schema.ErrConstraint) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -26,7 +27,7 @@ type playedStart struct {
 func hubAndPhone(t *testing.T) (hub, phone *host) {
 	hub = foundWith(t, groupedNotes)
 	phone = startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
-	must(hub.Do(hub.ctx(), replica.Action{Grants: []replica.Grant{{Key: phone.key, Role: "clerk", Scope: "north"}, {Key: hub.key, Role: "clerk", Scope: "north"}}}))
+	must(hub.Do(hub.ctx(), replica.Action{Grants: []apitype.Grant{{Key: phone.key, Role: "clerk", Scope: "north"}, {Key: hub.key, Role: "clerk", Scope: "north"}}}))
 	must(hub.noteOnce("first", `INSERT INTO notes VALUES ('north', 'first', NULL)`))
 	must(0, carryAll(hub, phone))
 	must(0, phone.WaitReady(phone.ctx()))

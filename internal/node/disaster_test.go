@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -106,7 +107,7 @@ func newDisaster(t *testing.T, seed uint64) *disaster {
 	d.thief = startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
 	d.hub.grantStranger("north")
 	d.hub.grantStranger("south")
-	grants := []replica.Grant{{Key: d.signer.Key(), Role: "clerk", Scope: "*"}, {Key: d.thief.key, Role: "clerk", Scope: "*"}}
+	grants := []apitype.Grant{{Key: d.signer.Key(), Role: "clerk", Scope: "*"}, {Key: d.thief.key, Role: "clerk", Scope: "*"}}
 	must(d.hub.Do(d.hub.ctx(), replica.Action{Grants: grants}))
 	d.restart()
 	must(0, errors.Join(carryAll(d.hub, d.thief), carryAll(d.hub, d.phone)))
@@ -115,7 +116,7 @@ func newDisaster(t *testing.T, seed uint64) *disaster {
 
 func carryAll(from, to *host) error {
 	var file bytes.Buffer
-	if err := from.Export(from.ctx(), &file, replica.Holdings{}); err != nil {
+	if err := from.Export(from.ctx(), &file, apitype.Holdings{}); err != nil {
 		return err
 	}
 	_, err := to.Import(to.ctx(), &file, 0, nil)
@@ -187,13 +188,13 @@ func (d *disaster) hear() {
 
 // revoke cancels all that the thief has written and will write. The thief never hears of it.
 func (d *disaster) revoke() {
-	_, err := d.hub.Do(d.hub.ctx(), replica.Action{Revoke: &replica.Revocation{Key: d.thief.key, KeepNone: true}})
+	_, err := d.hub.Do(d.hub.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: d.thief.key, KeepNone: true}})
 	d.t.Log("revoke:", err)
 }
 
 func (d *disaster) submit() {
-	grant := replica.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "south"}
-	proposal := must(d.hub.Propose(d.hub.ctx(), replica.Action{Grants: []replica.Grant{grant}}))
+	grant := apitype.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "south"}
+	proposal := must(d.hub.Propose(d.hub.ctx(), replica.Action{Grants: []apitype.Grant{grant}}))
 	_ = carryAll(d.hub, d.phone)
 	result, err := d.phone.Submit(d.phone.ctx(), must(replica.OpenProposal(proposal.File)), true)
 	d.t.Log("submit:", result.Op, err)
@@ -227,7 +228,7 @@ func (d *disaster) drop() {
 // restore moves the phone to an empty disk by its backup, if it gives one.
 func (d *disaster) restore() {
 	var backup bytes.Buffer
-	err := d.phone.Export(d.phone.ctx(), &backup, replica.Holdings{})
+	err := d.phone.Export(d.phone.ctx(), &backup, apitype.Holdings{})
 	d.t.Log("restore:", err)
 	isUnread := func(name string) bool { return strings.HasPrefix(name, "salvage.unread") }
 	if names, listErr := d.fs.List(); err != nil || listErr != nil || slices.ContainsFunc(names, isUnread) {
@@ -465,7 +466,7 @@ func (d *disaster) deliver() {
 	d.link()
 	for _, id := range d.answered {
 		d.await(fmt.Sprint("the hub has the write ", id), func() bool {
-			_, err := d.hub.Op(d.t.Context(), id)
+			_, err := d.hub.Explain(d.t.Context(), id)
 			return err == nil
 		})
 	}

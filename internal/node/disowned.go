@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -20,7 +21,7 @@ func describeDisowning(d *engine.Disowning) string {
 // withDisowning adds the alert to a report, if a disowning stands.
 func withDisowning(report alert.Report, e *engine.Engine, own op.Key) alert.Report {
 	if d := e.Disowned(); d != nil {
-		report.Alerts = slices.Concat([]alert.Alert{{Kind: alert.Disowned, Key: own, Message: describeDisowning(d)}}, report.Alerts)
+		report.Alerts = slices.Concat([]apitype.Alert{{Kind: alert.Disowned, Key: own, Message: describeDisowning(d)}}, report.Alerts)
 	}
 	return report
 }

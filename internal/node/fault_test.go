@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -106,7 +107,7 @@ func (h *host) ctx() context.Context {
 
 func (h *host) enrol() *host {
 	signer, s := op.GenerateSigner(), must(h.Status())
-	must(h.Do(h.ctx(), replica.Action{Grants: []replica.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
+	must(h.Do(h.ctx(), replica.Action{Grants: []apitype.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
 	other := startHost(h.t, disktest.New(), Config{Signer: signer, DB: s.DB, Peers: s.Addrs})
 	must(0, other.WaitReady(h.ctx()))
 	return other
@@ -164,7 +165,7 @@ func TestAFullDisk(t *testing.T) {
 	unsaved := a.note("b")
 	b.eventually("b fails to save what a sent", func() bool { return b.failures() >= 2 })
 	b.wantNotes("a")
-	if acked := must(a.Op(a.ctx(), unsaved)).AckedBy; len(acked) > 0 {
+	if acked := must(a.Explain(a.ctx(), unsaved)).AckedBy; len(acked) > 0 {
 		t.Error("b acknowledged what it could not save")
 	}
 
@@ -294,7 +295,7 @@ func TestALostDiskCarriesOnItsChain(t *testing.T) {
 	b.Close()
 	b = startHost(t, disktest.New(), b.config)
 	must(0, b.WaitReady(b.ctx()))
-	if id := b.note("b"); must(b.Op(b.ctx(), id)).Seq != 2 {
+	if id := b.note("b"); must(b.Explain(b.ctx(), id)).Seq != 2 {
 		t.Error("it forked")
 	}
 }
@@ -308,7 +309,7 @@ func TestAStartDoesNotWaitForARevokedPeer(t *testing.T) {
 	}
 	a.eventually("the peer is remembered", func() bool { return isRemembered(a) })
 	thief.Close()
-	must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.key, KeepAll: true}}))
+	must(a.Do(a.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: thief.key, KeepAll: true}}))
 	a.Close()
 	if isRemembered(startHost(t, a.fs, a.config)) {
 		t.Error("it is still awaited")
@@ -379,7 +380,7 @@ func TestStatusIsOfOneMoment(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}()
-	var seen []Status
+	var seen []apitype.Status
 	for running := true; running; time.Sleep(time.Millisecond) {
 		seen = append(seen, must(a.Status()))
 		select {
@@ -389,7 +390,7 @@ func TestStatusIsOfOneMoment(t *testing.T) {
 		}
 	}
 	for _, s := range seen {
-		if head := must(a.Op(a.ctx(), s.Heads[0])); head.Position != s.Position {
+		if head := must(a.Explain(a.ctx(), s.Heads[0])); head.Position != s.Position {
 			t.Errorf("the head is at %d, and the hash at %d", head.Position, s.Position)
 		}
 	}
@@ -418,7 +419,7 @@ func TestNoRefusalRestsOnAWriteThatWasNotSaved(t *testing.T) {
 func TestAnEmptyFolderRefusesAFileWithAnotherHeader(t *testing.T) {
 	a := foundHost(t)
 	var file bytes.Buffer
-	must(0, a.Export(a.ctx(), &file, replica.Holdings{}))
+	must(0, a.Export(a.ctx(), &file, apitype.Holdings{}))
 	file.Bytes()[20] ^= 1
 	b := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
 	if _, err := b.Import(b.ctx(), &file, 0, nil); !errors.Is(err, op.ErrMalformed) || b.shown.position() > 0 {

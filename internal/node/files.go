@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
@@ -21,8 +22,8 @@ import (
 )
 
 // Holdings sums up what this replica has.
-func (n *Node) Holdings() (replica.Holdings, error) {
-	return call(context.Background(), n, func(context.Context) (replica.Holdings, error) { return locked(n, n.replica.Holdings) })
+func (n *Node) Holdings() (apitype.Holdings, error) {
+	return call(context.Background(), n, func(context.Context) (apitype.Holdings, error) { return locked(n, n.replica.Holdings) })
 }
 
 // errNoBackup keeps what is left of a log from replacing the backup that could mend it.
@@ -38,7 +39,7 @@ var errNoBackupOfPart = fmt.Errorf("%w: this would be no whole backup, so keep t
 // Export writes the operations that a replica with these holdings lacks. With no holdings
 // that is a backup, which it refuses while operations that were cut from the log are missing,
 // and while a restored or half-filled folder waits for its peers.
-func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings) error {
+func (n *Node) Export(ctx context.Context, w io.Writer, except apitype.Holdings) error {
 	// A write to w may never return, and so must not be made while the node's files are held.
 	from, to := io.Pipe()
 	var exporter sync.WaitGroup
@@ -55,7 +56,7 @@ func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings)
 	return err
 }
 
-func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings) error {
+func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings) error {
 	if err := n.prepare(ctx, nil, true); err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 
 // Import saves the operations in an export file, whose size may be 0 if unknown.
 // It works while catching up.
-func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
+func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(apitype.Progress)) (apitype.ImportReport, error) {
 	// A read from r may never return, and so is waited for only after the node's files are let go.
 	ops := transfer.ReadOps(r, opfile.NewReader)
 	defer ops.Close()
@@ -122,8 +123,8 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	return report, cmp.Or(err, damage)
 }
 
-func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
-	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
+func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64, progress func(apitype.Progress)) (apitype.ImportReport, error) {
+	return call(ctx, n, func(ctx context.Context) (apitype.ImportReport, error) {
 		im := n.replica.NewImporter()
 		im.MayBeBackup = true
 		file := &importedFile{node: n, partitions: map[string]bool{}}
@@ -178,8 +179,8 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c transfer
 
 // Verify checks the whole history again. If it finds damage, the node stops to
 // be repaired.
-func (n *Node) Verify(ctx context.Context, progress func(replica.Progress)) (replica.VerifyReport, error) {
-	return call(ctx, n, func(ctx context.Context) (report replica.VerifyReport, err error) {
+func (n *Node) Verify(ctx context.Context, progress func(apitype.Progress)) (apitype.VerifyReport, error) {
+	return call(ctx, n, func(ctx context.Context) (report apitype.VerifyReport, err error) {
 		if err := n.prepare(ctx, nil, true); err != nil {
 			return report, err
 		}
@@ -198,8 +199,9 @@ func (n *Node) Verify(ctx context.Context, progress func(replica.Progress)) (rep
 		latest := n.shown.current()
 		defer latest.Release()
 		report, err = latest.Verify(ctx, crypt.Like(n.folder, scratch), replica.NewMeter(time.Now, progress))
-		if report.Damage != nil {
-			n.fail(report.Damage)
+		if replica.IsDamage(err) {
+			n.fail(err)
+			err = nil
 		}
 		if s := n.readiness.get(); s.damaged || s.strandedOwn > 0 {
 			report.OK, report.Problems = false, append(report.Problems, errDamaged.Error())

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -45,7 +46,7 @@ func TestAFloodOfFollowsReadsLittleOfTheLog(t *testing.T) {
 	large := must(thief.Execute(thief.ctx(), []sandbox.Statement{{SQL: `INSERT INTO notes VALUES ('a', zeroblob(500000)), ('b', zeroblob(500000))`}}, nil, ""))
 	victim.wantNotes("ab", *large.Op)
 	thief.Close()
-	must(victim.Do(victim.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.key, KeepNone: true}}))
+	must(victim.Do(victim.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: thief.key, KeepNone: true}}))
 
 	var reads atomic.Int64
 	victim.fs.SetHook(func(c disktest.Call) error {
@@ -89,7 +90,7 @@ func TestOneKeyCannotFillTheDiskWithBranches(t *testing.T) {
 	fs, founder, thief := disktest.New(), op.GenerateSigner(), op.GenerateSigner()
 	must(replica.Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: schema}, time.Now()))
 	victim := startHost(t, fs, Config{Signer: founder})
-	must(victim.Do(victim.ctx(), replica.Action{Grants: []replica.Grant{{Key: thief.Key(), Role: "clerk", Scope: "*"}}}))
+	must(victim.Do(victim.ctx(), replica.Action{Grants: []apitype.Grant{{Key: thief.Key(), Role: "clerk", Scope: "*"}}}))
 	pen := must(locked(victim.Node, func() (liar.Pen, error) { return liar.NewPen(thief, victim.replica.Ledger) }))
 
 	store := liar.Store{}
@@ -121,11 +122,11 @@ func TestARestartRemembersWhatALiarHasHadStored(t *testing.T) {
 	victim := newDatabase(t)
 	thief, carrier := op.GenerateSigner(), op.GenerateSigner()
 	penOf := func(s *op.Signer) liar.Pen {
-		must(victim.Do(victim.ctx(), replica.Action{Grants: []replica.Grant{{Key: s.Key(), Role: "clerk", Scope: "*"}}}))
+		must(victim.Do(victim.ctx(), replica.Action{Grants: []apitype.Grant{{Key: s.Key(), Role: "clerk", Scope: "*"}}}))
 		return must(locked(victim.Node, func() (liar.Pen, error) { return liar.NewPen(s, victim.replica.Ledger) }))
 	}
 	thiefsPen, carriersPen := penOf(thief), penOf(carrier)
-	must(victim.Do(victim.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}}))
+	must(victim.Do(victim.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: thief.Key(), KeepNone: true}}))
 	store := liar.Store{}
 	store.Add(slices.Concat(thiefsPen.Past, carriersPen.Past)...)
 	branches := store.Add(liar.Branches(thiefsPen, rounds*perRound, op.Merge{})...)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -239,16 +240,8 @@ func (c Coverage) of(shown ledger.Following) Coverage {
 	return fitted
 }
 
-// A Partition is the root, whose Group is nil, or a group that the replica follows.
-type Partition struct {
-	Group     *string `json:"group"`
-	StateHash op.ID   `json:"state_hash"`
-	Position  int64   `json:"position"`
-	Synced    bool    `json:"synced"`
-}
-
 // partitions describes the followed partitions of a snapshot. A database without groups has none to describe.
-func (n *Node) partitions(s *replica.Snapshot) (partitions []Partition) {
+func (n *Node) partitions(s *replica.Snapshot) (partitions []apitype.Partition) {
 	f := n.following.Load()
 	if !f.Partitioned {
 		return nil
@@ -260,7 +253,7 @@ func (n *Node) partitions(s *replica.Snapshot) (partitions []Partition) {
 	names := append([]string{schema.Root}, groups...)
 	sizes, synced := n.sizes.of(s.Log(), names), n.rootSynced()
 	for i, name := range names {
-		p := Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced}
+		p := apitype.Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced}
 		if name != schema.Root {
 			p.Group, p.Synced = &name, synced && f.isSynced(name)
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -73,18 +74,12 @@ func (n *Node) absent(notFound error) error {
 	return notFound
 }
 
-// Op looks up an operation.
-func (n *Node) Op(ctx context.Context, id op.ID) (replica.Info, error) {
-	e, err := n.Explain(ctx, id)
-	return e.Info, err
-}
-
 // Explain explains an operation.
-func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, error) {
-	return call(ctx, n, func(ctx context.Context) (e replica.Explanation, err error) {
+func (n *Node) Explain(ctx context.Context, id op.ID) (apitype.Explanation, error) {
+	return call(ctx, n, func(ctx context.Context) (e apitype.Explanation, err error) {
 		var saved replica.Pos
 		var isJoining bool
-		e, err = locked(n, func() (e replica.Explanation, err error) {
+		e, err = locked(n, func() (e apitype.Explanation, err error) {
 			p := n.replica.Log.Find(id)
 			if err := n.replica.Log.Err(); err != nil {
 				return e, err
@@ -100,7 +95,7 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 		switch {
 		case err != nil:
 		case e.Position > int64(n.shown.position()) || isJoining:
-			e.Status, e.Reason = replica.Waiting, ""
+			e.Status, e.Reason = apitype.Waiting, ""
 		default: // no verdict is told before the tables show it
 			err = n.shown.reach(ctx, saved)
 		}
@@ -117,13 +112,13 @@ func (n *Node) ackedBy(p replica.Pos) []op.Key {
 }
 
 // Log lists operations.
-func (n *Node) Log(ctx context.Context, f replica.Filter) (replica.Page, error) {
-	return reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (replica.Page, error) { return s.List(ctx, f) })
+func (n *Node) Log(ctx context.Context, f apitype.LogFilter) (apitype.LogPage, error) {
+	return reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (apitype.LogPage, error) { return s.List(ctx, f) })
 }
 
 // History lists the writes to a row.
-func (n *Node) History(ctx context.Context, table string, key []op.Value) ([]replica.RowWrite, error) {
-	return ready(ctx, n, nil, func(ctx context.Context) ([]replica.RowWrite, error) {
+func (n *Node) History(ctx context.Context, table string, key []op.Value) ([]apitype.RowWrite, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) ([]apitype.RowWrite, error) {
 		latest, err := settled(n, n.projector.flushed)
 		if err != nil {
 			return nil, err

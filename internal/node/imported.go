@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/opfile"
-	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/transfer"
 )
 
@@ -51,7 +51,7 @@ func (f *importedFile) takeIn(c transfer.Chunk) {
 }
 
 // end is for a file that has been saved to its end, and of which nothing was refused. The caller holds the step's lock.
-func (f *importedFile) end(report replica.ImportReport) {
+func (f *importedFile) end(report apitype.ImportReport) {
 	n := f.node
 	if f.head == nil {
 		f.endUnstated(report)
@@ -88,7 +88,7 @@ func (f *importedFile) warning() string {
 }
 
 // endUnstated goes by the notes of a file that has no statement.
-func (f *importedFile) endUnstated(report replica.ImportReport) {
+func (f *importedFile) endUnstated(report apitype.ImportReport) {
 	n, notes := f.node, f.notes
 	isPart := func(partition string) bool {
 		return slices.Contains(notes.FinalParts, partition) || slices.Contains(notes.ProvisionalParts, partition) || slices.Contains(notes.FinalParts, schema.Root)

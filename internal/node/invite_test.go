@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -27,7 +28,7 @@ func TestARepeatedJoinHandsOverRowsOnlyWhileItsGrantAndItsTicketStand(t *testing
 			want := lost
 			switch meanwhile {
 			case "a revocation":
-				must(h.Do(h.ctx(), replica.Action{Revoke: &replica.Revocation{Key: next, KeepNone: true}}))
+				must(h.Do(h.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: next, KeepNone: true}}))
 			case "a void":
 				claim.Lapsed = invite.ErrVoid
 			default:

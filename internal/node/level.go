@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -13,25 +14,10 @@ import (
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
-// A SyncState says whether the replica has what its peers had at some moment.
-type SyncState struct {
-	// Since names that moment.
-	Since uint64 `json:"since"`
-	// Done is true if the replica is synced, shows all that each linked member and each named peer
-	// had then, and has an acknowledgement of each write of its own that peers would take. That
-	// must have come on a present link, if any linked member reads the write's partition. If a group that
-	// the replica has left has linked followers, one of them has also saved all that is held here.
-	Done bool `json:"done"`
-	// Awaited is the peers that it has yet to catch up with, also if their links have ended since.
-	Awaited []op.Key `json:"awaited"`
-	// Unreached is the named addresses at which no peer is linked.
-	Unreached []string `json:"unreached"`
-}
-
 // CheckSync says how far the replica has come since a moment, which is now if since is zero.
 // Named is addresses that AddPeer has been given.
-func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (SyncState, error) {
-	return call(ctx, n, func(ctx context.Context) (SyncState, error) {
+func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (apitype.SyncState, error) {
+	return call(ctx, n, func(ctx context.Context) (apitype.SyncState, error) {
 		state, heads, err := n.checkSync(since, named)
 		if err != nil || !state.Done {
 			return state, err
@@ -44,7 +30,7 @@ func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (Syn
 }
 
 // checkSync is CheckSync for what is admitted. If that is all, it also returns the heads.
-func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads []op.ID, err error) {
+func (n *Node) checkSync(since uint64, named []string) (state apitype.SyncState, heads []op.ID, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	isFirstCall := since <= n.peers.probeBase || since > n.peers.probeBase+n.peers.probes // It may be of an earlier run.
@@ -53,7 +39,7 @@ func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads [
 		since = n.peers.probeBase + n.peers.probes
 		n.inbox.wake()
 	}
-	state = SyncState{Since: since, Awaited: []op.Key{}, Unreached: []string{}}
+	state = apitype.SyncState{Since: since, Awaited: []op.Key{}, Unreached: []string{}}
 	peers := n.engine.Peers()
 	var namedKeys []op.Key
 	for _, text := range named {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -16,20 +17,11 @@ import (
 	"tidewatch.example/tidewatch/internal/watch"
 )
 
-// An Update is a live query's whole answer, and how it differs from the last.
-type Update struct {
-	Answer Rows
-	// Reset marks the first answer, and one whose columns have changed.
-	Reset bool
-	// Difference leads from the last answer to this one, unless Reset.
-	watch.Difference
-}
-
 // A Subscription is a live query. Between calls it holds only its last answer.
 type Subscription struct {
 	node     *Node
 	query    Query
-	last     Rows
+	last     apitype.Rows
 	share    budget.Share                 // for the query and that answer
 	outdated func(*replica.Snapshot) bool // nil before the first answer
 	rested   time.Time                    // it does not run again before this
@@ -45,7 +37,7 @@ func (n *Node) Subscribe(q Query) *Subscription {
 
 // Close lets go of the last answer.
 func (s *Subscription) Close() {
-	s.last = Rows{}
+	s.last = apitype.Rows{}
 	s.share.Release()
 }
 
@@ -63,9 +55,9 @@ func (s *Subscription) holdLast() error {
 }
 
 // Next returns the first answer, or waits for one that differs from the last.
-func (s *Subscription) Next(ctx context.Context) (Update, error) {
+func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 	n := s.node
-	return call(ctx, n, func(ctx context.Context) (Update, error) {
+	return call(ctx, n, func(ctx context.Context) (apitype.Update, error) {
 		for {
 			first := s.outdated == nil
 			var err error
@@ -75,17 +67,18 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 				err = s.awaitChange(ctx)
 			}
 			if err != nil {
-				return Update{}, err
+				return apitype.Update{}, err
 			}
 			last := s.last
 			if err := s.run(ctx); err != nil {
-				return Update{}, err
+				return apitype.Update{}, err
 			}
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
-				return Update{Answer: s.last, Reset: true}, nil
+				return apitype.Update{Answer: s.last, Reset: true}, nil
 			}
 			if !slices.EqualFunc(last.Rows, s.last.Rows, slices.Equal) {
-				return Update{Answer: s.last, Difference: watch.Diff(last.Rows, s.last.Rows)}, nil
+				d := watch.Diff(last.Rows, s.last.Rows)
+				return apitype.Update{Answer: s.last, Added: d.Added, Removed: d.Removed, Order: d.Order}, nil
 			}
 		}
 	})

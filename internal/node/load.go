@@ -6,14 +6,11 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A Bottleneck is what keeps a replica that is behind from going faster.
-type Bottleneck string
-
-// The bottlenecks.
+// These are the bottlenecks: what keeps a replica that is behind from going faster.
 const (
-	Processor Bottleneck = "processor"
-	Disk      Bottleneck = "disk"
-	Link      Bottleneck = "link"
+	Processor = "processor"
+	Disk      = "disk"
+	Link      = "link"
 )
 
 // A loadMeter finds the bottleneck, from where operations have been waiting lately.
@@ -72,7 +69,7 @@ func (m *loadMeter) diskLag(now time.Time) (lag time.Duration) {
 }
 
 // bottleneck is that of a replica that is behind. TablesLag is as projector.lag gives it.
-func (m *loadMeter) bottleneck(now time.Time, tablesLag time.Duration) Bottleneck {
+func (m *loadMeter) bottleneck(now time.Time, tablesLag time.Duration) string {
 	heldUp := now.Sub(m.heldUp) < signLife
 	switch {
 	case m.diskLag(now) > 0 || heldUp && m.heldUpBySave:
@@ -86,7 +83,7 @@ func (m *loadMeter) bottleneck(now time.Time, tablesLag time.Duration) Bottlenec
 // overload says by how much the replica is behind and why, or returns zeros if it keeps up.
 // Lacking is how many operations the peers say that they have for it. The caller holds the
 // step's lock.
-func (n *Node) overload(now time.Time, lacking int) (lag time.Duration, why Bottleneck) {
+func (n *Node) overload(now time.Time, lacking int) (lag time.Duration, why string) {
 	tablesLag := n.projector.lag(now)
 	lag = max(n.history.Lag(now), n.load.diskLag(now), tablesLag)
 	switch {

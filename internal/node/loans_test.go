@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -22,11 +23,11 @@ func TestAnIdleReplicaSavesItsWaitForARaise(t *testing.T) {
 	victim := newDatabase(t)
 	thief, carrier := op.GenerateSigner(), op.GenerateSigner()
 	penOf := func(s *op.Signer) liar.Pen {
-		must(victim.Do(victim.ctx(), replica.Action{Grants: []replica.Grant{{Key: s.Key(), Role: "clerk", Scope: "*"}}}))
+		must(victim.Do(victim.ctx(), replica.Action{Grants: []apitype.Grant{{Key: s.Key(), Role: "clerk", Scope: "*"}}}))
 		return must(locked(victim.Node, func() (liar.Pen, error) { return liar.NewPen(s, victim.replica.Ledger) }))
 	}
 	thiefsPen, carriersPen := penOf(thief), penOf(carrier)
-	must(victim.Do(victim.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}}))
+	must(victim.Do(victim.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: thief.Key(), KeepNone: true}}))
 	store := liar.Store{}
 	store.Add(slices.Concat(thiefsPen.Past, carriersPen.Past)...)
 	branches := store.Add(liar.Branches(thiefsPen, 10*perRound, op.Merge{})...)

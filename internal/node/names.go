@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -21,8 +22,8 @@ func (n *Node) Names(ctx context.Context, keys []op.Key) (map[op.Key]string, err
 }
 
 // Named lists the devices that bear a name.
-func (n *Node) Named(ctx context.Context, name string) ([]replica.Namesake, error) {
-	return ready(ctx, n, nil, func(ctx context.Context) ([]replica.Namesake, error) {
+func (n *Node) Named(ctx context.Context, name string) ([]apitype.Namesake, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) ([]apitype.Namesake, error) {
 		latest, err := locked(n, n.projector.flushed)
 		if err != nil {
 			return nil, err

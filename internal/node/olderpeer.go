@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node/alert"
 )
@@ -42,7 +43,7 @@ func (p *olderPeer) addTo(report alert.Report, now time.Time) alert.Report {
 	defer p.mu.Unlock()
 	if now.Sub(p.met) < olderPeerMemory {
 		const message = "runs an older build, and cannot sync with this device until it is upgraded"
-		report.Alerts = append(slices.Clip(report.Alerts), alert.Alert{Kind: alert.OlderPeer, Key: p.key, Message: message})
+		report.Alerts = append(slices.Clip(report.Alerts), apitype.Alert{Kind: alert.OlderPeer, Key: p.key, Message: message})
 	}
 	return report
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -26,20 +27,20 @@ type querier struct {
 }
 
 // run answers q, and says which later snapshots might answer otherwise.
-func (r *querier) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
+func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replica.Snapshot) bool, error) {
 	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
 	switch {
 	case !errors.Is(err, tables.ErrUnflushed):
 		return rows, outdated, err
 	case q.past():
-		return Rows{}, nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
+		return apitype.Rows{}, nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
 	}
 	// It has asked for the merge state, which takes a flush to read.
 	return r.runOn(ctx, q, func() (*replica.Snapshot, error) { return betweenSaves(r.locks, r.projector.flushed) })
 }
 
 // runOn is run with the latest snapshot, as take gives it.
-func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Snapshot, error)) (Rows, func(*replica.Snapshot) bool, error) {
+func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Snapshot, error)) (apitype.Rows, func(*replica.Snapshot) bool, error) {
 	covered := r.coverage() // before the snapshot is taken, so that it holds for it
 	valueChanges := r.shown.valueChanges.Load()
 	latest, err := take()
@@ -52,12 +53,12 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 		})
 	}
 	if err != nil {
-		return Rows{}, nil, err
+		return apitype.Rows{}, nil, err
 	}
 	defer snapshot.Release()
 	result, reads, err := q.timedOn(ctx, snapshot)
 	if err != nil {
-		return Rows{}, nil, err
+		return apitype.Rows{}, nil, err
 	}
 	position := max(latest.Position(), snapshot.Position())
 	covered = covered.of(snapshot.View().Following).upTo(q.At, snapshot.Log())

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -20,32 +21,18 @@ type Query struct {
 
 func (q *Query) past() bool { return len(q.At)+len(q.From) > 0 }
 
-// Rows is a query's answer.
-type Rows struct {
-	Columns []string     `json:"columns"`
-	Types   []string     `json:"-"` // each column's declared type, or ""
-	Rows    [][]op.Value `json:"rows"`
-	// Position counts the operations that were visible.
-	Position int64 `json:"position"`
-	// Synced is true while the replica has a link to a member that it has caught up with.
-	Synced bool `json:"synced"`
-	// Groups and UnsyncedGroups are those of a Coverage.
-	Groups         []string `json:"groups,omitzero"`
-	UnsyncedGroups []string `json:"unsynced_groups,omitempty"`
-}
-
-func newRows(r sandbox.Result, position replica.Pos, c Coverage) Rows {
+func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
 	if r.Rows == nil {
 		r.Rows = [][]op.Value{}
 	}
-	return Rows{r.Columns, r.Types, r.Rows, int64(position), c.Synced, c.Groups, c.Unsynced}
+	return apitype.Rows{Columns: r.Columns, Types: r.Types, Rows: r.Rows, Position: int64(position), Synced: c.Synced, Groups: c.Groups, UnsyncedGroups: c.Unsynced}
 }
 
 // Query runs a SELECT.
-func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
-	return call(ctx, n, func(ctx context.Context) (Rows, error) {
+func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
+	return call(ctx, n, func(ctx context.Context) (apitype.Rows, error) {
 		if err := n.prepare(ctx, q.After, q.Stale); err != nil {
-			return Rows{}, err
+			return apitype.Rows{}, err
 		}
 		rows, _, err := n.querier.run(ctx, &q)
 		return rows, err
@@ -66,8 +53,8 @@ func (n *Node) Schema(ctx context.Context) (string, error) {
 }
 
 // Catalog outlines the schema.
-func (n *Node) Catalog(ctx context.Context) (replica.Catalog, error) {
-	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (replica.Catalog, error) { return s.Catalog(), nil })
+func (n *Node) Catalog(ctx context.Context) (apitype.Catalog, error) {
+	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (apitype.Catalog, error) { return s.Catalog(), nil })
 }
 
 // reading is call for an f that reads the latest snapshot of a ready replica.

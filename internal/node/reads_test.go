@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -25,7 +26,7 @@ func TestAFailedReadOfTheLogIsNeverTakenForAnAnswer(t *testing.T) {
 	var writes []op.ID
 	for i := range 2 {
 		clerk := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
-		must(a.Do(a.ctx(), replica.Action{Grants: []replica.Grant{{Key: clerk.key, Role: "clerk", Scope: "*"}}}))
+		must(a.Do(a.ctx(), replica.Action{Grants: []apitype.Grant{{Key: clerk.key, Role: "clerk", Scope: "*"}}}))
 		must(0, carryAll(a, clerk))
 		for j := range 40 {
 			insert := fmt.Sprintf(`INSERT INTO notes VALUES ('north', '%d.%d', zeroblob(300))`, i, j)
@@ -34,7 +35,7 @@ func TestAFailedReadOfTheLogIsNeverTakenForAnAnswer(t *testing.T) {
 		must(0, carryAll(clerk, a))
 		clerks = append(clerks, clerk)
 	}
-	revocation := must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: clerks[0].key, KeepNone: true}}))
+	revocation := must(a.Do(a.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: clerks[0].key, KeepNone: true}}))
 	must(a.noteOnce("first", `INSERT INTO notes VALUES ('north', 'own', NULL)`))
 	for range 70 {
 		a.grantStranger("north")
@@ -55,12 +56,12 @@ func TestAFailedReadOfTheLogIsNeverTakenForAnAnswer(t *testing.T) {
 			return second(h.Query(h.ctx(), Query{Statement: sandbox.Statement{SQL: sql}, At: at}))
 		}
 	}
-	revoke := replica.Action{Revoke: &replica.Revocation{Key: clerks[1].key, KeepNone: true}}
+	revoke := replica.Action{Revoke: &apitype.Revocation{Key: clerks[1].key, KeepNone: true}}
 	for name, call := range map[string]func(*host) error{
 		"revoke":     act(revoke),
-		"keep some":  act(replica.Action{Revoke: &replica.Revocation{Key: clerks[1].key, KeepThrough: writes[60:61]}}),
+		"keep some":  act(replica.Action{Revoke: &apitype.Revocation{Key: clerks[1].key, KeepThrough: writes[60:61]}}),
 		"withdraw":   act(replica.Action{Withdraw: revocation.Op}),
-		"grant":      act(replica.Action{Grants: []replica.Grant{{Key: clerks[0].key, Role: "clerk", Scope: "north"}}}),
+		"grant":      act(replica.Action{Grants: []apitype.Grant{{Key: clerks[0].key, Role: "clerk", Scope: "north"}}}),
 		"propose":    func(h *host) error { return second(h.Propose(h.ctx(), revoke)) },
 		"type again": write("", `INSERT INTO notes VALUES ('north', '0.0', NULL)`),
 		"delete":     write("", `DELETE FROM notes`),
@@ -68,12 +69,12 @@ func TestAFailedReadOfTheLogIsNeverTakenForAnAnswer(t *testing.T) {
 		"migrate":    write("", `ALTER TABLE notes ADD COLUMN more TEXT`),
 		"past":       query(`SELECT * FROM notes`, writes[50]),
 		"hidden":     query(`SELECT * FROM tidewatch_hidden, tidewatch_grants`),
-		"explain":    func(h *host) error { return second(h.Op(h.ctx(), writes[0])) },
+		"explain":    func(h *host) error { return second(h.Explain(h.ctx(), writes[0])) },
 		"row history": func(h *host) error {
 			return second(h.History(h.ctx(), "notes", []op.Value{op.Text("north"), op.Text("0.0")}))
 		},
 		"import": func(h *host) error { return second(h.Import(h.ctx(), bytes.NewReader(later.Bytes()), 0, nil)) },
-		"export": func(h *host) error { return h.Export(h.ctx(), io.Discard, replica.Holdings{Heads: writes[50:51]}) },
+		"export": func(h *host) error { return h.Export(h.ctx(), io.Discard, apitype.Holdings{Heads: writes[50:51]}) },
 		"status": func(h *host) error { return second(h.Status()) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node/alert"
@@ -51,7 +52,7 @@ func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
 // addTo returns a report that also has the alert for a sure lack, if there is one. It does not change the report that it is given.
 func (s readyState) addTo(report alert.Report, own op.Key) alert.Report {
 	if s.sureLack != "" {
-		report.Alerts = append([]alert.Alert{alert.Lacking(own, s.sureLack)}, report.Alerts...)
+		report.Alerts = append([]apitype.Alert{alert.Lacking(own, s.sureLack)}, report.Alerts...)
 	}
 	return report
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -76,7 +77,7 @@ func TestABatchWhoseFsyncFailedIsNotAcknowledgedAfterARestart(t *testing.T) {
 	peer.eventually("the fsync fails", isFull)
 
 	peer.Node = must(peer.Restart())
-	isAcknowledged := func() bool { return len(must(origin.Op(origin.ctx(), write)).AckedBy) > 0 }
+	isAcknowledged := func() bool { return len(must(origin.Explain(origin.ctx(), write)).AckedBy) > 0 }
 	peer.eventually("the peer deals with the write again", func() bool { return peer.failures() >= 3 || isAcknowledged() })
 	if isAcknowledged() {
 		t.Fatal("the peer has acknowledged what is not on its disk")
@@ -222,13 +223,13 @@ func TestTheRetryOfAnActionHasItsOperationsAfterARepair(t *testing.T) {
 	hub := foundWith(t, strings.Replace(groupedNotes, "BY founder", "BY founder ALLOWANCE 1 MB", 1))
 	phone := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
 	hub.grantStranger("south")
-	must(hub.Do(hub.ctx(), replica.Action{Grants: []replica.Grant{{Key: phone.key, Role: "clerk", Scope: "north"}}}))
+	must(hub.Do(hub.ctx(), replica.Action{Grants: []apitype.Grant{{Key: phone.key, Role: "clerk", Scope: "north"}}}))
 	must(0, errors.Join(carryAll(hub, phone), phone.WaitReady(t.Context())))
 	must(phone.noteOnce("note", `INSERT INTO notes VALUES ('north', 'decays', NULL)`))
 	must(0, carryAll(phone, hub))
 	action := replica.Action{RequestID: "request"}
 	for _, group := range []string{"north", "south"} {
-		action.Grants = append(action.Grants, replica.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: group, Name: "Kim"})
+		action.Grants = append(action.Grants, apitype.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: group, Name: "Kim"})
 	}
 	first := must(hub.Do(hub.ctx(), action))
 	hub.Close()
@@ -236,7 +237,7 @@ func TestTheRetryOfAnActionHasItsOperationsAfterARepair(t *testing.T) {
 
 	hub = startHost(t, hub.fs, hub.config)
 	hub.eventually("the name in the south is back", func() bool {
-		_, err := hub.Op(t.Context(), *first.Op)
+		_, err := hub.Explain(t.Context(), *first.Op)
 		return err == nil
 	})
 	must(0, carryAll(phone, hub))
@@ -253,18 +254,18 @@ func TestADestroyedWriteThatNoIndexNamesKeepsTheBackupFromBeingReplaced(t *testi
 	must(0, b.Pause())
 	b.note("decays")
 	var backup bytes.Buffer
-	must(0, b.Export(b.ctx(), &backup, replica.Holdings{}))
+	must(0, b.Export(b.ctx(), &backup, apitype.Holdings{}))
 	left := b.fs.Crash(nil)
 	b.Close()
 	decay(left, "decays")
 
 	b = startHost(t, left, Config{Signer: b.config.Signer, Peers: must(a.Status()).Addrs})
 	b.eventually("it is synced", b.synced)
-	if err := b.Export(b.ctx(), io.Discard, replica.Holdings{}); !errors.Is(err, ErrCatchingUp) {
+	if err := b.Export(b.ctx(), io.Discard, apitype.Holdings{}); !errors.Is(err, ErrCatchingUp) {
 		t.Fatalf("the write is lost, and an export gave %v", err)
 	}
 	must(b.Import(b.ctx(), &backup, 0, nil))
-	b.eventually("it gives a backup again", func() bool { return b.Export(b.ctx(), io.Discard, replica.Holdings{}) == nil })
+	b.eventually("it gives a backup again", func() bool { return b.Export(b.ctx(), io.Discard, apitype.Holdings{}) == nil })
 }
 
 // Saves fail and are rolled back while other calls end. It is for the race detector.
@@ -385,7 +386,7 @@ func TestAValueInATornWriteDoesNotPassForTheDevicesOwn(t *testing.T) {
 	if own := victim.readiness.get().strandedOwn; own > 0 {
 		t.Fatalf("the victim waits for the parents of %d writes of its own", own)
 	}
-	must(0, victim.Export(victim.ctx(), io.Discard, replica.Holdings{}))
+	must(0, victim.Export(victim.ctx(), io.Discard, apitype.Holdings{}))
 }
 
 // tearImitation has a member write copies of a frame as a value, and starts the replica whose save of that was torn.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -21,9 +22,9 @@ func TestAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
 			away := a.enrol()
 			must(0, away.Pause())
 			away.note(name + string(rune('0'+round)))
-			revocations = append(revocations, *must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: away.key, KeepAll: true}})).Op)
+			revocations = append(revocations, *must(a.Do(a.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: away.key, KeepAll: true}})).Op)
 			var file bytes.Buffer
-			must(0, away.Export(away.ctx(), &file, replica.Holdings{}))
+			must(0, away.Export(away.ctx(), &file, apitype.Holdings{}))
 			must(a.Import(a.ctx(), &file, 0, nil))
 			must(0, away.Close())
 		}
@@ -38,7 +39,7 @@ func TestAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
 		for deadline := time.Now().Add(10 * time.Second); must(a.Status()).Unacknowledged > 0; time.Sleep(20 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("the peer has saved everything, and %d writes stay unacknowledged; acked_by is %v",
-					must(a.Status()).Unacknowledged, must(a.Op(a.ctx(), last)).AckedBy)
+					must(a.Status()).Unacknowledged, must(a.Explain(a.ctx(), last)).AckedBy)
 			}
 		}
 	}
@@ -50,7 +51,7 @@ func TestAReplicaIsNotSyncedWhileItHasPassedOverALiveWrite(t *testing.T) {
 	founder := newDatabase(t)
 	found, reader := founder.enrol(), founder.enrol()
 	must(0, found.Pause())
-	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: found.Key(), KeepAll: true}})).Op
+	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: found.Key(), KeepAll: true}})).Op
 	reader.wantNotes("", revocation)
 	reader.Close()
 

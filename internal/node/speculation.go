@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -238,7 +239,7 @@ func (s *speculator) speculateOnVerdicts(ctx context.Context, c *change) error {
 }
 
 // previewAside is the dry run of a change of very many grants. It takes the turn, so that there is one copy at a time.
-func (s *speculator) previewAside(ctx context.Context, forecast *ledger.Forecast) (replica.Effect, error) {
+func (s *speculator) previewAside(ctx context.Context, forecast *ledger.Forecast) (apitype.Effect, error) {
 	var effect ledger.Effect
 	err := s.inTurn(ctx, func() (err error) {
 		c := &change{forecast: forecast}
@@ -248,9 +249,9 @@ func (s *speculator) previewAside(ctx context.Context, forecast *ledger.Forecast
 		return err
 	})
 	if err != nil {
-		return replica.Effect{}, err
+		return apitype.Effect{}, err
 	}
-	return betweenSaves(s.locks, func() (replica.Effect, error) { return s.replica.EffectOf(effect), nil })
+	return betweenSaves(s.locks, func() (apitype.Effect, error) { return s.replica.EffectOf(effect), nil })
 }
 
 // offerVerdicts hands the ledger what has been worked out for a change, which may be nil, until withdraw is called.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
@@ -47,7 +48,7 @@ func decay(fs *disktest.FS, text string) {
 }
 
 func (h *host) grantStranger(scope string) {
-	must(h.Do(h.ctx(), replica.Action{Grants: []replica.Grant{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: scope}}}))
+	must(h.Do(h.ctx(), replica.Action{Grants: []apitype.Grant{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: scope}}}))
 }
 
 // Each read that a start makes fails in turn, once.
@@ -155,7 +156,7 @@ func TestAProvedWriteIsAwaitedAfterARestart(t *testing.T) {
 func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T) {
 	a := foundHost(t)
 	signer, fs := op.GenerateSigner(), disktest.New()
-	must(a.Do(a.ctx(), replica.Action{Grants: []replica.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
+	must(a.Do(a.ctx(), replica.Action{Grants: []apitype.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
 	for i := range 100 { // That is more than one save takes.
 		must(a.Execute(a.ctx(), []sandbox.Statement{{SQL: fmt.Sprintf(`INSERT INTO notes VALUES (%d, zeroblob(200000))`, i)}}, nil, ""))
 	}

@@ -6,81 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
-	"tidewatch.example/tidewatch/internal/values"
 )
 
-// A Status describes a replica. Position, Cancelled, Heads and StateHash are of
-// one moment.
-type Status struct {
-	DB     op.ID
-	Key    op.Key
-	Home   string // the scope that it was enrolled for, if that is known
-	Ready  bool
-	Synced bool
-	// Reason says why it is not ready, or what it is known to lack.
-	Reason string
-
-	Position  int64 // visible operations
-	Cancelled int   // those of them that have no effect
-	Waiting   int   // saved, and not visible yet
-	Orphans   int   // held in memory, short of a parent
-	Heads     []op.ID
-	StateHash op.ID
-	// Partitions is the root and then the followed groups, if the database has groups. StateHash covers them all.
-	Partitions []Partition
-
-	// Behind is about how many operations the peers have that this replica lacks,
-	// and SecondsLeft how long they will take at the recent pace, or 0.
-	Behind      int
-	SecondsLeft float64
-	// LimitedBy is set while the replica is not keeping up, and says why. LagMs is then
-	// about how long operations wait between being announced here and being taken in.
-	LimitedBy Bottleneck
-	LagMs     int64
-
-	// Unacknowledged counts this device's operations that no peer has said that it saved.
-	Unacknowledged int
-	// Values is nil if the replica keeps no erasable values.
-	Values *values.Status
-	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
-	LastSyncMs *int64
-
-	// Rules is the highest rules number held. UpgradeNeeded says that this build lacks it.
-	Rules         uint32
-	UpgradeNeeded bool
-	// Report may be a few seconds old.
-	alert.Report
-
-	Paused bool     // it is off the network on purpose
-	Addrs  []string // where peers can reach it; none while paused
-	Peers  []Peer
-	Forked []op.Key
-}
-
-// A Peer is the other end of a link.
-type Peer struct {
-	Key      op.Key
-	Addr     string
-	BytesIn  uint64
-	BytesOut uint64
-	Relayed  bool
-	Member   bool   // it may read here
-	CaughtUp bool   // this replica has had all that it had on connecting
-	Behind   int    // about how many of its operations this replica lacks
-	Rules    uint64 // the highest rules number that its build has
-	// Refusal is why it does not let this replica read.
-	Refusal string
-}
-
 // Status describes the replica.
-func (n *Node) Status() (Status, error) {
-	return call(context.Background(), n, func(ctx context.Context) (Status, error) {
-		s := Status{Key: n.key, Ready: true, Addrs: []string{}, Forked: []op.Key{}}
+func (n *Node) Status() (apitype.Status, error) {
+	return call(context.Background(), n, func(ctx context.Context) (apitype.Status, error) {
+		s := apitype.Status{Key: n.key, Ready: true, Addrs: []string{}, Forked: []op.Key{}}
 		if err := n.CatchingUp(); err != nil {
 			s.Ready, s.Reason = false, err.Error()
 		} else if n.readiness.get().isCut() {
@@ -119,13 +55,18 @@ func (n *Node) Status() (Status, error) {
 
 		snapshot, err := n.soonOrCurrent(ctx, whole)
 		if err != nil {
-			return Status{}, err
+			return apitype.Status{}, err
 		}
 		defer snapshot.Release()
 		s.Waiting = int(logged - min(logged, snapshot.Position()))
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot), snapshot.Hash()
-		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts.recent()
+		s.Rules, s.UpgradeNeeded = snapshot.View().Rules(), snapshot.View().UpgradeNeeded()
+		report := n.alerts.recent()
+		s.Alerts, s.Writers = append([]apitype.Alert{}, report.Alerts...), append([]apitype.Writer{}, report.Writers...)
+		if own := report.Own; own != nil {
+			s.Allowance = &apitype.Allowance{Left: own.Left, Each: own.Each, Reserve: own.Reserve}
+		}
 		s.Synced = s.Synced && !s.UpgradeNeeded
 		s.Heads = snapshot.Heads()
 		for _, fork := range snapshot.View().Forks() {
@@ -177,21 +118,18 @@ func (n *Node) lacking(now time.Time, peers []engine.PeerStatus) int {
 	return unsaved + claims[len(claims)/2]
 }
 
-func (n *Node) describePeers(linked []engine.PeerStatus) []Peer {
-	peers := []Peer{}
+func (n *Node) describePeers(linked []engine.PeerStatus) []apitype.Peer {
+	peers := []apitype.Peer{}
 	for _, p := range linked {
 		link := n.links[p.Link]
 		in, out := link.Bytes()
-		peers = append(peers, Peer{p.Key, link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Rules, p.Refusal})
+		peers = append(peers, apitype.Peer{Key: p.Key, Addr: link.Addr(), BytesIn: in, BytesOut: out, Relayed: link.Relayed(), Member: p.Member, CaughtUp: p.CaughtUp, Behind: p.Behind, Rules: p.Rules, Refusal: p.Refusal})
 	}
 	return peers
 }
 
-// A Metric is one number to export. Its Label, if any, is a reason.
-type Metric = engine.Metric
-
 // Metrics reports the counters and the gauges. A stopped node has none.
-func (n *Node) Metrics() []Metric {
+func (n *Node) Metrics() []apitype.Metric {
 	if n.enter() != nil {
 		return nil
 	}
@@ -201,10 +139,10 @@ func (n *Node) Metrics() []Metric {
 	defer n.mu.Unlock()
 	metrics = append(metrics, n.engine.Metrics()...)
 	gauge := func(name string, value int, help string) {
-		metrics = append(metrics, Metric{Name: name, Help: help, Value: float64(value)})
+		metrics = append(metrics, apitype.Metric{Name: name, Help: help, Value: float64(value)})
 	}
 	count := func(name string, value float64, help string) {
-		metrics = append(metrics, Metric{Name: name + "_total", Help: help, Counter: true, Value: value})
+		metrics = append(metrics, apitype.Metric{Name: name + "_total", Help: help, Counter: true, Value: value})
 	}
 	var unsent int
 	for _, link := range n.links {
@@ -222,9 +160,9 @@ func (n *Node) Metrics() []Metric {
 	behind := n.lacking(time.Now(), n.engine.Peers())
 	lag, why := n.overload(time.Now(), behind)
 	gauge("behind_ops", behind, "About how many operations the peers have that this replica lacks.")
-	metrics = append(metrics, Metric{Name: "lag_seconds", Value: lag.Seconds(), Help: "How late it takes operations in, while it is not keeping up."})
-	for _, b := range []Bottleneck{Processor, Disk, Link} {
-		metrics = append(metrics, Metric{Name: "limited", Label: string(b), Value: float64(oneIf(b == why)), Help: "1 while it is not keeping up, by reason."})
+	metrics = append(metrics, apitype.Metric{Name: "lag_seconds", Value: lag.Seconds(), Help: "How late it takes operations in, while it is not keeping up."})
+	for _, b := range []string{Processor, Disk, Link} {
+		metrics = append(metrics, apitype.Metric{Name: "limited", Label: b, Value: float64(oneIf(b == why)), Help: "1 while it is not keeping up, by reason."})
 	}
 	gauge("cancelled_ops", n.replica.Ledger.Cancelled().Len(), "Operations that have no effect.")
 	gauge("forked_chains", len(n.replica.Ledger.View().Forks()), "Keys whose operations do not form one chain.")

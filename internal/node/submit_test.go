@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -18,7 +19,7 @@ func TestAProposalThatWaitsInTheWindowIsSavedOnce(t *testing.T) {
 	founder.wantNotes("ct", clerk.note("c"))
 	thief.Close()
 
-	proposal := must(founder.Propose(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}}))
+	proposal := must(founder.Propose(founder.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: thief.Key(), KeepNone: true}}))
 	signed := must(op.Verify(must(op.Parse(proposal.File))))
 	release := clerk.keepBack()
 	must(founder.Submit(founder.ctx(), signed, false))

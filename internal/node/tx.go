@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -121,18 +122,18 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 
 // Run runs a statement. It also gives the rows as a query's answer. The result has a
 // Tally even if the statement fails.
-func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Result, rows Rows, err error) {
+func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Result, rows apitype.Rows, err error) {
 	result.Tally = st.Tally
-	rows, err = within(ctx, t, func(ctx context.Context) (_ Rows, err error) {
+	rows, err = within(ctx, t, func(ctx context.Context) (_ apitype.Rows, err error) {
 		if !t.isWriting() && sandbox.IsWrite(st.SQL) {
 			if err := t.lock(ctx); err != nil {
-				return Rows{}, err
+				return apitype.Rows{}, err
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
 		if err := t.vet(ctx, st); err != nil {
-			return Rows{}, err
+			return apitype.Rows{}, err
 		}
 		result, err = t.draft.Run(ctx, st)
 		if err == nil && !t.isWriting() && t.mode != ReadOnly {
@@ -216,8 +217,8 @@ func (t *Tx) expire() {
 }
 
 // Describe compiles a statement, and says what it takes and gives.
-func (t *Tx) Describe(ctx context.Context, sql string) (sandbox.Description, error) {
-	return within(ctx, t, func(ctx context.Context) (sandbox.Description, error) {
+func (t *Tx) Describe(ctx context.Context, sql string) (apitype.Description, error) {
+	return within(ctx, t, func(ctx context.Context) (apitype.Description, error) {
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
 		return t.draft.Describe(ctx, sql)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node/alert"
 )
@@ -39,7 +40,7 @@ func (t *saveTrouble) lag(now time.Time) time.Duration {
 // addTo returns a report that also has the alert, if there is trouble. It does not change the report that it is given.
 func (t *saveTrouble) addTo(report alert.Report, own op.Key) alert.Report {
 	if failure := t.failure.Load(); failure != nil {
-		report.Alerts = append([]alert.Alert{alert.Unsaved(own, *failure)}, report.Alerts...)
+		report.Alerts = append([]apitype.Alert{alert.Unsaved(own, *failure)}, report.Alerts...)
 	}
 	return report
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node/alert"
@@ -16,7 +17,7 @@ import (
 )
 
 func (h *host) hasAlert(kind string) bool {
-	return slices.ContainsFunc(must(h.Status()).Alerts, func(a alert.Alert) bool { return a.Kind == kind })
+	return slices.ContainsFunc(must(h.Status()).Alerts, func(a apitype.Alert) bool { return a.Kind == kind })
 }
 
 // The replica falls one operation behind. A grant is admitted only by a save, and a row change before that.
@@ -80,7 +81,7 @@ func TestAFirstDownloadThatFillsTheDiskAnswersNothing(t *testing.T) {
 	signers := map[int64]*op.Signer{}
 	for room := int64(1_200_000); room < 3_200_000; room += 250_000 {
 		signers[room] = op.GenerateSigner()
-		must(hq.Do(hq.ctx(), replica.Action{Grants: []replica.Grant{{Key: signers[room].Key(), Role: "clerk", Scope: "*"}}}))
+		must(hq.Do(hq.ctx(), replica.Action{Grants: []apitype.Grant{{Key: signers[room].Key(), Role: "clerk", Scope: "*"}}}))
 	}
 	for i := range notes {
 		must(hq.noteOnce("", fmt.Sprintf(`INSERT INTO notes VALUES ('%d', randomblob(%d))`, i, noteBytes)))

@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -12,7 +13,7 @@ func TestOnlyAMembersOwnCredentialsVouchForIt(t *testing.T) {
 	founder := foundHost(t)
 	judge, former := founder.enrol(), founder.enrol()
 	old := former.voucher.credentialsFor(judge.key)
-	must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: former.key, KeepAll: true}}))
+	must(founder.Do(founder.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: former.key, KeepAll: true}}))
 	judge.eventually("the revocation has come", func() bool { return !judge.voucher.vouch(former.key, old) })
 	must(0, judge.Pause())
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -269,12 +270,12 @@ func (n *Node) vet(ctx context.Context, a replica.Action) (vetted [32]byte, err 
 }
 
 // DryRun says what Do would do.
-func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, error) {
-	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Effect, error) {
+func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, error) {
+	return ready(ctx, n, a.After, func(ctx context.Context) (apitype.Effect, error) {
 		if _, err := n.vet(ctx, a); err != nil {
-			return replica.Effect{}, err
+			return apitype.Effect{}, err
 		}
-		effect, err := locked(n, func() (replica.Effect, error) {
+		effect, err := locked(n, func() (apitype.Effect, error) {
 			n.replica.Postpones = true
 			effect, err := n.replica.DryRun(time.Now(), a)
 			n.replica.Postpones = false
@@ -283,7 +284,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 			}
 			if effect.Cut != nil {
 				isLevel := func(p engine.PeerStatus) bool { return p.Key == a.Revoke.Key && p.CaughtUp && p.Behind == 0 }
-				effect.Cut.IsLinked = slices.ContainsFunc(n.engine.Peers(), isLevel)
+				effect.Cut.Linked = slices.ContainsFunc(n.engine.Peers(), isLevel)
 			}
 			return effect, err
 		})
@@ -297,12 +298,12 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 }
 
 // Propose drafts an action for the founders to sign.
-func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal, error) {
-	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Proposal, error) {
+func (n *Node) Propose(ctx context.Context, a replica.Action) (apitype.Proposal, error) {
+	return ready(ctx, n, a.After, func(ctx context.Context) (apitype.Proposal, error) {
 		if _, err := n.vet(ctx, a); err != nil {
-			return replica.Proposal{}, err
+			return apitype.Proposal{}, err
 		}
-		draft := func() (replica.Proposal, error) {
+		draft := func() (apitype.Proposal, error) {
 			proposal, err := n.replica.Propose(time.Now(), a)
 			if rules, raises := a.Raise(); raises {
 				proposal.Warning = raiseWarning(n.engine.Peers(), rules)
@@ -319,7 +320,7 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 }
 
 // ReviewProposal says what a proposal would do here.
-func (n *Node) ReviewProposal(ctx context.Context, v op.Verified) (replica.Effect, error) {
+func (n *Node) ReviewProposal(ctx context.Context, v op.Verified) (apitype.Effect, error) {
 	effect, err := n.reviewInLedger(ctx, v)
 	if err != nil {
 		return effect, err
@@ -360,10 +361,10 @@ func (n *Node) doubtAboutRows(ctx context.Context, v op.Verified) (doubt string,
 }
 
 // reviewInLedger is ReviewProposal without regard to the rows.
-func (n *Node) reviewInLedger(ctx context.Context, v op.Verified) (replica.Effect, error) {
-	return ready(ctx, n, nil, func(ctx context.Context) (replica.Effect, error) {
-		review := func(postpones bool) (replica.Effect, error) {
-			return locked(n, func() (replica.Effect, error) {
+func (n *Node) reviewInLedger(ctx context.Context, v op.Verified) (apitype.Effect, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) (apitype.Effect, error) {
+		review := func(postpones bool) (apitype.Effect, error) {
+			return locked(n, func() (apitype.Effect, error) {
 				n.replica.Postpones = postpones
 				defer func() { n.replica.Postpones = false }()
 				return n.replica.ReviewProposal(v)

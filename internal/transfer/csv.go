@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -32,24 +33,12 @@ type CSVOptions struct {
 	Progress       func(rows int, fraction float64) // may be nil
 }
 
-// A CSVReport is the outcome of importing rows. tidewatch.CSVReport explains each field.
-type CSVReport struct {
-	Rows, Saved, Unchanged, Operations, Failed int
-	Problems, Notes                            []LineProblem
-}
-
-// A LineProblem says what is wrong with the row that starts at a line of a file.
-type LineProblem struct {
-	Line    int
-	Message string
-}
-
 // A csvImport is one run of ImportCSV.
 type csvImport struct {
 	CSVOptions
 	replica Replica
 	sheet   *sheet
-	report  CSVReport
+	report  apitype.CSVReport
 	// batches is how many rows go in each operation. The trial finds that.
 	batches    []int
 	lastBatch  replica.Footprint
@@ -58,7 +47,7 @@ type csvImport struct {
 
 // ImportCSV saves a file's rows in a table. It first tries every one, and saves
 // none unless all pass. A large file then takes several operations.
-func ImportCSV(ctx context.Context, r Replica, file []byte, o CSVOptions) (CSVReport, error) {
+func ImportCSV(ctx context.Context, r Replica, file []byte, o CSVOptions) (apitype.CSVReport, error) {
 	job := &csvImport{CSVOptions: o, replica: r, linesByKey: map[string]int{}}
 	err := r.Trial(ctx, func(ctx context.Context, trial *replica.Trial) error {
 		if err := job.open(file, trial); err != nil {
@@ -85,7 +74,7 @@ func (job *csvImport) open(file []byte, trial *replica.Trial) (err error) {
 			return badFile(job.sheet.header.line, "to update rows, the file needs the key's column %s", table.Columns[number].Name)
 		}
 	}
-	job.report = CSVReport{Notes: job.sheet.notes}
+	job.report = apitype.CSVReport{Notes: job.sheet.notes}
 	return nil
 }
 
@@ -105,7 +94,7 @@ func (job *csvImport) try(ctx context.Context, trial *replica.Trial) error {
 		rows = rows[:0]
 	}
 	err := job.tryRows(ctx, trial, rows)
-	slices.SortStableFunc(job.report.Notes, func(a, b LineProblem) int { return a.Line - b.Line })
+	slices.SortStableFunc(job.report.Notes, func(a, b apitype.LineProblem) int { return a.Line - b.Line })
 	return err
 }
 
@@ -249,9 +238,9 @@ func (job *csvImport) note(line int, message string) {
 }
 
 // listed adds to a list unless the list is full.
-func listed(list []LineProblem, line int, message string) []LineProblem {
+func listed(list []apitype.LineProblem, line int, message string) []apitype.LineProblem {
 	if len(list) >= limit.Listed {
 		return list
 	}
-	return append(list, LineProblem{line, message})
+	return append(list, apitype.LineProblem{Line: line, Message: message})
 }

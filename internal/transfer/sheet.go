@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -30,7 +31,7 @@ type sheet struct {
 	columns []int
 	body    recordReader // at the line after the header
 	width   int          // the fewest fields that a record of the body has, which may end in more separators than the header
-	notes   []LineProblem
+	notes   []apitype.LineProblem
 
 	isPadded    bool // The header has spaces around its names, so those around other unquoted fields are no data either.
 	decimalMark string
@@ -111,7 +112,7 @@ func (s *sheet) skipTitles(titles []record) error {
 		if count(title.fields, isFilled) >= count(s.header.fields, isFilled) {
 			return badFile(title.line, "this comes before line %d, which names the columns, and is too wide to be a title; move it or delete it", s.header.line)
 		}
-		s.notes = append(s.notes, LineProblem{title.line, "skipped as a title, since it is above the line that names the columns"})
+		s.notes = append(s.notes, apitype.LineProblem{Line: title.line, Message: "skipped as a title, since it is above the line that names the columns"})
 	}
 	return nil
 }
@@ -130,7 +131,7 @@ func (s *sheet) readHeader() error {
 		case !s.table.HasColumn(name):
 			return badFile(line, "%s has no column %.80q; a line above the rows must name the columns as the table does, and no others", s.table.Name, f.text)
 		case number < 0:
-			s.notes = append(s.notes, LineProblem{line, fmt.Sprintf("%s is generated, so its values in the file are not used", name)})
+			s.notes = append(s.notes, apitype.LineProblem{Line: line, Message: fmt.Sprintf("%s is generated, so its values in the file are not used", name)})
 		case slices.Contains(s.columns, number):
 			return badFile(line, "the column %q comes twice", f.text)
 		}

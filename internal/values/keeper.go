@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -313,47 +314,28 @@ func (k *Keeper) Contents(h value.Handle) []byte {
 	return contents
 }
 
-// Info says how one value stands on this device.
-type Info struct {
-	Size     int64 `json:"size"`
-	Received int64 `json:"received"`
-	Sent     int64 `json:"sent"`
-	Here     bool  `json:"here"`
-	Shared   bool  `json:"shared"`
-}
-
 // Info fails with ErrUnnamed for a value that is neither here nor named.
-func (k *Keeper) Info(ctx context.Context, h value.Handle) (Info, error) {
+func (k *Keeper) Info(ctx context.Context, h value.Handle) (apitype.ValueInfo, error) {
 	size := int64(h.Size)
 	if e, _ := k.vault.Entry(h); e.IsWhole {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		return Info{size, size, int64(k.sent[h]), true, e.IsShared}, nil
+		return apitype.ValueInfo{Size: size, Received: size, Sent: int64(k.sent[h]), Here: true, Shared: e.IsShared}, nil
 	}
 	if err := k.findNaming(ctx, h); err != nil {
-		return Info{}, err
+		return apitype.ValueInfo{}, err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	info := Info{Size: size, Shared: true}
+	info := apitype.ValueInfo{Size: size, Shared: true}
 	if w := k.wants[h]; w != nil {
 		info.Received = max(w.received.Load()-int64(h.ManifestBytes()), 0)
 	}
 	return info, nil
 }
 
-// Status counts a replica's values. tidewatch.ValueStatus describes the fields.
-type Status struct {
-	Held      int
-	Bytes     int64
-	Unshared  int
-	Missing   int
-	OverQuota int
-	Traffic   int64
-}
-
 // Status is as of the last census. It takes one first, unless that is known to be slow.
-func (k *Keeper) Status(ctx context.Context) (s Status) {
+func (k *Keeper) Status(ctx context.Context) (s apitype.ValueStatus) {
 	if !k.isCensusSlow.Load() && !k.isSweeping.Load() {
 		_ = k.review(ctx, false) // Run reports a failure.
 	}

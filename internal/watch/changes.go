@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -16,10 +17,10 @@ import (
 // A Change says that an operation has become visible, at Position, or that its
 // status has changed, and then Position is that of an operation that changes it.
 type Change struct {
-	Position int64          `json:"position"`
-	Op       op.ID          `json:"op"`
-	Author   op.Key         `json:"author"`
-	Status   replica.Status `json:"status"`
+	Position int64            `json:"position"`
+	Op       op.ID            `json:"op"`
+	Author   op.Key           `json:"author"`
+	Status   apitype.OpStatus `json:"status"`
 	// Overwritten says that Op is this device's, and that By, the operation at Position,
 	// was concurrent with it and has beaten some of what it wrote.
 	Overwritten bool  `json:"overwritten,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -210,7 +211,7 @@ func (w *conflictWatch) examine(ctx context.Context) error {
 	}
 	for i, own := range suspects {
 		if kind := findings[i].Kind; kind != "" && kind != own.last.Kind {
-			line := Change{Position: int64(latest.Position()), Op: own.Op, Author: w.source.Key(), Status: replica.Live}
+			line := Change{Position: int64(latest.Position()), Op: own.Op, Author: w.source.Key(), Status: apitype.Live}
 			line.Conflict, line.Kind = own.ID.String(), string(kind)
 			w.due = append(w.due, line)
 		}

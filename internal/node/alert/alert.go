@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -41,23 +42,6 @@ const (
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
 var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, FailingText, DroppedUnique}
 
-// An Alert is one thing that a person should look at.
-type Alert struct {
-	Kind       string
-	Key        op.Key // the device that it is about, which may be this one
-	EnrolledBy op.Key // who made its first live grant, or zero; for an unaccepted grant, who made that
-	Message    string // what to say after the device's name
-	Command    string // that deals with it, or ""
-	Op         op.ID  // that made an unaccepted grant
-	SinceMs    int64  // the time of a disputed cut
-}
-
-// A Writer is a device and the bytes that it has spent: in all, and within the last minute or two.
-type Writer struct {
-	Key           op.Key
-	Spent, Recent uint64
-}
-
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {
 	Left    uint64
@@ -74,35 +58,37 @@ func (b *Budget) isLow() bool { return b != nil && b.Left <= b.Each/2 }
 
 // A Report is what a Watch has found.
 type Report struct {
-	Alerts  []Alert  // at most limit.Alerts of each kind
-	Writers []Writer // the few that write most
-	Keys    int      // that have written under a live grant
-	Own     *Budget  // nil if this device has no allowance
+	Alerts  []apitype.Alert  // at most limit.Alerts of each kind
+	Writers []apitype.Writer // the few that write most
+	Keys    int              // that have written under a live grant
+	Own     *Budget          // nil if this device has no allowance
 }
 
 // Disputed is the alert for a cut by time that this device signed, and whose disputed operations nobody has looked at.
-func Disputed(key op.Key, sinceMs int64, ops int) Alert {
+func Disputed(key op.Key, sinceMs int64, ops int) apitype.Alert {
 	since := time.UnixMilli(sinceMs).UTC().Format(time.RFC3339Nano)
-	return Alert{
+	return apitype.Alert{
 		Kind: DisputedCut, Key: key, SinceMs: sinceMs, Command: fmt.Sprintf("tidewatch recut %s --since %s", key.Short(), since),
 		Message: fmt.Sprintf("was revoked from a time that may have cut its work in the wrong place: the clocks disagree about %d of its changes. Confirm or move the cut", ops),
 	}
 }
 
 // Unsaved is the alert for this device while its last save has failed.
-func Unsaved(own op.Key, failure error) Alert {
-	return Alert{Kind: CannotSave, Key: own, Message: fmt.Sprintf("cannot save, so it takes no write and falls behind its peers. Free or mend its disk (%v)", failure)}
+func Unsaved(own op.Key, failure error) apitype.Alert {
+	return apitype.Alert{Kind: CannotSave, Key: own, Message: fmt.Sprintf("cannot save, so it takes no write and falls behind its peers. Free or mend its disk (%v)", failure)}
 }
 
 // Lacking is the alert for this device while it answers, and is sure to lack something. The words say what.
-func Lacking(own op.Key, what string) Alert {
-	return Alert{Kind: Incomplete, Key: own, Message: fmt.Sprintf("is known to lack operations: %s. Link it to a member that has them, or import that member's export. If they are gone for good, start it once with --give-up-lost-work", what)}
+func Lacking(own op.Key, what string) apitype.Alert {
+	return apitype.Alert{Kind: Incomplete, Key: own, Message: fmt.Sprintf("is known to lack operations: %s. Link it to a member that has them, or import that member's export. If they are gone for good, start it once with --give-up-lost-work", what)}
 }
 
 // Add puts an alert among those of its kind.
-func (r *Report) Add(a Alert) {
+func (r *Report) Add(a apitype.Alert) {
 	r.Alerts = append(r.Alerts, a)
-	slices.SortStableFunc(r.Alerts, func(a, b Alert) int { return cmp.Compare(slices.Index(Kinds, a.Kind), slices.Index(Kinds, b.Kind)) })
+	slices.SortStableFunc(r.Alerts, func(a, b apitype.Alert) int {
+		return cmp.Compare(slices.Index(Kinds, a.Kind), slices.Index(Kinds, b.Kind))
+	})
 }
 
 // A Watch remembers what each key had spent a while ago. Its zero value is ready.
@@ -121,7 +107,7 @@ type spending struct{ flat.Array[spender] }
 type spender struct{ word, bytes uint64 }
 
 // take takes what some keys, which ascend, have spent.
-func (s *spending) take(writers *flat.Array[Writer]) {
+func (s *spending) take(writers *flat.Array[apitype.Writer]) {
 	s.Release()
 	s.Array = flat.Make[spender](writers.Len())
 	for i := range writers.Len() {
@@ -141,9 +127,9 @@ func (s *spending) of(k op.Key) uint64 {
 func word(k op.Key) uint64 { return binary.BigEndian.Uint64(k[:]) }
 
 // sumByKey sorts some writers by their keys, and adds up those that have the same key.
-func sumByKey(writers *flat.Array[Writer]) {
+func sumByKey(writers *flat.Array[apitype.Writer]) {
 	all := writers.Items()
-	slices.SortFunc(all, func(a, b Writer) int {
+	slices.SortFunc(all, func(a, b apitype.Writer) int {
 		if first, second := word(a.Key), word(b.Key); first != second {
 			return cmp.Compare(first, second)
 		}
@@ -166,12 +152,12 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 		return Report{}
 	}
 	s := survey{ledger: l, self: self, unaccepted: unaccepted}
-	spent := flat.Reserve[Writer](l.Log().Authors())
+	spent := flat.Reserve[apitype.Writer](l.Log().Authors())
 	defer spent.Release()
 	var halfSpent []op.Key
 	l.Roster().Spending(0, func(key op.Key, bytes, allowance uint64) bool {
 		if key != (op.Key{}) { // the founders' grant has no key
-			spent.Append(Writer{Key: key, Spent: bytes})
+			spent.Append(apitype.Writer{Key: key, Spent: bytes})
 		}
 		if bytes >= allowance/2 {
 			halfSpent = append(halfSpent, key)
@@ -194,7 +180,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 }
 
 // rank lists the keys that have spent most of late, and then in all.
-func (w *Watch) rank(spent *flat.Array[Writer], now time.Time, length ledger.Pos) (top []Writer) {
+func (w *Watch) rank(spent *flat.Array[apitype.Writer], now time.Time, length ledger.Pos) (top []apitype.Writer) {
 	if now.Sub(w.newerAt) >= limit.RecentSpending {
 		if w.newerAt.IsZero() {
 			w.newer.take(spent)
@@ -204,7 +190,7 @@ func (w *Watch) rank(spent *flat.Array[Writer], now time.Time, length ledger.Pos
 		w.olderLen, w.newerLen = w.newerLen, length
 		w.newer.take(spent)
 	}
-	order := func(a, b Writer) int {
+	order := func(a, b apitype.Writer) int {
 		return cmp.Or(cmp.Compare(b.Recent, a.Recent), cmp.Compare(b.Spent, a.Spent), a.Key.Compare(b.Key))
 	}
 	for i := range spent.Len() {
@@ -236,7 +222,7 @@ func (s *survey) add(kind string, key op.Key, command, format string, args ...an
 		return
 	}
 	s.counts[kind]++
-	a := Alert{Kind: kind, Key: key, Message: fmt.Sprintf(format, args...), Command: strings.ReplaceAll(command, "%s", key.Short())}
+	a := apitype.Alert{Kind: kind, Key: key, Message: fmt.Sprintf(format, args...), Command: strings.ReplaceAll(command, "%s", key.Short())}
 	if grants := s.ledger.Roster().SpendingOf(key); len(grants) > 0 {
 		a.EnrolledBy = grants[0].Grant.Granter
 	}

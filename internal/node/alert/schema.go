@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -12,11 +13,11 @@ import (
 // A SchemaWatch remembers the alerts about the last schema that it has looked at. Its zero value is ready.
 type SchemaWatch struct {
 	catalog [32]byte
-	alerts  []Alert
+	alerts  []apitype.Alert
 }
 
 // Look says what concurrent changes have broken in a schema, which may be nil. The first look at a schema can be slow.
-func (w *SchemaWatch) Look(c *schema.Catalog, self op.Key) []Alert {
+func (w *SchemaWatch) Look(c *schema.Catalog, self op.Key) []apitype.Alert {
 	if c == nil || c.Hash() == w.catalog {
 		return w.alerts
 	}
@@ -26,7 +27,7 @@ func (w *SchemaWatch) Look(c *schema.Catalog, self op.Key) []Alert {
 	}
 	w.catalog, w.alerts = c.Hash(), nil
 	if len(failing) > 0 {
-		w.alerts = append(w.alerts, Alert{Kind: FailingText, Key: self, Command: "tidewatch schema", Message: fmt.Sprintf(
+		w.alerts = append(w.alerts, apitype.Alert{Kind: FailingText, Key: self, Command: "tidewatch schema", Message: fmt.Sprintf(
 			"cannot use the %s, after concurrent changes to the schema. Such a view cannot be read, and such a trigger refuses the writes that could fire it. "+
 				"Have a founder check each, drop it and create it again", strings.Join(failing, " or the "))})
 	}
@@ -35,7 +36,7 @@ func (w *SchemaWatch) Look(c *schema.Catalog, self op.Key) []Alert {
 		dropped = append(dropped, fmt.Sprintf("UNIQUE %s on %s, which leaves out %s", u.Parts, u.Table, u.Lacking))
 	}
 	if len(dropped) > 0 {
-		w.alerts = append(w.alerts, Alert{Kind: DroppedUnique, Key: self, Command: "tidewatch schema", Message: fmt.Sprintf(
+		w.alerts = append(w.alerts, apitype.Alert{Kind: DroppedUnique, Key: self, Command: "tidewatch schema", Message: fmt.Sprintf(
 			"no longer enforces %s. A concurrent policy reads that column, so a member could have hidden others' rows. "+
 				"This alert ends with the next change to the schema", strings.Join(dropped, ", or "))})
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -16,20 +17,12 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-// A Grant gives a key a role within a scope.
-type Grant struct {
-	Key   op.Key `json:"key"`
-	Role  string `json:"role"`
-	Scope string `json:"scope"`
-	Name  string `json:"name,omitempty"` // what to call its holder
-}
-
 // An Action is a write that is not to rows. Exactly one of its first eight fields is set.
 type Action struct {
-	Grants   []Grant
+	Grants   []apitype.Grant
 	TopUp    *op.Key
-	Rename   *Rename
-	Revoke   *Revocation
+	Rename   *apitype.Rename
+	Revoke   *apitype.Revocation
 	Withdraw *op.ID // a revocation
 	Schema   string // the whole new schema
 	Founders *schema.Succession
@@ -67,8 +60,8 @@ type plan struct {
 	groups  int             // how many of the last bodies make grants in groups
 	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
-	renewed []GrantState // the first of the grants that the bodies make again
-	cut     *author.Cut  // that a revocation keeps
+	renewed []apitype.GrantState // the first of the grants that the bodies make again
+	cut     *author.Cut          // that a revocation keeps
 	warning string
 	// unfinished says what is left undone if only the first body is written, as by a proposal.
 	unfinished string
@@ -153,7 +146,7 @@ func (r *Replica) planRaise(rules uint32) plan {
 	return plan{bodies: []op.Body{op.Schema{Text: schema.RaiseText(rules)}}, steps: []string{step}}
 }
 
-func (r *Replica) planGrants(grants []Grant, namesAsked bool, by actor) (plan, error) {
+func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) (plan, error) {
 	if err := r.checkNewGroups(grants); err != nil {
 		return plan{}, err
 	}
@@ -171,9 +164,9 @@ func (r *Replica) planGrants(grants []Grant, namesAsked bool, by actor) (plan, e
 			return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
 		}
 		if place.isApart {
-			apart = append(apart, g.body())
+			apart = append(apart, grantBody(g))
 		} else {
-			byPartition[place.partition] = append(byPartition[place.partition], g.body())
+			byPartition[place.partition] = append(byPartition[place.partition], grantBody(g))
 		}
 		if g.Name == "" {
 			continue
@@ -206,7 +199,7 @@ func (r *Replica) planTopUp(request author.RenewalRequest) (plan, error) {
 
 // Renewals lists the grants of another device that this one may make again, highest first, and
 // warns of any others.
-func (r *Replica) Renewals(request author.RenewalRequest) (grants []Grant, warning string, _ error) {
+func (r *Replica) Renewals(request author.RenewalRequest) (grants []apitype.Grant, warning string, _ error) {
 	device := request.Target
 	renewal, err := r.Author.PlanRenewal(r.Signer.Key(), request)
 	if err != nil {
@@ -216,7 +209,7 @@ func (r *Replica) Renewals(request author.RenewalRequest) (grants []Grant, warni
 		return nil, "", fmt.Errorf("%w: the device %s has no allowance to run out of", ErrBadRequest, device.Short())
 	}
 	for _, held := range renewal.Roles {
-		grants = append(grants, Grant{Key: device, Role: r.Ledger.Catalog().RoleName(held.Role), Scope: held.Scope})
+		grants = append(grants, apitype.Grant{Key: device, Role: r.Ledger.Catalog().RoleName(held.Role), Scope: held.Scope})
 	}
 	return grants, renewal.Warning, nil
 }
@@ -336,50 +329,14 @@ func (r *Replica) Try(now time.Time, a Action) error {
 	return err
 }
 
-// An Effect is what an action would change. Each list stops at 1,000 entries.
-type Effect struct {
-	// Revocations would begin or cease to stand. One that falls lets a key back in.
-	Revocations []RevocationState `json:"revocations"`
-	Grants      []GrantState      `json:"grants"`
-
-	Cancelled    int     `json:"cancelled"`
-	Revived      int     `json:"revived"`
-	CancelledOps []op.ID `json:"cancelled_ops"`
-	RevivedOps   []op.ID `json:"revived_ops"`
-
-	// Cut is what a revocation would keep.
-	Cut *Cut `json:"cut,omitempty"`
-	// Steps is what a schema change does, in words.
-	Steps []string `json:"steps,omitempty"`
-	// Warning says so if a revocation would keep less than was asked.
-	Warning string `json:"warning,omitempty"`
+func grantState(g ledger.Grant) apitype.GrantState {
+	return apitype.GrantState{ID: g.Ref.ID(), Grant: apitype.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope}, Op: g.Ref.Op, Granter: g.Granter, Status: string(g.Status)}
 }
 
-// A GrantState is a grant and the verdict on it. The founders' has no Key.
-type GrantState struct {
-	ID op.ID `json:"id"`
-	Grant
-	Op      op.ID  `json:"op"`
-	Granter op.Key `json:"granter"`
-	Status  string `json:"status"`
-}
-
-// A RevocationState is a revocation and the verdict on it.
-type RevocationState struct {
-	Op     op.ID    `json:"op"`
-	Author op.Key   `json:"author"`
-	Keys   []op.Key `json:"keys"` // whose grants it ends
-	Status string   `json:"status"`
-}
-
-func grantState(g ledger.Grant) GrantState {
-	return GrantState{g.Ref.ID(), Grant{Key: g.Key, Role: g.Role, Scope: g.Scope}, g.Ref.Op, g.Granter, string(g.Status)}
-}
-
-func revocationState(rev ledger.Revocation) RevocationState {
+func revocationState(rev ledger.Revocation) apitype.RevocationState {
 	keys := mapped(rev.Grants, func(g ledger.Grant) op.Key { return g.Key })
 	slices.SortFunc(keys, op.Key.Compare)
-	return RevocationState{rev.Op, rev.Author, slices.Compact(keys), string(rev.Status)}
+	return apitype.RevocationState{Op: rev.Op, Author: rev.Author, Keys: slices.Compact(keys), Status: string(rev.Status)}
 }
 
 // mapped never returns nil, which JSON would spell null.
@@ -395,22 +352,22 @@ func listed[T any](all []T) []T { return all[:min(len(all), limit.Listed)] }
 
 // DryRun says what an action would do. It refuses what StageAction would, except
 // for want of other founders' signatures. Nothing may be staged.
-func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
+func (r *Replica) DryRun(now time.Time, a Action) (apitype.Effect, error) {
 	plan, err := r.planFor(now, a, byThisDevice)
 	if err != nil {
-		return Effect{}, err
+		return apitype.Effect{}, err
 	}
 	_, err = r.stageAll(now, plan, "")
 	r.Ledger.Abort()
 	if err != nil && !errors.Is(err, author.ErrQuorum) {
-		return Effect{}, err
+		return apitype.Effect{}, err
 	}
 	cut, err := r.describeCut(plan.cut)
 	if err != nil {
-		return Effect{}, err
+		return apitype.Effect{}, err
 	}
 	if err := r.postponeCostly(plan.bodies...); err != nil {
-		return Effect{Cut: cut, Warning: plan.warning}, err
+		return apitype.Effect{Cut: cut, Warning: plan.warning}, err
 	}
 	e, err := r.Ledger.Reviewer().Preview(plan.bodies...)
 	effect := r.EffectOf(e)
@@ -420,8 +377,8 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 }
 
 // EffectOf describes an effect by ids.
-func (r *Replica) EffectOf(e ledger.Effect) Effect {
-	return Effect{
+func (r *Replica) EffectOf(e ledger.Effect) apitype.Effect {
+	return apitype.Effect{
 		Revocations: mapped(listed(e.Revocations), revocationState), Grants: mapped(listed(e.Grants), grantState),
 		Cancelled: len(e.Cancelled), CancelledOps: mapped(listed(e.Cancelled), r.Log.ID),
 		Revived: len(e.Revived), RevivedOps: mapped(listed(e.Revived), r.Log.ID),

@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"testing"
+
+	"tidewatch.example/tidewatch/apitype"
 )
 
 func TestABackupIsNoLargerThanItsLog(t *testing.T) {
@@ -18,7 +20,7 @@ func TestABackupIsNoLargerThanItsLog(t *testing.T) {
 	a.pull(b)
 
 	var backup bytes.Buffer
-	must(0, must(a.PlanExport(Holdings{})).Write(t.Context(), &backup))
+	must(0, must(a.PlanExport(apitype.Holdings{})).Write(t.Context(), &backup))
 	file := must(a.fs.Open("ops.log"))
 	defer file.Close()
 	log := bytes.TrimRight(must(io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))), "\x00")

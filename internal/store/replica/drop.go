@@ -8,6 +8,7 @@ import (
 	"math"
 	"path"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -41,8 +42,8 @@ const droppedFormat = "dropped.%s.ops"
 
 // SetAsideTips gives, by group, a key's last operation in the files that drops have set aside.
 // If some cannot be read to their ends, it also returns what the rest show.
-func SetAsideTips(folder disk.FS, own op.Key) (tips map[string]Tip, err error) {
-	tips = map[string]Tip{}
+func SetAsideTips(folder disk.FS, own op.Key) (tips map[string]apitype.Tip, err error) {
+	tips = map[string]apitype.Tip{}
 	names, err := folder.List()
 	for _, name := range names {
 		if isSetAside, _ := path.Match(fmt.Sprintf(droppedFormat, "*"), name); isSetAside {
@@ -52,7 +53,7 @@ func SetAsideTips(folder disk.FS, own op.Key) (tips map[string]Tip, err error) {
 	return tips, err
 }
 
-func readTips(folder disk.FS, name string, own op.Key, tips map[string]Tip) error {
+func readTips(folder disk.FS, name string, own op.Key, tips map[string]apitype.Tip) error {
 	file, err := folder.Open(name)
 	if err != nil {
 		return err
@@ -67,7 +68,7 @@ func readTips(folder disk.FS, name string, own op.Key, tips map[string]Tip) erro
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if o.Author == own && o.Seq > tips[o.Partition].Seq {
-			tips[o.Partition] = Tip{own, o.Seq, o.ID}
+			tips[o.Partition] = apitype.Tip{Author: own, Seq: o.Seq, Op: o.ID}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -18,27 +19,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A Tip is the last operation on one branch of an author's chain.
-type Tip struct {
-	Author op.Key `json:"author"`
-	Seq    uint32 `json:"seq"`
-	Op     op.ID  `json:"op"`
-}
-
-// Holdings says what a replica has: these operations and their ancestors. An
-// exporter learns nothing from one that it lacks, not even from a tip that is
-// further on than its own, which may be on another branch.
-type Holdings struct {
-	Heads []op.ID `json:"heads"`
-	Tips  []Tip   `json:"tips"`
-	// Checkpoints are earlier operations, for an exporter that lacks the tips.
-	Checkpoints []op.ID `json:"checkpoints,omitempty"`
-	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
-	Key *op.Key `json:"key,omitempty"`
-	// Credentials are the encoded operations that made the grants to that key, for an exporter that has not heard of them.
-	Credentials [][]byte `json:"credentials,omitempty"`
-}
-
 const (
 	// credentialsBytes is how far further grants may fill the credentials. It is what the most tips leave of a request.
 	credentialsBytes = 256 << 10
@@ -46,8 +26,8 @@ const (
 	maxCredentials = 4096
 )
 
-// VerifyCredentials checks their form and their signatures.
-func (h Holdings) VerifyCredentials() (credentials []op.Verified, err error) {
+// verifyCredentials checks the form and the signatures of the credentials in some holdings.
+func verifyCredentials(h apitype.Holdings) (credentials []op.Verified, err error) {
 	if len(h.Credentials) > maxCredentials {
 		return nil, fmt.Errorf("%w: the holdings have over %d credentials", ErrBadRequest, maxCredentials)
 	}
@@ -65,14 +45,9 @@ func (h Holdings) VerifyCredentials() (credentials []op.Verified, err error) {
 	return credentials, nil
 }
 
-// IsZero reports whether the holdings leave nothing out of an export.
-func (h Holdings) IsZero() bool {
-	return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil
-}
-
 // Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
-func (r *Replica) Holdings() (Holdings, error) {
-	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
+func (r *Replica) Holdings() (apitype.Holdings, error) {
+	h := apitype.Holdings{Heads: []op.ID{}, Tips: []apitype.Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
 	h.Key = new(r.Signer.Key())
 	if r.Log.Len() > 0 && r.Ledger.Partitioned() {
 		for _, p := range r.credentials(*h.Key) {
@@ -86,7 +61,7 @@ func (r *Replica) Holdings() (Holdings, error) {
 	tips := r.tips()
 	for _, p := range tips[max(0, len(tips)-limit.HoldingsTips):] {
 		e := r.Log.Entry(p)
-		h.Tips = append(h.Tips, Tip{r.Log.KeyOf(e.Author), e.Seq, e.ID})
+		h.Tips = append(h.Tips, apitype.Tip{Author: r.Log.KeyOf(e.Author), Seq: e.Seq, Op: e.ID})
 	}
 	return h, r.Log.Err()
 }
@@ -169,7 +144,7 @@ type Export struct {
 
 // PlanExport begins an export of all the saved operations that a replica with
 // these holdings lacks, and of any that they do not prove it to have.
-func (r *Replica) PlanExport(except Holdings) (*Export, error) {
+func (r *Replica) PlanExport(except apitype.Holdings) (*Export, error) {
 	e := &Export{signer: r.Signer, log: r.Log.Snapshot(), tips: r.tips()}
 	e.last = e.log.Len()
 	for _, id := range slices.Concat(except.Heads, except.Checkpoints) {
@@ -193,8 +168,8 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 
 // limitTo leaves out what a key could not read over a link. In a database
 // without groups, a key that has never had a grant is given everything, since that is how a file brings a first copy.
-func (e *Export) limitTo(l *ledger.Ledger, except Holdings) error {
-	credentials, err := except.VerifyCredentials()
+func (e *Export) limitTo(l *ledger.Ledger, except apitype.Holdings) error {
+	credentials, err := verifyCredentials(except)
 	if err != nil {
 		return err
 	}

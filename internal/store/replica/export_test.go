@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -29,7 +30,7 @@ func (d *device) write(name string, n int) {
 }
 
 // wantCarried checks an export for the other device, and counts what it has that the other had.
-func (d *device) wantCarried(to *device, except Holdings) (spare int) {
+func (d *device) wantCarried(to *device, except apitype.Holdings) (spare int) {
 	d.t.Helper()
 	sent := map[op.ID]bool{}
 	for _, o := range d.export(except) {
@@ -55,7 +56,7 @@ func TestExportHasABranchOfAnyLength(t *testing.T) {
 		hq.pull(phone)
 		restored.write("new", n)
 		h := must(hq.Holdings())
-		restored.wantCarried(hq, Holdings{Tips: h.Tips})
+		restored.wantCarried(hq, apitype.Holdings{Tips: h.Tips})
 		if spare := restored.wantCarried(hq, h); spare != 0 {
 			t.Errorf("a branch of %d comes with %d spare operations", n, spare)
 		}
@@ -88,9 +89,9 @@ func TestExportLeavesOutNothingThatIsLacked(t *testing.T) {
 			if spare := from.wantCarried(to, h); spare != 0 {
 				t.Fatalf("seed %d: %d spare operations, though every one is a checkpoint", seed, spare)
 			}
-			from.wantCarried(to, Holdings{Tips: h.Tips})
-			from.wantCarried(to, Holdings{Heads: to.latest.Heads()})
-			from.wantCarried(to, Holdings{Checkpoints: slices.DeleteFunc(h.Checkpoints, func(op.ID) bool { return rng.IntN(4) > 0 })})
+			from.wantCarried(to, apitype.Holdings{Tips: h.Tips})
+			from.wantCarried(to, apitype.Holdings{Heads: to.latest.Heads()})
+			from.wantCarried(to, apitype.Holdings{Checkpoints: slices.DeleteFunc(h.Checkpoints, func(op.ID) bool { return rng.IntN(4) > 0 })})
 			if rng.IntN(3) == 0 {
 				to.pull(from)
 			}
@@ -99,8 +100,8 @@ func TestExportLeavesOutNothingThatIsLacked(t *testing.T) {
 }
 
 func TestTheLargestHoldingsFitInARequest(t *testing.T) {
-	h := Holdings{
-		Tips:        slices.Repeat([]Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
+	h := apitype.Holdings{
+		Tips:        slices.Repeat([]apitype.Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
 		Checkpoints: make([]op.ID, len(checkpoints(math.MaxUint32))),
 	}
 	if size := len(must(json.Marshal(h))); size >= limit.RequestBytes {
@@ -109,8 +110,8 @@ func TestTheLargestHoldingsFitInARequest(t *testing.T) {
 }
 
 func TestTheLargestHoldingsFitInARequestWithTheirCredentials(t *testing.T) {
-	h := Holdings{
-		Tips:        slices.Repeat([]Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
+	h := apitype.Holdings{
+		Tips:        slices.Repeat([]apitype.Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
 		Checkpoints: make([]op.ID, len(checkpoints(math.MaxUint32))),
 		Credentials: slices.Repeat([][]byte{make([]byte, credentialsBytes/maxCredentials)}, maxCredentials),
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -26,11 +27,11 @@ type placement struct {
 //
 // A group comes to be through a grant in the root. One is enough, so under rules 1 the others for
 // a new group are made there, and under rules 2 the membership counter pays for them.
-func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement) {
+func (r *Replica) placeGrants(by op.Key, grants []apitype.Grant) (placements []placement) {
 	l := r.Ledger
 	c, opened := l.Catalog(), map[string]bool{}
 	for _, g := range grants {
-		if !ledger.IsGroupRole(c, g.body()) {
+		if !ledger.IsGroupRole(c, grantBody(g)) {
 			opened[g.Scope] = true
 		}
 	}
@@ -38,12 +39,12 @@ func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement
 	own := l.Roster().SpendingOf(by)
 	pays := len(own) > 0 && !slices.ContainsFunc(own, isUnlimited)
 	for _, g := range grants {
-		isGroupRole := ledger.IsGroupRole(c, g.body())
+		isGroupRole := ledger.IsGroupRole(c, grantBody(g))
 		joinsGroup := isGroupRole && (opened[g.Scope] || l.HasGroup(g.Scope))
 		opened[g.Scope] = true
 		switch {
 		case c.Rules() >= 2 && isGroupRole:
-			partition := r.Author.PartitionOfGrant(by, g.body())
+			partition := r.Author.PartitionOfGrant(by, grantBody(g))
 			placements = append(placements, placement{partition, pays && joinsGroup && partition == schema.Root, g.Scope})
 		case joinsGroup:
 			placements = append(placements, placement{partition: g.Scope, namedIn: g.Scope})
@@ -56,7 +57,7 @@ func (r *Replica) placeGrants(by op.Key, grants []Grant) (placements []placement
 
 // checkNewGroups refuses to open a group whose name differs from another's only in case. That is nearly always a slip,
 // and its holder would find an empty group.
-func (r *Replica) checkNewGroups(grants []Grant) error {
+func (r *Replica) checkNewGroups(grants []apitype.Grant) error {
 	l := r.Ledger
 	var known []string
 	for _, g := range grants {
@@ -78,7 +79,7 @@ func (r *Replica) checkNewGroups(grants []Grant) error {
 	return nil
 }
 
-func (g Grant) body() op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }
+func grantBody(g apitype.Grant) op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }
 
 // inOrder is all that a plan writes. In a partition names precede their grants, and the root
 // precedes the groups, some of which it may open.

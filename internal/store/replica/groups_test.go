@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -20,8 +21,8 @@ func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 	must(Found(fs, founder, op.Genesis{Rules: 1, Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: examples.FloodGroups}, epoch))
 	d := openDevice(t, fs, founder)
 	defer d.Close()
-	grant := func(name, role, scope string) Grant {
-		return Grant{Key: ledgertest.Signer(name).Key(), Role: role, Scope: scope, Name: name}
+	grant := func(name, role, scope string) apitype.Grant {
+		return apitype.Grant{Key: ledgertest.Signer(name).Key(), Role: role, Scope: scope, Name: name}
 	}
 	expect := func(a Action, want ...string) {
 		t.Helper()
@@ -40,28 +41,28 @@ func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 	}
 
 	// Carol opens north. South has no coordinator, so its first volunteer opens it.
-	expect(Action{Grants: []Grant{
+	expect(Action{Grants: []apitype.Grant{
 		grant("vic", "volunteer", "north"), grant("carol", "coordinator", "north"),
 		grant("sue", "volunteer", "south"), grant("sid", "volunteer", "south"),
 	}}, `rows in ""`, `grants in ""`, `rows in "north"`, `rows in "south"`, `grants in "north"`, `grants in "south"`)
-	expect(Action{Rename: &Rename{Key: ledgertest.Signer("vic").Key(), Name: "Victor"}}, `rows in "north"`)
-	expect(Action{Rename: &Rename{Key: ledgertest.Signer("sue").Key(), Name: "Susan"}}, `rows in ""`)
-	expect(Action{Revoke: &Revocation{Key: ledgertest.Signer("sid").Key(), KeepAll: true}}, `revocation in "south"`)
+	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("vic").Key(), Name: "Victor"}}, `rows in "north"`)
+	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("sue").Key(), Name: "Susan"}}, `rows in ""`)
+	expect(Action{Revoke: &apitype.Revocation{Key: ledgertest.Signer("sid").Key(), KeepAll: true}}, `revocation in "south"`)
 
 	// Under rules 2 only the names stay in their groups. Sue's first name is in the root, and must be changed there too.
 	expect(Action{Schema: "RULES 2"}, `schema in ""`)
-	expect(Action{Grants: []Grant{grant("sue", "volunteer", "south"), grant("eve", "volunteer", "east"), grant("cy", "coordinator", "south")}},
+	expect(Action{Grants: []apitype.Grant{grant("sue", "volunteer", "south"), grant("eve", "volunteer", "east"), grant("cy", "coordinator", "south")}},
 		`rows in ""`, `grants in ""`, `rows in "east"`, `rows in "south"`)
-	expect(Action{Rename: &Rename{Key: ledgertest.Signer("eve").Key(), Name: "Eva"}}, `rows in "east"`)
-	expect(Action{Rename: &Rename{Key: ledgertest.Signer("sue").Key(), Name: "Sue"}}, `rows in ""`, `rows in "south"`)
-	expect(Action{Revoke: &Revocation{Key: ledgertest.Signer("eve").Key(), KeepNone: true}}, `revocation in ""`)
+	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("eve").Key(), Name: "Eva"}}, `rows in "east"`)
+	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("sue").Key(), Name: "Sue"}}, `rows in ""`, `rows in "south"`)
+	expect(Action{Revoke: &apitype.Revocation{Key: ledgertest.Signer("eve").Key(), KeepNone: true}}, `revocation in ""`)
 }
 
 func TestDroppingAGroupSurvivesAFailureAtEveryCall(t *testing.T) {
 	fs := disktest.New()
 	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: examples.FloodGroups}, epoch))
 	d := openDevice(t, fs, founder)
-	must(d.StageAction(epoch, Action{Grants: []Grant{
+	must(d.StageAction(epoch, Action{Grants: []apitype.Grant{
 		{Key: clerk.Key(), Role: "coordinator", Scope: "north"}, {Key: clerk.Key(), Role: "coordinator", Scope: "south"},
 	}}))
 	must(0, d.commit())

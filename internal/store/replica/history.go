@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -13,49 +14,31 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// A Filter picks operations. Its zero fields pick all.
-type Filter struct {
-	Author *op.Key
-	Table  string
-	Row    []op.Value // a primary key in Table
-	Status Status
-	Before int64 // only earlier positions
-	Limit  int64 // 50 by default, and at most 1,000
-}
-
-// A Page is part of the history, newest first.
-type Page struct {
-	Ops []Entry `json:"ops"`
-	// Next is the Before that gives the following page, or 0 at the end. A page
-	// may be short, even empty, without being the last.
-	Next int64 `json:"next"`
-}
-
-// A search is a Filter in the log's own terms.
+// A search is a LogFilter in the log's own terms.
 type search struct {
-	Filter
+	apitype.LogFilter
 	*Snapshot
 	table *schema.Table
 }
 
 // List returns the operations that f picks, among a bounded stretch of the log.
-func (s *Snapshot) List(ctx context.Context, f Filter) (Page, error) {
+func (s *Snapshot) List(ctx context.Context, f apitype.LogFilter) (apitype.LogPage, error) {
 	search, err := s.newSearch(f)
 	if err != nil {
-		return Page{}, err
+		return apitype.LogPage{}, err
 	}
-	page, most := Page{Ops: []Entry{}}, int(min(cmp.Or(max(f.Limit, 0), 50), limit.Listed))
+	page, most := apitype.LogPage{Ops: []apitype.Entry{}}, int(min(cmp.Or(max(f.Limit, 0), 50), limit.Listed))
 	p := int64(s.Position())
 	if f.Before > 0 {
 		p = min(p, f.Before-1)
 	}
 	for end := max(p-limit.SearchedOps, 0); p > end && len(page.Ops) < most && ctx.Err() == nil; p-- {
 		if ok, err := search.picks(Pos(p)); err != nil {
-			return Page{}, err
+			return apitype.LogPage{}, err
 		} else if ok {
 			e, err := s.describe(Pos(p))
 			if err != nil {
-				return Page{}, err
+				return apitype.LogPage{}, err
 			}
 			page.Ops = append(page.Ops, e.Entry)
 		}
@@ -66,9 +49,9 @@ func (s *Snapshot) List(ctx context.Context, f Filter) (Page, error) {
 	return page, cmp.Or(ctx.Err(), s.log.Err())
 }
 
-func (s *Snapshot) newSearch(f Filter) (_ *search, err error) {
-	search := &search{Filter: f, Snapshot: s}
-	if !slices.Contains([]Status{"", Live, Cancelled, Waiting}, f.Status) {
+func (s *Snapshot) newSearch(f apitype.LogFilter) (_ *search, err error) {
+	search := &search{LogFilter: f, Snapshot: s}
+	if !slices.Contains([]apitype.OpStatus{"", apitype.Live, apitype.Cancelled, apitype.Waiting}, f.Status) {
 		return nil, fmt.Errorf("%w: a status is live, cancelled or waiting, not %q", ErrBadRequest, f.Status)
 	}
 	if f.Table != "" || len(f.Row) > 0 {
@@ -81,7 +64,7 @@ func (s *Snapshot) newSearch(f Filter) (_ *search, err error) {
 }
 
 func (s *search) picks(p Pos) (bool, error) {
-	if s.Filter.Status != "" && s.Snapshot.Status(p) != s.Filter.Status {
+	if s.LogFilter.Status != "" && s.Snapshot.Status(p) != s.LogFilter.Status {
 		return false, nil
 	}
 	e := s.log.Entry(p)
@@ -135,20 +118,6 @@ func keyIn(t *schema.Table, key []op.Value) ([]op.Value, error) {
 	return key, nil
 }
 
-// A RowWrite is one change to a row, and whether it still counts.
-type RowWrite struct {
-	Entry
-	Verb string   `json:"verb"`
-	Won  bool     `json:"won"` // it is the insert or delete that decides whether the row exists
-	Sets []RowSet `json:"sets"`
-}
-
-// A RowSet is what a write did to one column, and whether that still counts.
-type RowSet struct {
-	Set
-	Won bool `json:"won"`
-}
-
 // Inserts describes the inserts of a row, given its encoded primary key. S must come from Flush.
 func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) (tables.KeyInserts, error) {
 	return tables.Inserts(ctx, s.state, s.log, table, key)
@@ -161,7 +130,7 @@ func (s *Snapshot) Stamps(ctx context.Context, table schema.TableID, key []byte)
 
 // History lists the latest writes to a row, in the order in which they take
 // precedence. S must come from Flush.
-func (s *Snapshot) History(ctx context.Context, table string, key []op.Value) ([]RowWrite, error) {
+func (s *Snapshot) History(ctx context.Context, table string, key []op.Value) ([]apitype.RowWrite, error) {
 	t, err := s.table(table)
 	if err != nil {
 		return nil, err
@@ -173,14 +142,16 @@ func (s *Snapshot) History(ctx context.Context, table string, key []op.Value) ([
 	if err != nil {
 		return nil, err
 	}
-	writes := make([]RowWrite, len(h.Writes))
+	writes := make([]apitype.RowWrite, len(h.Writes))
 	for i, w := range h.Writes {
 		e, err := s.describe(w.Pos)
 		if err != nil {
 			return nil, err
 		}
-		sets := mapped(w.Sets, func(s tables.Set) RowSet { return RowSet{Set{s.Column, s.Value, s.Add}, s.Won} })
-		writes[i] = RowWrite{e.Entry, w.Verb.String(), w.Won, sets}
+		sets := mapped(w.Sets, func(s tables.Set) apitype.RowSet {
+			return apitype.RowSet{Set: apitype.Set{Column: s.Column, Value: s.Value, Add: s.Add}, Won: s.Won}
+		})
+		writes[i] = apitype.RowWrite{Entry: e.Entry, Verb: w.Verb.String(), Won: w.Won, Sets: sets}
 	}
 	return writes, nil
 }

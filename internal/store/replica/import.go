@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -16,25 +17,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
-
-// An ImportReport accounts for every operation in a file.
-type ImportReport struct {
-	Imported int `json:"imported"`
-	Known    int `json:"known"`   // already here
-	Refused  int `json:"refused"` // badly signed, invalid, or short of a parent
-	// Refusals says why, for the first 1,000.
-	Refusals []Refusal `json:"refusals"`
-	// Warning is for the caller to set, from what the file states.
-	Warning string `json:"warning,omitempty"`
-	// So are these counts of erasable values.
-	Values, ValuesSkipped int
-}
-
-// A Refusal says why an operation was not accepted.
-type Refusal struct {
-	Op     op.ID  `json:"op"`
-	Reason string `json:"reason"`
-}
 
 // A Checked is a batch of operations whose signatures have been checked.
 type Checked struct {
@@ -124,7 +106,7 @@ type Importer struct {
 	MayBeBackup bool
 
 	replica   *Replica
-	report    ImportReport
+	report    apitype.ImportReport
 	staged    int
 	postponed op.ID         // the last operation that was
 	batch     []op.Verified // what is left of it
@@ -180,7 +162,7 @@ func (im *Importer) IsCrowded() bool { return im.waitingBytes > limit.ImportWait
 
 // NewImporter begins an import.
 func (r *Replica) NewImporter() *Importer {
-	return &Importer{replica: r, report: ImportReport{Refusals: []Refusal{}}, waiting: map[op.ID][]op.Verified{}}
+	return &Importer{replica: r, report: apitype.ImportReport{Refusals: []apitype.Refusal{}}, waiting: map[op.ID][]op.Verified{}}
 }
 
 // Stage stages what it can of a batch, and what was waiting for that. An error
@@ -302,13 +284,13 @@ func (im *Importer) wake(parent op.ID) []op.Verified {
 func (im *Importer) refuse(id op.ID, reason string) {
 	im.report.Refused++
 	if len(im.report.Refusals) < limit.Listed {
-		im.report.Refusals = append(im.report.Refusals, Refusal{id, reason})
+		im.report.Refusals = append(im.report.Refusals, apitype.Refusal{Op: id, Reason: reason})
 	}
 }
 
 // Finish refuses what is still waiting. Stranded counts the operations that were
 // refused only for want of a parent.
-func (im *Importer) Finish() (report ImportReport, stranded int) {
+func (im *Importer) Finish() (report apitype.ImportReport, stranded int) {
 	for _, parent := range slices.SortedFunc(maps.Keys(im.waiting), op.ID.Compare) {
 		for _, v := range im.wake(parent) {
 			im.stranded++

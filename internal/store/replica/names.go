@@ -10,6 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -19,16 +20,10 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// A Rename names a device, under each of its grants that this device could have made.
-type Rename struct {
-	Key  op.Key
-	Name string
-}
-
 // WritesNames reports whether an action writes rows of the table of names. Before it
 // is staged, the tables must then show the whole log.
 func (a *Action) WritesNames() bool {
-	return a.Rename != nil || slices.ContainsFunc(a.Grants, func(g Grant) bool { return g.Name != "" })
+	return a.Rename != nil || slices.ContainsFunc(a.Grants, func(g apitype.Grant) bool { return g.Name != "" })
 }
 
 // CheckName refuses what an honest device should not write as a name.
@@ -62,7 +57,7 @@ func (n *namings) add(key op.Key, grant schema.Held, partition, name string) {
 	}
 }
 
-func (r *Replica) planRename(to Rename) (plan, error) {
+func (r *Replica) planRename(to apitype.Rename) (plan, error) {
 	if err := CheckName(to.Name); err != nil {
 		return plan{}, err
 	}
@@ -150,17 +145,6 @@ func (s *Snapshot) Names(ctx context.Context, keys []op.Key) (map[op.Key]string,
 	return names, err
 }
 
-// A Namesake is a device that bears a name, and the device that gave it that name.
-type Namesake struct {
-	Key     op.Key `json:"key"`
-	Name    string `json:"name"`
-	Role    string `json:"role"`
-	Scope   string `json:"scope"`
-	Status  string `json:"status"` // of the grant
-	NamedBy op.Key `json:"named_by"`
-	Asked   bool   `json:"asked"` // the device chose the name itself, when it joined with a ticket
-}
-
 // namesakes is the most that Named lists.
 const namesakes = 50
 
@@ -171,20 +155,20 @@ const namedSQL = `SELECT n.key, n.role, n.scope, n.partition, n.name, g.role, ii
 
 // Named lists the grants whose holders have a name, or have it as their first name.
 // ASCII case does not count. S must come from Flush.
-func (s *Snapshot) Named(ctx context.Context, name string) ([]Namesake, error) {
+func (s *Snapshot) Named(ctx context.Context, name string) ([]apitype.Namesake, error) {
 	result, _, err := s.Query(ctx, sandbox.Statement{SQL: namedSQL, Params: []op.Value{op.Text(name), op.Int(namesakes)}})
 	if err != nil {
 		return nil, err
 	}
-	found := []Namesake{}
+	found := []apitype.Namesake{}
 	for _, row := range result.Rows {
 		writes, err := s.History(ctx, s.view.Catalog.Names.Name, row[:4])
 		if err != nil {
 			return nil, err
 		}
-		n := Namesake{Name: row[4].Text(), Role: row[5].Text(), Scope: row[2].Text(), Status: row[6].Text(), Asked: row[7].Int() != 0}
+		n := apitype.Namesake{Name: row[4].Text(), Role: row[5].Text(), Scope: row[2].Text(), Status: row[6].Text(), Asked: row[7].Int() != 0}
 		n.Key, _ = op.ParseKey(row[0].Text())
-		if i := slices.IndexFunc(writes, func(w RowWrite) bool { return len(w.Sets) > 0 && w.Sets[0].Won }); i >= 0 {
+		if i := slices.IndexFunc(writes, func(w apitype.RowWrite) bool { return len(w.Sets) > 0 && w.Sets[0].Won }); i >= 0 {
 			n.NamedBy = writes[i].Author
 		}
 		found = append(found, n)

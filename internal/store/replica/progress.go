@@ -3,26 +3,19 @@ package replica
 import (
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// Progress is how far a long job has come.
-type Progress struct {
-	Ops int64 `json:"ops"` // dealt with so far
-	// Fraction runs from 0 to 1. It and SecondsLeft are 0 if the job's size is unknown.
-	Fraction    float64 `json:"fraction"`
-	SecondsLeft float64 `json:"seconds_left"`
-}
-
 // A Meter reports progress now and then, with the time left at the pace so far.
 type Meter struct {
-	report      func(Progress)
+	report      func(apitype.Progress)
 	clock       func() time.Time
 	start, last time.Time
 }
 
 // NewMeter starts timing a job. Report may be nil.
-func NewMeter(clock func() time.Time, report func(Progress)) *Meter {
+func NewMeter(clock func() time.Time, report func(apitype.Progress)) *Meter {
 	return &Meter{report, clock, clock(), clock()}
 }
 
@@ -33,7 +26,7 @@ func (m *Meter) Mark(ops, done, total int64) {
 		return
 	}
 	m.last = now
-	p := Progress{Ops: ops}
+	p := apitype.Progress{Ops: ops}
 	if done > 0 && total > 0 {
 		p.Fraction = min(float64(done)/float64(total), 1)
 		p.SecondsLeft = now.Sub(m.start).Seconds() * (1 - p.Fraction) / p.Fraction

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -14,37 +15,21 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-// A Proposal is an operation that is gathering the founders' signatures.
-type Proposal struct {
-	File    []byte   `json:"file"` // the operation in its full form
-	Op      op.ID    `json:"op"`
-	DB      op.ID    `json:"db"`
-	Signers []op.Key `json:"signers"`
-	Need    int      `json:"need,omitempty"`    // how many founders must sign, where that is known
-	Warning string   `json:"warning,omitempty"` // if it does less than was asked, or has not been checked
-
-	// A policy change cancels the forbidden writes that it neither descends from nor marks.
-	Parents []op.ID `json:"parents"`
-	Depth   uint32  `json:"depth"`           // the length of the longest path to it from the genesis
-	Group   string  `json:"group,omitempty"` // in which it acts, unless that is the root
-	Content
-}
-
 // Propose drafts an action for the founders to sign, and signs it if this device
 // is one of them. Of a revocation that takes several operations, it drafts the first.
-func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
+func (r *Replica) Propose(now time.Time, a Action) (apitype.Proposal, error) {
 	plan, err := r.planFor(now, a, byFounders)
 	if err != nil {
-		return Proposal{}, err
+		return apitype.Proposal{}, err
 	}
 	if len(plan.names) > 0 {
-		return Proposal{}, fmt.Errorf("%w: a proposal cannot name a device; leave the name out", ErrBadRequest)
+		return apitype.Proposal{}, fmt.Errorf("%w: a proposal cannot name a device; leave the name out", ErrBadRequest)
 	}
 	if len(plan.bodies) == 0 {
-		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
+		return apitype.Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
 	}
 	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
-		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, Grant.body))}
+		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, grantBody))}
 	}
 	// A refusal of what takes several operations would let a thief escape by granting itself roles.
 	plan.warning = strings.Trim(plan.unfinished+"; "+plan.warning, "; ")
@@ -54,7 +39,7 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 		v, err = cosign(r.folder, r.Signer, v, draftedHere)
 	}
 	if err != nil {
-		return Proposal{}, err
+		return apitype.Proposal{}, err
 	}
 	p := describeProposal(v)
 	p.Need, p.Warning = need, plan.warning
@@ -118,7 +103,7 @@ func CheckRaise(text string) error {
 }
 
 // DescribeProposal says what a proposal does and who has signed it, as far as its file tells.
-func DescribeProposal(v op.Verified) Proposal {
+func DescribeProposal(v op.Verified) apitype.Proposal {
 	p := describeProposal(v)
 	if kind := v.Op().Body.Kind(); kind == op.KindSchema && !IsSuccession(v.Op()) || kind == op.KindRevocation {
 		p.Warning = "what this cancels depends on its parents, cut and marks, which have not been checked against a replica; " +
@@ -127,18 +112,18 @@ func DescribeProposal(v op.Verified) Proposal {
 	return p
 }
 
-func describeProposal(v op.Verified) Proposal {
+func describeProposal(v op.Verified) apitype.Proposal {
 	o := v.Op()
-	return Proposal{
+	return apitype.Proposal{
 		File: o.Encode(), Op: o.ID, DB: o.DB, Signers: mapped(o.Cosigs, func(c op.Cosignature) op.Key { return c.Key }),
 		Parents: o.Parents, Depth: o.Depth, Group: o.Partition, Content: contentOf(o.Body, nil),
 	}
 }
 
 // ReviewProposal says what a proposal would do here, whoever has signed it. Nothing may be staged.
-func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
+func (r *Replica) ReviewProposal(v op.Verified) (apitype.Effect, error) {
 	if err := r.postponePolicy(v); err != nil {
-		return Effect{}, err
+		return apitype.Effect{}, err
 	}
 	review, err := r.Ledger.Reviewer().ReviewProposal(v)
 	effect := r.EffectOf(review.Effect)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -130,7 +131,7 @@ func newVillage(t *testing.T, seed uint64) *village {
 		signer := ledgertest.Signer("clerk", i)
 		d := openDevice(t, disktest.New(), signer)
 		t.Cleanup(func() { d.Close() })
-		must(v.founder.StageAction(epoch, Action{Grants: []Grant{{Key: signer.Key(), Role: "clerk", Scope: "x"}}}))
+		must(v.founder.StageAction(epoch, Action{Grants: []apitype.Grant{{Key: signer.Key(), Role: "clerk", Scope: "x"}}}))
 		must(0, v.founder.commit())
 		v.honest = append(v.honest, d)
 	}
@@ -253,7 +254,7 @@ func TestRevokingAThiefRestoresRowsThatWereTypedInAgain(t *testing.T) {
 			}
 		}
 		v.meet()
-		must(v.founder.StageAction(epoch, Action{Revoke: &Revocation{Key: v.thief.Signer.Key(), KeepNone: true}}))
+		must(v.founder.StageAction(epoch, Action{Revoke: &apitype.Revocation{Key: v.thief.Signer.Key(), KeepNone: true}}))
 		must(0, v.founder.commit())
 		if after := v.meet(); !maps.Equal(after, before) {
 			v.t.Fatalf("before the theft: %v\nafter the revocation: %v", before, after)

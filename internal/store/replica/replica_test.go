@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
@@ -74,7 +75,7 @@ func foundDevice(t *testing.T) *device {
 func pair(t *testing.T) (a, b *device) {
 	a, b = foundDevice(t), openDevice(t, disktest.New(), clerk)
 	t.Cleanup(func() { a.Close(); b.Close() })
-	must(a.StageAction(epoch, Action{Grants: []Grant{{Key: clerk.Key(), Role: "clerk", Scope: "north"}}}))
+	must(a.StageAction(epoch, Action{Grants: []apitype.Grant{{Key: clerk.Key(), Role: "clerk", Scope: "north"}}}))
 	must(0, a.commit())
 	b.pull(a)
 	return a, b
@@ -127,7 +128,7 @@ func (d *device) wantStock(want string) {
 	}
 }
 
-func (d *device) export(except Holdings) (ops []*op.Op) {
+func (d *device) export(except apitype.Holdings) (ops []*op.Op) {
 	var file bytes.Buffer
 	must(0, must(d.PlanExport(except)).Write(d.t.Context(), &file))
 	c, err := ReadChecked(context.Background(), pipeline.NewReader(opfile.NewReader(&file).Next))
@@ -137,7 +138,7 @@ func (d *device) export(except Holdings) (ops []*op.Op) {
 	return c.ops
 }
 
-func (d *device) load(ops []*op.Op) ImportReport {
+func (d *device) load(ops []*op.Op) apitype.ImportReport {
 	im := d.NewImporter()
 	for batch := range slices.Chunk(ops, 3) {
 		must(0, errors.Join(im.Stage(Checked{batch, op.VerifyAll(batch)}), d.commit()))
@@ -352,7 +353,7 @@ func TestImportTakesAnyOrderAndSaysWhatItRefused(t *testing.T) {
 		b.exec(fmt.Sprintf(`INSERT INTO stock VALUES ('north', 'b%d', 1)`, i))
 	}
 	a.pull(b)
-	ops := a.export(Holdings{})
+	ops := a.export(apitype.Holdings{})
 	last := ops[len(ops)-1]
 
 	forged := last.Encode()
@@ -380,7 +381,7 @@ func TestExportLeavesOutWhatTheOtherHas(t *testing.T) {
 	a, b := pair(t)
 	b.exec(`INSERT INTO stock VALUES ('north', 'shared', 1)`)
 	a.pull(b)
-	heads := Holdings{Heads: b.latest.Heads()}
+	heads := apitype.Holdings{Heads: b.latest.Heads()}
 	a.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
 	b.exec(`INSERT INTO stock VALUES ('north', 'b', 1)`)
 	for want, ops := range map[string][]*op.Op{"tips": a.export(must(b.Holdings())), "heads": a.export(heads)} {
@@ -393,16 +394,16 @@ func TestExportLeavesOutWhatTheOtherHas(t *testing.T) {
 func TestVerifyFindsAWrongVerdict(t *testing.T) {
 	a, _ := pair(t)
 	a.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
-	verify := func() VerifyReport {
-		return must(a.latest.Verify(t.Context(), disktest.New(), NewMeter(time.Now, nil)))
+	verify := func() (apitype.VerifyReport, error) {
+		return a.latest.Verify(t.Context(), disktest.New(), NewMeter(time.Now, nil))
 	}
-	if report := verify(); !report.OK || report.Recomputed != a.latest.Hash() {
+	if report := must(verify()); !report.OK || report.Recomputed != a.latest.Hash() {
 		t.Fatalf("%+v", report)
 	}
 	wrong := a.saved(must(a.Commit(epoch)).Batch)
 	wrong.View.Cancelled = wrong.View.Cancelled.With([]Pos{a.Log.Len()}, nil)
 	a.latest = must(a.Show(wrong))
-	if report := verify(); report.OK || report.Damage == nil {
+	if report, err := verify(); report.OK || !IsDamage(err) {
 		t.Fatalf("%+v", report)
 	}
 }
@@ -439,10 +440,10 @@ func TestARowCannotOutgrowTheTables(t *testing.T) {
 // So a thief must not escape by holding more grants than one can name.
 func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 	a, _ := pair(t)
-	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]Grant{{Key: clerk.Key(), Role: "clerk", Scope: "south"}}, limit.Grants)}))
+	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]apitype.Grant{{Key: clerk.Key(), Role: "clerk", Scope: "south"}}, limit.Grants)}))
 	must(0, a.commit())
 	for _, stays := range []bool{true, false} {
-		p, err := a.Propose(epoch, Action{Revoke: &Revocation{Key: clerk.Key(), KeepAll: true}})
+		p, err := a.Propose(epoch, Action{Revoke: &apitype.Revocation{Key: clerk.Key(), KeepAll: true}})
 		if err != nil || stays && p.Warning == "" {
 			t.Fatalf("warning %q, error %v", p.Warning, err)
 		}
@@ -459,7 +460,7 @@ func TestAGroupReadsWhatTheTablesWillHaveOfAKeyThatIsUsedAgain(t *testing.T) {
 	b.exec(`INSERT INTO stock VALUES ('north', 'rice', 1)`)
 	a.pull(b)
 	a.exec(`UPDATE stock SET n = n + 40`)
-	must(a.StageAction(epoch, Action{Revoke: &Revocation{Key: clerk.Key(), KeepNone: true}}))
+	must(a.StageAction(epoch, Action{Revoke: &apitype.Revocation{Key: clerk.Key(), KeepNone: true}}))
 	must(0, a.commit())
 
 	g := must(a.NewGroup(a.latest))
@@ -557,7 +558,7 @@ func TestASaveNeedsOneFsync(t *testing.T) {
 		run  func()
 	}{
 		{"an action with a request id", func() {
-			must(a.StageAction(epoch, Action{RequestID: "action", Grants: []Grant{{Key: clerk.Key(), Role: "clerk", Scope: "north"}}}))
+			must(a.StageAction(epoch, Action{RequestID: "action", Grants: []apitype.Grant{{Key: clerk.Key(), Role: "clerk", Scope: "north"}}}))
 			must(0, a.commit())
 		}},
 		{"a write", func() { a.exec(insert) }},

@@ -5,29 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A Revocation ends a key's grants. The root package's Revocation describes its fields.
-type Revocation struct {
-	Key           op.Key
-	Tips          []op.ID
-	KeepThrough   []op.ID
-	KeepNone      bool
-	Since         time.Time
-	KeepAll       bool
-	KeepLive      bool
-	KeepCancelled bool
-
-	CancelUnordered bool
-	Partial         bool
-	Move            bool
-}
-
-// check refuses a revocation that does not choose its cut in exactly one way.
-func (rev *Revocation) check(now time.Time) error {
+// checkCut refuses a revocation that does not choose its cut in exactly one way.
+func checkCut(rev apitype.Revocation, now time.Time) error {
 	ways := count(rev.Tips != nil, len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero(), rev.KeepAll, rev.KeepLive, rev.KeepCancelled)
 	switch {
 	case ways == 0 && rev.KeepThrough != nil:
@@ -47,7 +32,7 @@ func (rev *Revocation) check(now time.Time) error {
 }
 
 // keepOf puts a revocation's choice in the ledger's terms.
-func (r *Replica) keepOf(rev Revocation) (keep author.Keep, err error) {
+func (r *Replica) keepOf(rev apitype.Revocation) (keep author.Keep, err error) {
 	keep = author.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial, Move: rev.Move}
 	switch {
 	case len(rev.Tips) > 0:
@@ -64,8 +49,8 @@ func (r *Replica) keepOf(rev Revocation) (keep author.Keep, err error) {
 	return keep, err
 }
 
-func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (plan, error) {
-	if err := rev.check(now); err != nil {
+func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, by actor) (plan, error) {
+	if err := checkCut(rev, now); err != nil {
 		return plan{}, err
 	}
 	if rev.Move && by == byFounders {
@@ -95,19 +80,11 @@ func bodiesOf[B op.Body](bodies []B) []op.Body {
 	return mapped(bodies, func(body B) op.Body { return body })
 }
 
-// A Cut is what a dry run proposes to keep. The root package's Cut describes its fields.
-type Cut struct {
-	Tips       []op.ID
-	Disputed   []Entry
-	LastSyncMs int64
-	IsLinked   bool // The node sets this.
-}
-
-func (r *Replica) describeCut(proposed *author.Cut) (*Cut, error) {
+func (r *Replica) describeCut(proposed *author.Cut) (*apitype.Cut, error) {
 	if proposed == nil {
 		return nil, nil
 	}
-	c := &Cut{Tips: mapped(proposed.Tips, r.Log.ID), LastSyncMs: proposed.LatestMs}
+	c := &apitype.Cut{Tips: mapped(proposed.Tips, r.Log.ID), Disputed: []apitype.Entry{}, LastSyncMs: proposed.LatestMs}
 	saved := &Snapshot{view: r.Ledger.View(), log: r.Log.Snapshot()}
 	for _, p := range proposed.Disputed {
 		e, err := saved.describe(p)
@@ -129,7 +106,7 @@ type Dispute struct {
 }
 
 // noteDisputes makes a staged revocation's dispute durable, if it has one. That goes before the revocation's own save.
-func (r *Replica) noteDisputes(rev *Revocation, cut *author.Cut, staged Pos) (err error) {
+func (r *Replica) noteDisputes(rev *apitype.Revocation, cut *author.Cut, staged Pos) (err error) {
 	if rev == nil || rev.Move || len(cut.Disputed) == 0 {
 		return nil
 	}

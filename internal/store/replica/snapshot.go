@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -52,22 +53,13 @@ func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
 // HashOf is the state hash of some partitions.
 func (s *Snapshot) HashOf(partitions ...string) op.ID { return s.state.HashOf(partitions...) }
 
-// A Status is where an operation stands on this replica.
-type Status string
-
-const (
-	Live      Status = "live"
-	Cancelled Status = "cancelled"
-	Waiting   Status = "waiting"
-)
-
 // Status is that of the saved operation at p.
-func (s *Snapshot) Status(p Pos) Status {
+func (s *Snapshot) Status(p Pos) apitype.OpStatus {
 	switch {
 	case p > s.view.Len:
-		return Waiting
+		return apitype.Waiting
 	case s.view.Cancelled.Has(p):
-		return Cancelled
+		return apitype.Cancelled
 	}
-	return Live
+	return apitype.Live
 }

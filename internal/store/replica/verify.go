@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -18,33 +19,20 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// A VerifyReport is the outcome of checking a whole history again.
-type VerifyReport struct {
-	OK         bool     `json:"ok"`
-	Ops        int64    `json:"ops"`
-	StateHash  op.ID    `json:"state_hash"` // what the replica shows
-	Recomputed op.ID    `json:"recomputed"`
-	Problems   []string `json:"problems"`
-	// Values is for the caller to set. It counts the erasable values that are sound.
-	Values int
-	// Damage is set if the replica can repair what is wrong by being opened again.
-	Damage error `json:"-"`
-}
-
 // Verify trusts nothing that s has concluded. It gives every operation to an
-// empty replica in scratch, as a peer would, and compares the outcomes. An error
-// means that it could not finish, and not that anything is wrong.
-func (s *Snapshot) Verify(ctx context.Context, scratch disk.FS, meter *Meter) (VerifyReport, error) {
-	report := VerifyReport{Ops: int64(s.Position()), StateHash: s.Hash(), Problems: []string{}}
+// empty replica in scratch, as a peer would, and compares the outcomes. If it finds damage, the report
+// has that too. Any other error means that it could not finish, and not that anything is wrong.
+func (s *Snapshot) Verify(ctx context.Context, scratch disk.FS, meter *Meter) (apitype.VerifyReport, error) {
+	report := apitype.VerifyReport{Ops: int64(s.Position()), StateHash: s.Hash(), Problems: []string{}}
 	err := s.verify(ctx, scratch, meter, &report)
 	if IsDamage(err) {
-		report.Problems, report.Damage, err = append(report.Problems, err.Error()), err, nil
+		report.Problems = append(report.Problems, err.Error())
 	}
 	report.OK = err == nil && len(report.Problems) == 0
 	return report, err
 }
 
-func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, report *VerifyReport) error {
+func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, report *apitype.VerifyReport) error {
 	for p, err := Pos(1), error(nil); p <= s.Position(); {
 		p, err = s.log.Scrub(p, limit.ScrubOps)
 		if cmp.Or(err, ctx.Err()) != nil {
@@ -74,7 +62,7 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 }
 
 // replay runs four stages at once: reading, checking signatures, judging and folding.
-func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS, meter *Meter, report *VerifyReport) (refusals []Refusal, err error) {
+func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS, meter *Meter, report *apitype.VerifyReport) (refusals []apitype.Refusal, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	ops := pipeline.NewReader(opsOf(s.log, s.Position()))
 	defer ops.Close()
@@ -127,7 +115,7 @@ func opsOf(log *oplog.Reader, last Pos) func() (*op.Op, error) {
 
 // judgeAgain hands on what the witness has saved, in stretches that suit the tables.
 // It stops at the first batch with a refusal, as the rest descend from it.
-func judgeAgain(ctx context.Context, witness *Replica, ops *pipeline.Reader, judged chan<- Saved) ([]Refusal, error) {
+func judgeAgain(ctx context.Context, witness *Replica, ops *pipeline.Reader, judged chan<- Saved) ([]apitype.Refusal, error) {
 	var handed Pos
 	hand := func() {
 		select {

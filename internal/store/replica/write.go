@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -307,9 +308,9 @@ func (d *Draft) RunAll(ctx context.Context, statements []sandbox.Statement) erro
 }
 
 // Describe compiles a statement without running it.
-func (d *Draft) Describe(ctx context.Context, sql string) (sandbox.Description, error) {
+func (d *Draft) Describe(ctx context.Context, sql string) (apitype.Description, error) {
 	if err := d.begin(); err != nil {
-		return sandbox.Description{}, err
+		return apitype.Description{}, err
 	}
 	return d.scratch.Describe(ctx, sql)
 }

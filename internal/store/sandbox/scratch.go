@@ -9,6 +9,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -301,17 +302,9 @@ func (s *Scratch) failed(err error) error {
 	return err
 }
 
-// A Description is what a statement takes and gives.
-type Description struct {
-	Params         []string // each parameter's name with its sign, or "" for a plain ?
-	Columns, Types []string
-	ReadOnly       bool
-	Explain        bool
-}
-
 // Describe compiles a statement without running it.
-func (s *Scratch) Describe(ctx context.Context, sql string) (Description, error) {
-	d := Description{ReadOnly: !IsWrite(sql), Explain: firstToken(sql).is("EXPLAIN")}
+func (s *Scratch) Describe(ctx context.Context, sql string) (apitype.Description, error) {
+	d := apitype.Description{ReadOnly: !IsWrite(sql), Explain: firstToken(sql).is("EXPLAIN")}
 	if kind := KindOf(sql); kind != Read && kind != Write || asksForOutline(s.catalog, sql) {
 		return d, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
@@ -172,22 +173,15 @@ func (c *counts) blame(lie error) {
 	}
 }
 
-// A Metric is one number to export. Label, if set, is its reason.
-type Metric struct {
-	Name, Label, Help string
-	Counter           bool
-	Value             float64
-}
-
 // Metrics reports the counters, and the size of every buffer.
-func (e *Engine) Metrics() []Metric {
-	count := func(name string, n uint64, help string) Metric {
-		return Metric{Name: "sync_" + name + "_total", Help: help, Counter: true, Value: float64(n)}
+func (e *Engine) Metrics() []apitype.Metric {
+	count := func(name string, n uint64, help string) apitype.Metric {
+		return apitype.Metric{Name: "sync_" + name + "_total", Help: help, Counter: true, Value: float64(n)}
 	}
-	gauge := func(name string, n int, help string) Metric {
-		return Metric{Name: "sync_" + name, Help: help, Value: float64(n)}
+	gauge := func(name string, n int, help string) apitype.Metric {
+		return apitype.Metric{Name: "sync_" + name, Help: help, Value: float64(n)}
 	}
-	refused := func(reason string, n uint64) Metric {
+	refused := func(reason string, n uint64) apitype.Metric {
 		m := count("refused", n, "Operations and messages refused, by reason.")
 		m.Label = reason
 		return m
@@ -202,7 +196,7 @@ func (e *Engine) Metrics() []Metric {
 			choked++
 		}
 	}
-	return []Metric{
+	return []apitype.Metric{
 		count("admitted", pool.Admitted, "Operations admitted from peers."),
 		count("verified", pool.Verified, "Operations whose signatures were checked."),
 		count("batches", pool.Batches, "Batches of signatures checked."),

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -79,7 +80,7 @@ func (v *victim) admit(ops []op.Verified) {
 }
 
 func (v *victim) revoke(thief op.Key) {
-	_, err := v.StageAction(time.Now(), replica.Action{Revoke: &replica.Revocation{Key: thief, KeepNone: true}})
+	_, err := v.StageAction(time.Now(), replica.Action{Revoke: &apitype.Revocation{Key: thief, KeepNone: true}})
 	v.check(err)
 	v.save()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -72,11 +73,11 @@ func (a *act) write(args []string) []string {
 }
 
 func (a *act) grant(args []string) []string {
-	return a.do(replica.Action{Grants: []replica.Grant{{Key: a.person(args[0]).signer.Key(), Role: args[1], Scope: args[2]}}})
+	return a.do(replica.Action{Grants: []apitype.Grant{{Key: a.person(args[0]).signer.Key(), Role: args[1], Scope: args[2]}}})
 }
 
 func (a *act) revoke(args []string) []string {
-	r := &replica.Revocation{Key: a.person(args[1]).signer.Key(), KeepNone: args[2] != "", KeepThrough: a.ids(args[3])}
+	r := &apitype.Revocation{Key: a.person(args[1]).signer.Key(), KeepNone: args[2] != "", KeepThrough: a.ids(args[3])}
 	if args[4] != "" {
 		r.Since = a.labelled(args[4]).at
 	}

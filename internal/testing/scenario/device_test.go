@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -215,7 +216,7 @@ var pastRows = flag.Int("past-rows", 2, "how many rows of each table of a past v
 func (r *referee) compare(d *device, s *replica.Snapshot, want *model.View) {
 	for p := replica.Pos(1); p <= s.Position(); p++ {
 		id := s.Log().ID(p)
-		if want.Live[id] != (s.Status(p) == replica.Live) {
+		if want.Live[id] != (s.Status(p) == apitype.Live) {
 			panic(fmt.Sprintf("operation %s (%s, at %d) is %s, and the model says otherwise", id.Short(), s.Log().Entry(p).Kind, p, s.Status(p)))
 		}
 	}

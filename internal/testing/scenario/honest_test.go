@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -114,15 +115,15 @@ func expectedRow(t *schema.Table, c op.Change, old []op.Value) []op.Value {
 func (d *delivery) revokeSomeone() {
 	key := pick(d.rng, d.g.actors...).Key()
 	isThief := d.rng.IntN(2) == 0
-	if isRefused := d.revoke(replica.Revocation{Key: key, KeepNone: isThief, KeepAll: !isThief}); isRefused {
-		if d.revoke(replica.Revocation{Key: key, KeepLive: true}) || d.revoke(replica.Revocation{Key: key, KeepCancelled: true}) {
+	if isRefused := d.revoke(apitype.Revocation{Key: key, KeepNone: isThief, KeepAll: !isThief}); isRefused {
+		if d.revoke(apitype.Revocation{Key: key, KeepLive: true}) || d.revoke(apitype.Revocation{Key: key, KeepCancelled: true}) {
 			panic("a cut that says what to do with cancelled work was refused")
 		}
 	}
 }
 
 // revoke holds a dry run to what the revocation then does. It reports whether that was refused for its key's cancelled work.
-func (d *delivery) revoke(revocation replica.Revocation) (isRefused bool) {
+func (d *delivery) revoke(revocation apitype.Revocation) (isRefused bool) {
 	action := replica.Action{Revoke: &revocation}
 	before := d.given.Current()
 	effect, err := d.DryRun(time.Time{}, action)

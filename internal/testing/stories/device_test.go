@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/opfile"
-	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
@@ -173,7 +173,7 @@ func (w *world) look(d *device) (v view) {
 }
 
 // nothing is holdings for which an export has everything, and yet is no backup that could be refused.
-var nothing = replica.Holdings{Heads: []op.ID{{1}}}
+var nothing = apitype.Holdings{Heads: []op.ID{{1}}}
 
 // inspect exports all that a device has, and adds that to the history. It returns what the file has, and calls whole.
 func (w *world) inspect(d *device) (said testimony) {

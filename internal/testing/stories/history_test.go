@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
@@ -177,7 +178,7 @@ func newBeginning(t *testing.T) *beginning {
 			}
 		}
 		var file bytes.Buffer
-		must(0, first.Export(ctx, &file, replica.Holdings{}))
+		must(0, first.Export(ctx, &file, apitype.Holdings{}))
 		for i := founder + 1; i < devices; i++ {
 			n := open(i)
 			must(n.Import(ctx, bytes.NewReader(file.Bytes()), 0, nil))
@@ -195,14 +196,14 @@ func shortenLaps(folder *disktest.FS) {
 	must(0, errors.Join(journal.Put("story", []byte{1}), journal.Close()))
 }
 
-func grantsTo(holders []int) (grants []replica.Grant) {
+func grantsTo(holders []int) (grants []apitype.Grant) {
 	for _, i := range holders {
 		scopes := []string{schema.EveryScope}
 		if granted[i] != everything {
 			scopes = groupsOf(granted[i])
 		}
 		for _, scope := range scopes {
-			grants = append(grants, replica.Grant{Key: signers[i].Key(), Role: roles[ranks[i]], Scope: scope})
+			grants = append(grants, apitype.Grant{Key: signers[i].Key(), Role: roles[ranks[i]], Scope: scope})
 		}
 	}
 	return grants

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -144,13 +145,13 @@ func (w *world) call(e event) {
 	d, other, p := &w.devices[e.a], &w.devices[e.b], e.partition
 	switch e.verb {
 	case "exports":
-		w.export(d, replica.Holdings{})
+		w.export(d, apitype.Holdings{})
 	case "imports an earlier file":
 		if len(w.files) > 0 {
 			w.load(d, pick(w.dice, w.files...), e.cutAfter)
 		}
 	case "imports all of":
-		w.load(d, w.export(other, pick(w.dice, nothing, replica.Holdings{})), e.cutAfter)
+		w.load(d, w.export(other, pick(w.dice, nothing, apitype.Holdings{})), e.cutAfter)
 	case "imports the rest from":
 		if holdings, err := d.node.Holdings(); err == nil {
 			w.load(d, w.export(other, holdings), e.cutAfter)
@@ -180,7 +181,7 @@ func (w *world) sign(e event) {
 	case "writes":
 		w.write(d, e.partition, pick(w.dice, 1, 1, 1, heavy))
 	case "opens the east":
-		do(replica.Action{Grants: []replica.Grant{{Key: op.NewSigner([32]byte{devices}).Key(), Role: "helper", Scope: "east"}}})
+		do(replica.Action{Grants: []apitype.Grant{{Key: op.NewSigner([32]byte{devices}).Key(), Role: "helper", Scope: "east"}}})
 		if ranks[d.id] < len(roles)-1 && granted[d.id] == everything {
 			w.noteOpened(d)
 		}
@@ -189,7 +190,7 @@ func (w *world) sign(e event) {
 		if ranks[e.a] >= ranks[e.b] {
 			return
 		}
-		if r, isTaken := do(replica.Action{Revoke: &replica.Revocation{Key: signers[e.b].Key(), KeepAll: keepsAll, KeepNone: !keepsAll}}); isTaken {
+		if r, isTaken := do(replica.Action{Revoke: &apitype.Revocation{Key: signers[e.b].Key(), KeepAll: keepsAll, KeepNone: !keepsAll}}); isTaken {
 			made := revocation{id: *r.Op, target: e.b}
 			if keepsAll {
 				made.keeps = before
@@ -339,7 +340,7 @@ func (w *world) drop(d *device, p int) {
 }
 
 // export returns nil if the device refuses.
-func (w *world) export(d *device, except replica.Holdings) *file {
+func (w *world) export(d *device, except apitype.Holdings) *file {
 	var written bytes.Buffer
 	if !w.tally("exports", d.node.Export(context.Background(), &written, except) == nil) {
 		return nil
