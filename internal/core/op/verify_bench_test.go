@@ -28,15 +28,19 @@ func BenchmarkStandardLibrary(b *testing.B) {
 
 // BenchmarkCrowd times one signature, in batches, when 40,000 keys take turns.
 func BenchmarkCrowd(b *testing.B) {
-	ops := crowd()
-	VerifyAll(ops)
-	for _, size := range []int{1, 8, 40, 100, 250} {
-		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
-			b.ReportAllocs()
-			for done := 0; done < b.N; done += size {
-				from := done % len(ops)
-				VerifyAll(ops[from : from+size])
-			}
-		})
+	for _, keys := range []int{1000, 40_000} {
+		ops, next := crowd()[:keys], 0
+		for range len(crowd()) / keys {
+			VerifyAll(ops)
+		}
+		for _, size := range []int{1, 8, 40, 100, 250} {
+			b.Run(fmt.Sprintf("keys=%d/batch=%d", keys, size), func(b *testing.B) {
+				b.ReportAllocs()
+				for done := 0; done < b.N; done += size {
+					next = (next/size + 1) * size % len(ops)
+					VerifyAll(ops[next : next+size])
+				}
+			})
+		}
 	}
 }

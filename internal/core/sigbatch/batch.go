@@ -42,9 +42,14 @@ type signature struct {
 
 // A signer is a key, and the weight that all its signatures give it.
 type signer struct {
-	key      compressed
-	isCached bool
-	weight   scalar.Scalar
+	encoded   [32]byte
+	weight    scalar.Scalar
+	multiples multiples
+
+	// These are set only if the key has no table.
+	key     compressed
+	hasRoot bool       // keyRoots knew the key
+	vacant  *tableSlot // where the key's table is to go, or nil
 }
 
 // Add takes in a signature. It keeps none of its arguments.
@@ -70,8 +75,7 @@ func (b *Batch) placeOf(key *[32]byte) int {
 		b.places = map[[32]byte]int{}
 	}
 	place = len(b.signers)
-	b.signers, b.places[*key] = append(b.signers, signer{}), place
-	b.signers[place].key.set(key)
+	b.signers, b.places[*key] = append(b.signers, signer{encoded: *key}), place
 	return place
 }
 
@@ -80,8 +84,10 @@ var base = func() point {
 	var c compressed
 	c.set((*[32]byte)(&baseY))
 	decompress([]*compressed{&c})
-	return affine(&c.x, &c.y)
+	return c.point()
 }()
+
+var baseTable = newTable(base)
 
 // Verify reports whether every signature is good, and empties the Batch.
 func (b *Batch) Verify() bool {
@@ -96,15 +102,15 @@ func (b *Batch) Verify() bool {
 	var baseWeight, product scalar.Scalar
 	for i := range b.signatures {
 		s := &b.signatures[i]
-		weight, keyWeight := b.addRandomMultiple(affine(&s.nonce.x, &s.nonce.y)), &b.signers[s.signer].weight
+		weight, keyWeight := b.addRandomMultiple(s.nonce.point()), &b.signers[s.signer].weight
 		keyWeight.Add(keyWeight, product.Mul(&weight, &s.challenge))
 		baseWeight.Add(&baseWeight, product.Mul(&weight, &s.response))
 	}
 	for i := range b.signers {
 		s := &b.signers[i]
-		b.sum.addMultiple(affine(&s.key.x, &s.key.y), &s.weight)
+		b.sum.addMultiple(s.multiples, &s.weight)
 	}
-	b.sum.addMultiple(base, baseWeight.Neg(&baseWeight))
+	b.sum.addMultiple(b.sum.keepTable(&baseTable), baseWeight.Neg(&baseWeight))
 	return b.sum.total().hasSmallOrder()
 }
 
@@ -114,17 +120,20 @@ func (b *Batch) reset() {
 	b.sum.reset()
 }
 
-// findPoints decompresses every R and every key. It reports whether all are points, and the keys usable.
+// findPoints decompresses every R, and finds the multiples of every key. It reports whether all are points, and the keys usable.
 func (b *Batch) findPoints() bool {
 	for i := range b.signatures {
 		b.unsolved = append(b.unsolved, &b.signatures[i].nonce)
 	}
 	for i := range b.signers {
 		s := &b.signers[i]
-		if !s.key.isReduced() {
+		if s.vacant = keyTables.lend(s, &b.sum); s.multiples != (multiples{}) {
+			continue
+		}
+		if s.key.set(&s.encoded); !s.key.isReduced() {
 			return false
 		}
-		if s.isCached = keyRoots.find(&s.key); !s.isCached {
+		if s.hasRoot = keyRoots.find(&s.key); !s.hasRoot {
 			b.unsolved = append(b.unsolved, &s.key)
 		}
 	}
@@ -132,13 +141,26 @@ func (b *Batch) findPoints() bool {
 		return false
 	}
 	for i := range b.signers {
-		if s := &b.signers[i]; !s.isCached {
-			if affine(&s.key.x, &s.key.y).hasSmallOrder() {
-				return false
-			}
-			keyRoots.add(&s.key)
+		if s := &b.signers[i]; s.multiples == (multiples{}) && !b.takeKey(s) {
+			return false
 		}
 	}
+	return true
+}
+
+// takeKey works out the multiples of a key that has been decompressed, and reports whether the key is usable.
+func (b *Batch) takeKey(s *signer) bool {
+	p := s.key.point()
+	if !s.hasRoot {
+		if p.hasSmallOrder() {
+			return false
+		}
+		keyRoots.add(&s.key)
+	}
+	if s.vacant != nil {
+		keyTables.fill(s.vacant, s)
+	}
+	s.multiples = b.sum.keepMultiples(p)
 	return true
 }
 
@@ -151,8 +173,12 @@ const weightDigits, weightPlaces = 24, 228
 // addRandomMultiple adds a random multiple of p to the sum, and returns its weight.
 func (b *Batch) addRandomMultiple(p point) (weight scalar.Scalar) {
 	var places [4]uint64 // a set, with each choice of weightDigits places as likely as any other
-	for count := 0; count < weightDigits; {
-		if place := uint8(b.random.Uint64()); place < weightPlaces {
+	var unused uint64
+	for count, drawn := 0, 0; count < weightDigits; drawn, unused = drawn+1, unused>>8 {
+		if drawn%8 == 0 {
+			unused = b.random.Uint64()
+		}
+		if place := uint8(unused); place < weightPlaces {
 			count += int(^places[place/64] >> (place % 64) & 1)
 			places[place/64] |= 1 << (place % 64)
 		}
@@ -162,7 +188,7 @@ func (b *Batch) addRandomMultiple(p point) (weight scalar.Scalar) {
 	for i, word := range places {
 		for ; word != 0; word &= word - 1 {
 			power, sign := 64*i+bits.TrailingZeros64(word)+gaps, sign(signs>>gaps&1)
-			b.sum.addDigit(addend, power, sign)
+			b.sum.addDigit(addend, 0, power, sign)
 			bySign[sign][power/8] |= 1 << (power % 8)
 			gaps++
 		}

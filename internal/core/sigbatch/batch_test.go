@@ -65,14 +65,20 @@ func TestAnyBytesDecompressAndMultiplyAsInTheLibrary(t *testing.T) {
 			continue
 		}
 		points++
-		ours, weight := affine(&c.x, &c.y), edgyScalar(random)
+		ours, weight := c.point(), edgyScalar(random)
 		if ours.hasSmallOrder() != theirs.IsSmallOrder() {
 			t.Fatalf("%x has a small order: %v", encoded, ours.hasSmallOrder())
 		}
+		want := encodeTheirs(theirs.Mul(theirs, weight))
 		s.reset()
-		s.addMultiple(ours, weight)
-		if encode(s.total()) != encodeTheirs(theirs.Mul(theirs, weight)) {
+		s.addMultiple(s.keepMultiples(ours), weight)
+		if encode(s.total()) != want {
 			t.Fatalf("%x times %v is wrong", encoded, weight)
+		}
+		s.reset()
+		s.addMultiple(s.keepTable(new(newTable(ours))), weight)
+		if encode(s.total()) != want {
+			t.Fatalf("%x times %v is wrong by its table", encoded, weight)
 		}
 	}
 	if points < 1000 {
@@ -87,9 +93,10 @@ func TestRandomWeightsUseEveryPowerAndNoNeighbours(t *testing.T) {
 	var used [256][2]int
 	for range draws {
 		weight, digits := b.addRandomMultiple(base), 0
-		for power, steps := range b.sum.steps {
-			for _, step := range steps {
-				if power > 250 || len(steps)+len(b.sum.steps[power+1]) > 1 {
+		for power, lists := range b.sum.lists {
+			if lists[0] != 0 {
+				step := b.sum.steps[lists[0]-1]
+				if power > 250 || step.next != 0 || b.sum.lists[power+1][0] != 0 {
 					t.Fatalf("the digit at %d is too high, or has a neighbour", power)
 				}
 				used[power][step.sign]++

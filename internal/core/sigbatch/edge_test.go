@@ -118,3 +118,23 @@ func TestErrorsThatCancelEachOtherAreRefused(t *testing.T) {
 		wantLibrarysVerdict(t, &b, slices.Concat(good, []signed{s.plus(big.NewInt(1)), s.plus(big.NewInt(-1))})...)
 	}
 }
+
+func TestATableServesOnlyItsOwnKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	key := mixedPoint(edgyScalar(random), 0)
+	var b Batch
+	good := signWith(key, mixedPoint(edgyScalar(random), 0))
+	for range mostScore * slotsPerSet * worthyScore {
+		wantLibrarysVerdict(t, &b, good)
+	}
+	if slot := keyTables.count(&good.key); slot == nil || slot.key != good.key {
+		t.Fatal("a key that signs in every batch has no table")
+	}
+	wantLibrarysVerdict(t, &b, good.plus(big.NewInt(1)))
+
+	// This key claims the same slot, and its signature would pass by the first key's table.
+	key.encoded[20]++
+	if wantLibrarysVerdict(t, &b, signWith(key, mixedPoint(edgyScalar(random), 0))) {
+		t.Error("a signature passed under another key")
+	}
+}

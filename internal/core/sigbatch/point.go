@@ -5,6 +5,7 @@ import fp "github.com/cloudflare/circl/math/fp25519"
 // The curve is −x² + y² = 1 + d·x²·y², over the integers modulo 2²⁵⁵ − 19. These constants are from RFC 8032.
 var (
 	one    = fp.Elt{1}
+	half   = quotient(1, 2)
 	curveD = quotient(-121665, 121666)
 	twiceD = quotient(-2*121665, 121666)
 	baseY  = quotient(4, 5)
@@ -34,17 +35,26 @@ type point struct{ x, y, z, t fp.Elt }
 
 var identity = point{y: one, z: one}
 
-func affine(x, y *fp.Elt) point {
-	p := point{x: *x, y: *y, z: one}
-	fp.Mul(&p.t, x, y)
+// point is the decompressed point. Its z is a half, so that its addend needs no scale.
+func (c *compressed) point() point {
+	p := point{z: half}
+	fp.Mul(&p.x, &c.x, &half)
+	fp.Mul(&p.y, &c.y, &half)
+	fp.Mul(&p.t, &p.x, &c.y)
 	return p
 }
 
 // An addend is a point in the form in which it is cheapest to add, or to subtract.
 type addend struct {
+	unscaled
+	twiceZ   fp.Elt
+	isScaled bool // Otherwise twice z is 1, which saves a multiplication, and twiceZ is not read.
+}
+
+// An unscaled is an addend without its z.
+type unscaled struct {
 	sumAndDifference [2]fp.Elt // y+x and y−x
-	twiceZ, twiceDT  fp.Elt
-	isAffine         bool // z is 1, which saves a multiplication
+	twiceDT          fp.Elt
 }
 
 func (q *addend) set(p *point) {
@@ -52,7 +62,7 @@ func (q *addend) set(p *point) {
 	fp.AddSub(&q.sumAndDifference[0], &q.sumAndDifference[1])
 	fp.Add(&q.twiceZ, &p.z, &p.z)
 	fp.Mul(&q.twiceDT, &p.t, &twiceD)
-	q.isAffine = p.z == one
+	q.isScaled = p.z != half
 }
 
 // A sign is 0 for plus and 1 for minus. It serves as an index, since a branch on it could not be predicted.
@@ -61,19 +71,17 @@ type sign uint8
 // add adds q to p, or subtracts it.
 func (p *point) add(q *addend, s sign) {
 	var e, h fp.Elt
-	var pair [2]fp.Elt
 	fp.AddSub(&p.y, &p.x)
-	if q.isAffine {
-		fp.Add(&pair[0], &p.z, &p.z)
-	} else {
-		fp.Mul(&pair[0], &p.z, &q.twiceZ)
+	if q.isScaled {
+		fp.Mul(&p.z, &p.z, &q.twiceZ)
 	}
-	fp.Mul(&pair[1], &p.t, &q.twiceDT)
+	fp.Mul(&p.t, &p.t, &q.twiceDT)
 	fp.Mul(&h, &p.y, &q.sumAndDifference[s&1])
 	fp.Mul(&e, &p.x, &q.sumAndDifference[^s&1])
-	fp.AddSub(&pair[0], &pair[1])
+	fp.AddSub(&p.z, &p.t)
 	fp.AddSub(&h, &e)
-	p.setQuotients(&e, &pair[s&1], &h, &pair[^s&1])
+	pair := [2]*fp.Elt{&p.z, &p.t}
+	p.setQuotients(&e, pair[s&1], &h, pair[^s&1])
 }
 
 func (p *point) double() {
@@ -90,12 +98,25 @@ func (p *point) double() {
 	p.setQuotients(&e, &g, &h, &f)
 }
 
-// setQuotients makes p the point (e/g, h/f).
+// setQuotients makes p the point (e/g, h/f). G and f may be p's own z and t.
 func (p *point) setQuotients(e, g, h, f *fp.Elt) {
-	fp.Mul(&p.z, f, g)
 	fp.Mul(&p.x, e, f)
 	fp.Mul(&p.y, g, h)
+	fp.Mul(&p.z, f, g)
 	fp.Mul(&p.t, e, h)
+}
+
+// setOddMultiples fills some addends with p, three times p, five times p, and so on.
+func setOddMultiples(multiples []addend, p point) {
+	twice := p
+	twice.double()
+	var stride addend
+	stride.set(&twice)
+	multiples[0].set(&p)
+	for i := 1; i < len(multiples); i++ {
+		p.add(&stride, 0)
+		multiples[i].set(&p)
+	}
 }
 
 // hasSmallOrder reports whether eight times p is the identity. It is false if z is zero, as it is in no point.

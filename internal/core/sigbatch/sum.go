@@ -11,72 +11,100 @@ import (
 // A sum adds up multiples of many points by Straus's method, in which they all share one chain of doublings.
 type sum struct {
 	addends []addend
-	// steps has, for each power of two, the addends that count so many times.
-	steps [256][]step
+	// steps has the digits of all the weights, in a list for each power of two. Lists and
+	// steps give a step as 1 more than its place, or zero for none.
+	steps []step
+	// lists has two lists for each power, so that the processor can predict which addends are scaled.
+	lists [256][2]uint32
 }
 
+// A step adds or subtracts an addend.
 type step struct {
 	addend uint32 // its place in addends
+	next   uint32
 	sign   sign
 }
 
-func (s *sum) reset() {
-	s.addends = s.addends[:0]
-	for power := range s.steps {
-		s.steps[power] = s.steps[power][:0]
-	}
+// A weight is spelt in odd digits of so many bits, with their signs. It needs one digit for every width+1 bits.
+const pointWidth, tableWidth = 5, 6
+
+// multiples says where in a sum's addends the odd multiples of one point are. The zero value stands for none.
+type multiples struct {
+	first uint32
+	width int   // of the digits that they serve
+	list  uint8 // 1 if they are scaled
 }
 
-// keep returns the place of a new addend.
-func (s *sum) keep(p *point) uint32 {
+func (s *sum) reset() { *s = sum{addends: s.addends[:0], steps: s.steps[:0]} }
+
+// extend adds so many addends, which the caller must set, and gives the place of the first.
+func (s *sum) extend(count int) (first uint32, added []addend) {
 	place := len(s.addends)
-	s.addends = slices.Grow(s.addends, 1)[:place+1]
-	s.addends[place].set(p)
-	return uint32(place)
+	s.addends = slices.Grow(s.addends, count)[:place+count]
+	return uint32(place), s.addends[place:]
 }
 
-// addDigit adds ±2^power times an addend.
-func (s *sum) addDigit(addend uint32, power int, sign sign) {
-	s.steps[power] = append(s.steps[power], step{addend, sign})
+// keep takes a point that has just been decompressed, and whose digits will be ±1.
+func (s *sum) keep(p *point) multiples {
+	first, added := s.extend(1)
+	added[0].set(p)
+	return multiples{first: first, width: 2}
 }
 
-// addMultiple adds weight times p. It spells the weight in odd digits from −15 to 15, which needs
-// one digit for every six bits.
-func (s *sum) addMultiple(p point, weight *scalar.Scalar) {
-	const width, oddDigits = 5, 8
-	twice, first := p, s.keep(&p)
-	twice.double()
-	var stride addend
-	stride.set(&twice)
-	for range oddDigits - 1 {
-		p.add(&stride, 0)
-		s.keep(&p)
+func (s *sum) keepMultiples(p point) multiples {
+	first, added := s.extend(1 << (pointWidth - 2))
+	setOddMultiples(added, p)
+	return multiples{first: first, width: pointWidth, list: 1}
+}
+
+func (s *sum) keepTable(t *table) multiples {
+	first, added := s.extend(len(t))
+	for i := range t {
+		multiple := t[i] // A direct copy would be a call, since the two might overlap.
+		added[i].unscaled, added[i].isScaled = multiple, false
 	}
+	return multiples{first: first, width: tableWidth}
+}
 
+// addDigit adds ±2^power times the nth of some multiples.
+func (s *sum) addDigit(of multiples, nth uint32, power int, sign sign) {
+	list := &s.lists[power][of.list&1]
+	s.steps = append(s.steps, step{of.first + nth, *list, sign})
+	*list = uint32(len(s.steps))
+}
+
+// addMultiple adds weight times a point.
+func (s *sum) addMultiple(of multiples, weight *scalar.Scalar) {
 	var padded [scalar.ScalarSize + 8]byte
 	_ = weight.ToBytes(padded[:scalar.ScalarSize]) // The length is right.
 	// A negative digit has borrowed carry from the bits to come.
 	var carry uint64
-	for power := 0; power < len(s.steps); {
+	for power := 0; power < len(s.lists); {
 		const seen = 32 // At most so many zeros are skipped at once, so that the digit lies within the word.
 		word := binary.LittleEndian.Uint64(padded[power/8:])>>(power%8) + carry
 		zeros := bits.TrailingZeros64(word | 1<<seen)
 		if power += zeros; zeros == seen {
 			continue
 		}
-		digit := word >> zeros % (1 << width)
-		carry = digit >> (width - 1)
-		s.addDigit(first+uint32((digit^-carry)/2%oddDigits), power, sign(carry))
+		width := of.width & 7
+		digit := word >> zeros
+		carry = digit << 1 >> width & 1
+		magnitude := (digit ^ -carry) & (1<<width - 1)
+		s.addDigit(of, uint32(magnitude/2), power, sign(carry))
 		power += width
 	}
 }
 
 func (s *sum) total() point {
 	total := identity
-	for _, steps := range slices.Backward(s.steps[:]) {
+	for _, lists := range slices.Backward(s.lists[:]) {
 		total.double()
-		for _, step := range steps {
-			total.add(&s.addends[step.addend], step.sign)
+		for _, next := range lists {
+			for next != 0 {
+				step := &s.steps[next-1]
+				total.add(&s.addends[step.addend], step.sign)
+				next = step.next
+			}
 		}
 	}
 	return total
