@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"regexp"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -63,7 +65,8 @@ func (t *Tables) recompute(ctx context.Context, log *oplog.Reader, v ledger.View
 }
 
 // Audit reads every row of the app's tables, and checks that they are the rows
-// that the state's hash stands for. It is safe on any goroutine.
+// that the state's hash stands for, that every B-tree is well formed, and that each index
+// has the rows of its table. It is safe on any goroutine.
 func (s *State) Audit(ctx context.Context) error {
 	if s.Catalog == nil {
 		return nil
@@ -81,7 +84,11 @@ func (s *State) Audit(ctx context.Context) error {
 		for _, st := range s.Catalog.Stored() {
 			hash.noteTable(d, &table{Table: st, hashOrder: columnsByID(st)})
 		}
+		checkTrees(d)
 	})
+	if errors.Is(d.err, sqlite3.CORRUPT) {
+		return fmt.Errorf("%w: %w", ErrDamaged, d.err)
+	}
 	if d.err != nil {
 		return fmt.Errorf("audit the tables: %w", conn.Cause(d.err))
 	}
@@ -89,6 +96,18 @@ func (s *State) Audit(ctx context.Context) error {
 		return fmt.Errorf("%w: the rows do not match the state hash", ErrDamaged)
 	}
 	return nil
+}
+
+// aboutValues matches SQLite's findings on what a row holds. The state hash is the judge of that.
+var aboutValues = regexp.MustCompile(`^(\S+ value|CHECK constraint failed) in `)
+
+// checkTrees has SQLite check the B-trees, most of which package btree has written.
+func checkTrees(d *db) {
+	d.scan(fmt.Sprintf("PRAGMA main.integrity_check(%d)", math.MaxInt32), func(row *sqlite3.Stmt) {
+		if finding := row.ColumnText(0); finding != "ok" && !aboutValues.MatchString(finding) {
+			d.ok(fmt.Errorf("%w: %.200s", ErrDamaged, finding))
+		}
+	})
 }
 
 // noteTable notes every row that SQLite has of a table.
