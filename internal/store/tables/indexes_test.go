@@ -52,7 +52,7 @@ func (c *churn) newIndex() string {
 func (c *churn) value(column *schema.Column) op.Value {
 	for {
 		integer := int64(c.rng.Uint64()) >> c.rng.IntN(64)
-		text := strings.Repeat(pick(c.rng, "x", "x", "X", "é"), c.rng.IntN(1+c.longest>>c.rng.IntN(8))) + fmt.Sprint(integer%1e5)[1:] + pick(c.rng, "", "", " ")
+		text := strings.Repeat(pick(c.rng, "x", "x", "X", "é"), c.rng.IntN(1+c.longest>>c.rng.IntN(8))) + fmt.Sprint(integer % 1e5)[1:] + pick(c.rng, "", "", " ")
 		real := pick(c.rng, float64(integer), float64(integer)/4, 1<<47, -1<<47, 1<<63, -1<<63, math.MaxFloat64, math.SmallestNonzeroFloat64)
 		v := pick(c.rng, op.Int(integer), op.Real(real), op.Text(text), op.Blob([]byte(text)), op.Value{})
 		isKey := column.Cell < 0
