@@ -147,6 +147,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [cancelled-grant-shows-rows](cancelled-grant-shows-rows.md): an answer that covered no group had a group's frozen rows
 - [cancelled-grant-unheard](cancelled-grant-unheard.md): a device whose grant fell with its granter's never heard of it
 - [copy-warning-is-missed](copy-warning-is-missed.md): a restore in place, or a dry run first, got round the warning of a copied folder
+- [settle-skips-copy-warning](settle-skips-copy-warning.md) †: some commands wrote from a copied folder without the warning
 - [held-gate](held-gate.md): one member kept a starting replica from answering for as long as its allowance lasted
 - [last-revocation-unheard](last-revocation-unheard.md): a device heard only one of its two revocations
 - [marked-proof](marked-proof.md): one replica went on showing a write that a policy change forbids

@@ -117,7 +117,7 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (_ io.Re
 }
 
 // signing matches the calls that may add to this device's chain.
-var signing = regexp.MustCompile(`^/v1/(execute|grants|top-ups|names|revocations|replacements|schema|import/csv)`)
+var signing = regexp.MustCompile(`^/v1/(execute|grants|top-ups|names|revocations|replacements|schema|founders|proposals|settlements|import/csv)`)
 
 func (c *Client) send(ctx context.Context, method, path string, body io.Reader, size int64) (io.ReadCloser, error) {
 	if c.BeforeWrite != nil && method != http.MethodGet && signing.MatchString(path) {
