@@ -161,31 +161,18 @@ func (r Roster) liveSpending(g authority.GrantID) iter.Seq2[string, uint64] {
 	}
 }
 
-// Spending lists up to most of the live grants that have been used, for which keep returns
-// true, by what they have spent, greatest first. Nothing may be staged.
-func (r Roster) Spending(most int, keep func(key op.Key, spent, allowance uint64) bool) []Spender {
+// VisitSpending visits each account of each live grant that has been used. Nothing may be staged.
+func (r Roster) VisitSpending(visit func(key op.Key, spent, allowance uint64)) {
 	l := r.l
-	var all []Spender
 	for id := range l.authority.UsedGrants() {
 		g, made := l.authority.Grant(id)
 		if !made || l.view.verdicts.IsRevoked(id) {
 			continue
 		}
 		for partition, spent := range r.liveSpending(id) {
-			allowance := l.allowanceOf(l.catalog(), g, partition)
-			if keep(g.Key, spent, allowance) {
-				all = append(all, Spender{Grant{Local: id}, partition, spent, allowance})
-			}
+			visit(g.Key, spent, l.allowanceOf(l.catalog(), g, partition))
 		}
 	}
-	slices.SortFunc(all, func(a, b Spender) int {
-		return cmp.Or(cmp.Compare(b.Spent, a.Spent), cmp.Compare(a.Grant.Local, b.Grant.Local), cmp.Compare(a.Partition, b.Partition))
-	})
-	all = all[:min(len(all), most)]
-	for i := range all {
-		all[i].Grant = l.view.grantAt(all[i].Grant.Local, &l.acts)
-	}
-	return all
 }
 
 // SpendingOf lists a key's live grants, earliest first and at most limit.Listed of them. Each

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -153,18 +152,5 @@ func (desk Desk) CheckEarlierMarks(waived int) error {
 	return nil
 }
 
-// CheckWritable refuses a partition in which this device may not write now.
-func (desk Desk) CheckWritable(partition string) error {
-	return cmp.Or(desk.l.checkFollowed(partition), desk.l.checkOwnChain(partition))
-}
-
-// CheckFollowed refuses a partition that this device does not follow.
-func (desk Desk) CheckFollowed(partition string) error { return desk.l.checkFollowed(partition) }
-
 // FollowsAllOf reports whether this device has all the groups of a scope.
 func (desk Desk) FollowsAllOf(scope string) bool { return desk.l.followsAllOf(scope) }
-
-// GroupsUnseen lists the groups that this device may read, and has left out or never fetched.
-func (desk Desk) GroupsUnseen() []string {
-	return desk.l.groupsLeftOut()
-}

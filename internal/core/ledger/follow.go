@@ -100,12 +100,13 @@ type Floor interface {
 // SetFloor gives the ledger its device's floor. SetFollower comes first.
 func (l *Ledger) SetFloor(f Floor) { l.follower.floor = f }
 
-// checkOwnChain refuses a write that might take the place of one that the log lacks.
-func (l *Ledger) checkOwnChain(partition string) error {
-	if l.follower == nil || l.follower.floor == nil {
-		return nil
+// CheckWritable refuses a write in a partition that the device does not follow, or one that might take the place of a write that the log lacks.
+func (desk Desk) CheckWritable(partition string) error {
+	f := desk.l.follower
+	if err := desk.CheckFollowed(partition); err != nil || f == nil || f.floor == nil {
+		return err
 	}
-	return l.follower.floor.CheckWrite(partition)
+	return f.floor.CheckWrite(partition)
 }
 
 func (l *Ledger) unsettledPartitions() []string {
@@ -191,8 +192,9 @@ func (l *Ledger) hasSigned(k op.Key, p Pos) bool {
 	return err == nil && slices.ContainsFunc(o.Cosigs, func(c op.Cosignature) bool { return c.Key == k })
 }
 
-// groupsLeftOut is the groups that the device is narrowed away from, or whose settled work it may lack, ascending.
-func (l *Ledger) groupsLeftOut() (groups []string) {
+// GroupsUnseen is the groups that the device is narrowed away from, or whose settled work it may lack, ascending.
+func (desk Desk) GroupsUnseen() (groups []string) {
+	l := desk.l
 	if only := l.Narrowed(); len(only) > 0 {
 		groups = slices.DeleteFunc(l.Groups(), func(group string) bool { return slices.Contains(only, group) })
 	}
@@ -293,9 +295,9 @@ func (l *Ledger) grantedScopes() map[string]bool {
 	return f.granted
 }
 
-// checkFollowed refuses a write to a group whose history the device is not keeping up with.
-func (l *Ledger) checkFollowed(partition string) error {
-	only := l.Narrowed()
+// CheckFollowed refuses a write to a group whose history the device is not keeping up with.
+func (desk Desk) CheckFollowed(partition string) error {
+	only := desk.l.Narrowed()
 	if partition == schema.Root || len(only) == 0 || slices.Contains(only, partition) {
 		return nil
 	}

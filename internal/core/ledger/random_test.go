@@ -407,7 +407,7 @@ func (t *trial) compareView(view ledger.View, want *model.View, from []op.ID, fo
 	for g := range view.Grants() {
 		listed[g.Ref.ID()] = g.Status
 	}
-	for r := range view.Revocations() {
+	for r := range view.ChangedRevocations(ledger.View{}) {
 		listed[r.Op] = r.Status
 	}
 	if !maps.Equal(listed, statuses) || !maps.Equal(followed, statuses) {

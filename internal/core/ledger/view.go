@@ -119,7 +119,6 @@ func (v *View) sumBarred() map[grantChain]uint64 {
 type Grant struct {
 	Ref       op.GrantRef
 	Local     authority.GrantID // its name in this log
-	Pos       Pos               // of the operation that made it
 	Key       op.Key
 	Role      string // as the view's catalog names it
 	Scope     string
@@ -132,14 +131,11 @@ type Grant struct {
 
 // A Revocation describes one revocation.
 type Revocation struct {
-	Op        op.ID
-	Pos       Pos
-	Partition string
-	Author    op.Key
-	Time      int64 // by the author's clock
-	Grants    []Grant
-	Cut       []op.ID // with what its marks name
-	Status    authority.Status
+	Op     op.ID
+	Pos    Pos
+	Author op.Key
+	Grants []Grant
+	Status authority.Status
 }
 
 // madeStatus is Live for an act that is in the view and not cancelled.
@@ -187,7 +183,7 @@ func (v *View) grantAt(id authority.GrantID, acts *actCache) Grant {
 
 func (v *View) describeGrant(g authority.Grant, maker *act) Grant {
 	return Grant{
-		Ref: op.GrantRef{Op: maker.ID, Index: uint32(g.ID.Index())}, Local: g.ID, Pos: maker.Pos,
+		Ref: op.GrantRef{Op: maker.ID, Index: uint32(g.ID.Index())}, Local: g.ID,
 		Key: g.Key, Role: v.Catalog.RoleName(g.Role), Scope: g.Scope, Partition: g.Partition,
 		Allowance: v.source.allowance(v.Catalog, g.ID, g.Role, schema.AnyGroup, maker.isPaid(v)),
 		Granter:   maker.author, Time: maker.time, Status: v.grantStatus(g.ID),
@@ -205,20 +201,16 @@ func (a *act) isPaid(v *View) func(Pos) bool {
 }
 
 func (v *View) describeRevocation(a *act, acts *actCache) Revocation {
-	r := Revocation{Op: a.ID, Pos: a.Pos, Partition: a.Partition, Author: a.author, Time: a.time, Status: v.revocationStatus(a.Pos)}
+	r := Revocation{Op: a.ID, Pos: a.Pos, Author: a.author, Status: v.revocationStatus(a.Pos)}
 	for _, id := range revokedBy(a) {
 		r.Grants = append(r.Grants, v.grantAt(id, acts))
 	}
 	slices.SortFunc(r.Grants, func(a, b Grant) int { return a.Ref.Compare(b.Ref) })
-	r.Cut = v.cutOf(a)
 	return r
 }
 
 // Grants yields every grant that is not cancelled, the founders' first, in the log's order.
 func (v View) Grants() iter.Seq[Grant] { return v.ChangedGrants(View{}) }
-
-// Revocations yields every revocation that is not cancelled, in the log's order.
-func (v View) Revocations() iter.Seq[Revocation] { return v.ChangedRevocations(View{}) }
 
 // ChangedGrants yields the grants whose status is not what it was in an earlier view of the
 // same log. It leaves out those that are cancelled or absent in both, and costs what it

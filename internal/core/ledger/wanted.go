@@ -61,8 +61,7 @@ func (l *Ledger) HasMarkOf(o *op.Op) bool {
 func (r Roster) CanRevoke(k op.Key, uses []op.GrantRef) bool {
 	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {
 		g, made := r.l.grantByRef(ref)
-		isAbove := func(r *schema.Role) bool { return slices.Contains(r.GrantedBy, g.Role) }
-		return made && g.Key == k && slices.ContainsFunc(r.l.catalog().Roles, isAbove)
+		return made && g.Key == k && canGrant(r.l.catalog(), g.Role)
 	})
 }
 

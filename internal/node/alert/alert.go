@@ -155,14 +155,13 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 	spent := flat.Reserve[apitype.Writer](l.Log().Authors())
 	defer spent.Release()
 	var halfSpent []op.Key
-	l.Roster().Spending(0, func(key op.Key, bytes, allowance uint64) bool {
+	l.Roster().VisitSpending(func(key op.Key, bytes, allowance uint64) {
 		if key != (op.Key{}) { // the founders' grant has no key
 			spent.Append(apitype.Writer{Key: key, Spent: bytes})
 		}
 		if bytes >= allowance/2 {
 			halfSpent = append(halfSpent, key)
 		}
-		return false
 	})
 	sumByKey(&spent)
 	s.Writers = w.rank(&spent, now, l.View().Len)
