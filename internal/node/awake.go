@@ -18,9 +18,7 @@ func whileAwake(ctx context.Context, limit time.Duration, f func(context.Context
 	defer cancel(nil)
 	stop := time.AfterFunc(limit/awakeSteps, func() {
 		for range awakeSteps - 1 {
-			select {
-			case <-time.After(limit / awakeSteps):
-			case <-ctx.Done():
+			if !sleep(ctx, limit/awakeSteps) {
 				return
 			}
 		}

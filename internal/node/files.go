@@ -132,7 +132,7 @@ func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64,
 			file.takeIn(c)
 			return n.importChunk(ctx, im, c)
 		})
-		report, _ := im.Finish()
+		report := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if err == nil && report.Refused == 0 {

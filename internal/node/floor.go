@@ -141,16 +141,9 @@ func (k *floorKeeper) Unsettled() []string {
 	return slices.DeleteFunc(k.following.Partitions(), k.MayCut)
 }
 
-func describePartition(partition string) string {
-	if partition == schema.Root {
-		return "the root"
-	}
-	return fmt.Sprintf("the group %q", partition)
-}
-
 // describe says an obstacle in words.
 func describe(o coverage.Obstacle) string {
-	where := describePartition(o.Partition)
+	where := ledger.DescribePartition(o.Partition)
 	switch {
 	case o.Cause == coverage.Proved:
 		return fmt.Sprintf("%s has shown a write of this device in %s that this folder lacks", o.Source.Short(), where)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
@@ -79,7 +80,7 @@ func (f *importedFile) warning() string {
 	if len(lacking) == 0 {
 		return ""
 	}
-	where := describePartition(lacking[0])
+	where := ledger.DescribePartition(lacking[0])
 	if len(lacking) > 1 {
 		where += fmt.Sprintf(" and %d more", len(lacking)-1)
 	}

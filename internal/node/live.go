@@ -140,14 +140,8 @@ func (s *Subscription) awaitChange(ctx context.Context) error {
 	if err := s.node.shown.follow(ctx, s.outdated); err != nil {
 		return err
 	}
-	rest := time.Until(s.rested)
-	if rest <= 0 {
+	if rest := time.Until(s.rested); rest <= 0 || sleep(ctx, rest) {
 		return nil
 	}
-	select {
-	case <-time.After(rest):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return context.Cause(ctx)
 }

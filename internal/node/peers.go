@@ -79,10 +79,7 @@ type peerWatch struct {
 // recallPeers takes in the peers of the last run. It returns those to wait for, and whether the replica knows of any peer.
 func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	var saved savedPeers
-	text, err := disk.ReadFile(n.folder, peersFile)
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
-	}
+	err := readJSON(n.folder, peersFile, &saved)
 	saved.Keys = slices.DeleteFunc(saved.Keys, n.isRevoked) // or every start would wait for a thief who has left
 	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers)+len(n.config.inviter) > 0
 	if len(saved.Addrs) == 0 {
@@ -308,10 +305,7 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	}
 	n.noteAdded()
 	if w.unsaid {
-		select {
-		case w.saving <- struct{}{}:
-		default:
-		}
+		nudge(w.saving)
 	}
 }
 

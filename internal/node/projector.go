@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A projector shows what was saved, and checkpoints the tables.
@@ -25,10 +26,10 @@ type projector struct {
 	mu      sync.Mutex
 	taken   sync.Cond // the goroutine has taken next, or ended
 	running bool
-	next    *replica.Saved   // the last of the batches that wait for the goroutine
-	waiting int              // the operations in all of them
-	hurry   chan struct{}    // holds a token if the goroutine should not wait for more
-	rereads []replica.Reread // that have yet to be charged for
+	next    *replica.Saved  // the last of the batches that wait for the goroutine
+	waiting int             // the operations in all of them
+	hurry   chan struct{}   // holds a token if the goroutine should not wait for more
+	rereads []tables.Reread // that have yet to be charged for
 
 	// These belong to the tables' owner.
 	cancelled     int           // how many operations were, when last shown
@@ -201,7 +202,7 @@ func (p *projector) advance(saved replica.Saved) {
 }
 
 // noteRereads leaves them for chargeRereads, since the projector must not wait for the step's lock.
-func (p *projector) noteRereads(rereads []replica.Reread) {
+func (p *projector) noteRereads(rereads []tables.Reread) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.rereads = append(p.rereads, rereads...)

@@ -259,8 +259,7 @@ func (s *seeker) fetch(missing []op.ID) (saved bool, err error) {
 			}
 			ids, err = s.descend(im, ids[:min(len(ids), wire.MaxWanted)])
 		}
-		report, _ := im.Finish()
-		saved = saved || report.Imported > 0
+		saved = saved || im.Finish().Imported > 0
 	}
 	return saved, err
 }

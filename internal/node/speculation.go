@@ -89,10 +89,7 @@ func (s *speculator) reviewCostly() {
 			s.abandon()
 		}
 	} else if found {
-		select {
-		case s.due <- struct{}{}:
-		default:
-		}
+		nudge(s.due)
 	}
 }
 

@@ -18,8 +18,7 @@ func (w watched) Life() context.Context     { return w.node.life }
 func (w watched) Latest() *replica.Snapshot { return w.node.shown.current() }
 
 func (w watched) Call(ctx context.Context, f func(context.Context) error) error {
-	_, err := call(ctx, w.node, func(ctx context.Context) (struct{}, error) { return struct{}{}, f(ctx) })
-	return err
+	return w.node.do(ctx, f)
 }
 
 func (w watched) Inspect(f func(*replica.Replica)) {

@@ -19,10 +19,7 @@ func (w *writers) enter() { w.count.Add(1) }
 
 func (w *writers) leave() {
 	w.count.Add(-1)
-	select {
-	case w.left <- struct{}{}:
-	default:
-	}
+	nudge(w.left)
 }
 
 func (w *writers) any() bool { return w.count.Load() > 0 }

@@ -241,7 +241,7 @@ func (r *Replica) Positions(ids []op.ID) (positions []Pos, err error) {
 // StageAction stages all of an action or none, unless its request id has been
 // answered. Nothing else may be staged. The result names the last operation.
 func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
-	if result, ok := r.answered(a.RequestID); ok {
+	if result, ok := r.Answered(a.RequestID); ok {
 		return result, nil
 	}
 	plan, err := r.planFor(now, a, byThisDevice)

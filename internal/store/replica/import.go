@@ -114,7 +114,6 @@ type Importer struct {
 
 	waiting      map[op.ID][]op.Verified // by a missing parent
 	waitingBytes int
-	stranded     int
 	overflow     Stranded // those that found no room to wait
 }
 
@@ -263,7 +262,6 @@ func footprint(o *op.Op) int { return o.Size() + 3*len(o.Rest()) + 512 }
 
 func (im *Importer) wait(v op.Verified, parent op.ID) {
 	if o := v.Op(); im.waitingBytes+footprint(o) > limit.ImportWaitingBytes {
-		im.stranded++
 		im.count(&im.overflow, o)
 		im.refuse(o.ID, fmt.Sprintf("its parent %s has not come yet, and too much is waiting; import the file again", parent.Short()))
 	} else {
@@ -288,16 +286,14 @@ func (im *Importer) refuse(id op.ID, reason string) {
 	}
 }
 
-// Finish refuses what is still waiting. Stranded counts the operations that were
-// refused only for want of a parent.
-func (im *Importer) Finish() (report apitype.ImportReport, stranded int) {
+// Finish refuses what is still waiting.
+func (im *Importer) Finish() apitype.ImportReport {
 	for _, parent := range slices.SortedFunc(maps.Keys(im.waiting), op.ID.Compare) {
 		for _, v := range im.wake(parent) {
-			im.stranded++
 			im.refuse(v.Op().ID, fmt.Sprintf("its parent %s is missing or was refused", parent.Short()))
 		}
 	}
-	return im.report, im.stranded
+	return im.report
 }
 
 // NeedsRepair reports whether the log was cut at damage, and may still lack

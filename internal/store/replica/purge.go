@@ -96,7 +96,7 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) ([]merge.Edit, error
 func (r *Replica) stageEdits(now time.Time, edits []merge.Edit) error {
 	current := r.Ledger.Catalog()
 	for _, part := range intoOperations(current, edits) {
-		if _, err := r.stageRows(now, r.Log.Len(), sandbox.Step{Edits: part, Catalog: current}, op.Receipt{}); err != nil {
+		if _, err := r.stageStep(now, r.Log.Len(), sandbox.Step{Edits: part, Catalog: current}, op.Receipt{}); err != nil {
 			r.Ledger.Abort()
 			return err
 		}

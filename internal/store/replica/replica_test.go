@@ -144,7 +144,7 @@ func (d *device) load(ops []*op.Op) apitype.ImportReport {
 		must(0, errors.Join(im.Stage(Checked{batch, op.VerifyAll(batch)}), d.commit()))
 		im.Saved()
 	}
-	report, _ := im.Finish()
+	report := im.Finish()
 	return report
 }
 

@@ -29,10 +29,6 @@ const savedCounterBack = 1 << 30
 const counterWarning = "a counter was saved back with its row at the value that it had, which is no recount, so other devices' " +
 	"earlier additions will still be added to it; to record a count, set the counter in a statement of its own"
 
-// Answered returns the first answer to a request id, if it stands. The answer to a write
-// that is only staged is true once Commit has succeeded.
-func (r *Replica) Answered(requestID string) (Result, bool) { return r.answered(requestID) }
-
 // IsInDoubt reports whether a request id has an answer whose operation has been cut from the log since.
 func (r *Replica) IsInDoubt(requestID string) bool {
 	a, isKnown := r.Log.Journal().Answer(keyOfRequest(requestID))
@@ -41,7 +37,9 @@ func (r *Replica) IsInDoubt(requestID string) bool {
 
 func (r *Replica) stands(a local.Answer) bool { return a.IsDropped || r.Log.Find(a.Witness) != 0 }
 
-func (r *Replica) answered(requestID string) (Result, bool) {
+// Answered returns the first answer to a request id, if it stands. The answer to a write
+// that is only staged is true once Commit has succeeded.
+func (r *Replica) Answered(requestID string) (Result, bool) {
 	if requestID == "" {
 		return Result{}, false
 	}

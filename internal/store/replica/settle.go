@@ -32,7 +32,7 @@ type Settlement struct {
 
 // StageSettlement stages the operations that settle a conflict. Nothing may be staged, and latest must show the whole log.
 func (r *Replica) StageSettlement(ctx context.Context, latest *Snapshot, now time.Time, s Settlement) (Result, error) {
-	if result, ok := r.answered(s.RequestID); ok {
+	if result, ok := r.Answered(s.RequestID); ok {
 		return result, nil
 	}
 	found, isListed, err := r.tables.FindConflict(s.Conflict)

@@ -12,7 +12,7 @@ import (
 
 // A Speculation changes verdicts on a copy of the tables, ahead of the barrier that
 // will call for it. It belongs to one goroutine at a time, which may be any.
-type Speculation struct{ tables *tables.Speculation }
+type Speculation struct{ *tables.Speculation }
 
 // Speculate begins a speculation of what Ledger.Foresee gave. The caller must Close
 // it, or pass it to ShowFrom.
@@ -27,41 +27,33 @@ func (r *Replica) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 // Follow brings it up to a snapshot that has been shown since it began. The first
 // call changes the verdicts. The snapshot may have been released.
 func (r *Speculation) Follow(ctx context.Context, s *Snapshot) error {
-	return r.tables.Advance(ctx, s.log, s.view)
-}
-
-// ApplyAhead folds a valid operation ahead of its place in the log. Call Follow first.
-func (r *Speculation) ApplyAhead(ctx context.Context, o *op.Op, c *schema.Catalog) error {
-	return r.tables.ApplyAhead(ctx, o, c)
+	return r.Advance(ctx, s.log, s.view)
 }
 
 // WriteOut readies it for the checkpoint that must follow its adoption, if it has done so
 // much that one must: see IsDearToReplay.
 func (r *Speculation) WriteOut(ctx context.Context) error {
-	if r.tables.Unsaved() < limit.ReplayedRows {
+	if r.Unsaved() < limit.ReplayedRows {
 		return nil
 	}
-	return r.tables.WriteOut(ctx)
+	return r.Speculation.WriteOut(ctx)
 }
-
-// Position is that of the last snapshot that it followed.
-func (r *Speculation) Position() Pos { return r.tables.Position() }
 
 // Close frees it. It may be nil.
 func (r *Speculation) Close() {
 	if r != nil {
-		r.tables.Close()
+		r.Speculation.Close()
 	}
 }
 
 // Helps reports whether ShowFrom would be quicker than Show.
 func (r *Replica) Helps(speculation *Speculation, s Saved) bool {
-	return r.tables.Helps(speculation.tables, s.log, s.View)
+	return r.tables.Helps(speculation.Speculation, s.log, s.View)
 }
 
 // ShowFrom gives what Show would, whatever the speculation guessed. It closes the speculation.
 func (r *Replica) ShowFrom(speculation *Speculation, s Saved) (*Snapshot, error) {
-	state, err := r.tables.AdvanceFrom(speculation.tables, s.log, s.View, s.Batch)
+	state, err := r.tables.AdvanceFrom(speculation.Speculation, s.log, s.View, s.Batch)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +62,7 @@ func (r *Replica) ShowFrom(speculation *Speculation, s Saved) (*Snapshot, error)
 
 // An Estimator says about how many rows a change would make the tables visit, up to a
 // limit. It belongs to one goroutine at a time, and must be closed before the replica is.
-type Estimator struct{ tables tables.Estimator }
+type Estimator struct{ tables.Estimator }
 
 // MayCascade reports whether an operation's changes could show or hide other rows.
 func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
@@ -80,24 +72,18 @@ func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
 // Awaits reports whether any operation could, because a cause may mention it.
 func (s *Snapshot) Awaits() bool { return s.state.Awaits() }
 
-// A Reread says that new changes to a row have made the tables weigh its history again.
-type Reread = tables.Reread
-
 // Rereads are those that showing the snapshot's last batch took.
-func (s *Snapshot) Rereads() []Reread { return s.state.Rereads }
+func (s *Snapshot) Rereads() []tables.Reread { return s.state.Rereads }
 
 // LastCause is the position of the last operation that any cause mentions, or 0.
 func (s *Snapshot) LastCause() Pos { return s.state.LastCause() }
 
 // Cascade counts those rows, as s has them.
 func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, o *op.Op, most int) int {
-	return e.tables.Cascade(s.state, c, o, most)
+	return e.Estimator.Cascade(s.state, c, o, most)
 }
 
 // VerdictChanges counts the rows that changing the verdicts at some positions would visit.
 func (e *Estimator) VerdictChanges(s *Snapshot, positions []Pos, most int) int {
-	return e.tables.VerdictChanges(s.state, s.log, positions, most)
+	return e.Estimator.VerdictChanges(s.state, s.log, positions, most)
 }
-
-// Close frees it.
-func (e *Estimator) Close() { e.tables.Close() }

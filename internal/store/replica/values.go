@@ -53,7 +53,7 @@ func (s *Snapshot) ConflictValues(ctx context.Context) (Namings, error) {
 		merge.Conflict
 	}
 	var hidden []hiddenRow
-	named, isRestorable := Namings{}, map[string]bool{}
+	named, isRestorable := Namings{}, map[merge.RowKey]bool{}
 	for _, t := range s.view.Catalog.Tables {
 		err := tables.Unsettled(ctx, s.state, s.log, t.ID, func(c conflict.Conflict) bool {
 			for _, set := range c.Write.Sets {
@@ -62,7 +62,7 @@ func (s *Snapshot) ConflictValues(ctx context.Context) (Namings, error) {
 				}
 			}
 			if c.Kind == conflict.Hidden {
-				isRestorable[tableAndKey(t.ID, c.Row.Key)] = true
+				isRestorable[merge.KeyOf(t.ID, c.Row.Key)] = true
 			}
 			return true
 		})
@@ -85,9 +85,9 @@ func (s *Snapshot) ConflictValues(ctx context.Context) (Namings, error) {
 	for before := -1; before != len(hidden); { // Each pass finds at least one more generation.
 		before = len(hidden)
 		hidden = slices.DeleteFunc(hidden, func(row hiddenRow) bool {
-			name := tableAndKey(row.table.ID, row.Key)
+			name := merge.KeyOf(row.table.ID, row.Key)
 			for _, fk := range row.table.ForeignKeys {
-				parent := tableAndKey(fk.Parent, mapped(fk.Columns, func(n int) op.Value { return row.Values[n] }))
+				parent := merge.KeyOf(fk.Parent, mapped(fk.Columns, func(n int) op.Value { return row.Values[n] }))
 				isRestorable[name] = isRestorable[name] || isRestorable[parent]
 			}
 			for n, column := range row.table.Columns {
@@ -99,14 +99,6 @@ func (s *Snapshot) ConflictValues(ctx context.Context) (Namings, error) {
 		})
 	}
 	return named, nil
-}
-
-func tableAndKey(table schema.TableID, key []op.Value) string {
-	name := table[:]
-	for _, v := range key {
-		name = op.AppendValue(name, v)
-	}
-	return string(name)
 }
 
 // MayNameMore reports whether s may name a value that an earlier snapshot did not. It may be called after Release.

@@ -137,8 +137,7 @@ func judgeAgain(ctx context.Context, witness *Replica, ops *pipeline.Reader, jud
 			return nil, err
 		}
 		if im.report.Refused+len(im.waiting) > 0 {
-			report, _ := im.Finish()
-			return report.Refusals, nil
+			return im.Finish().Refusals, nil
 		}
 		if witness.Log.Len()-handed > limit.UnshownOps-limit.ImportBatchOps {
 			hand()

@@ -23,9 +23,9 @@ type Result struct {
 	RowsAffected int64
 	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
 	// Ops lists the operations of an action, of which Op is the last.
-	Ops []op.ID `json:"-"`
+	Ops []op.ID
 	// Disputed is what DisputedBy says of a revocation. The node sets it.
-	Disputed []op.ID `json:"-"`
+	Disputed []op.ID
 	// Warning says so if a revocation kept less than was asked, or a counter was not recounted.
 	Warning string
 }
@@ -72,7 +72,7 @@ func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 // been answered. It must not change the schema.
 func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.Statement, requestID string) (Result, error) {
 	r, d := g.replica, g.draft
-	if result, ok := r.answered(requestID); ok {
+	if result, ok := r.Answered(requestID); ok {
 		return result.WithResultsFor(statements), nil
 	}
 	if err := g.Err(); err != nil {
@@ -148,12 +148,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		if i == len(steps)-1 {
 			receipt = r.receiptFor(requestID, d.outcome())
 		}
-		if step.Schema != "" {
-			last, err = r.stageSchema(now, d.Position(), step, receipt)
-		} else {
-			last, err = r.stageRows(now, d.Position(), step, receipt)
-		}
-		if err != nil {
+		if last, err = r.stageStep(now, d.Position(), step, receipt); err != nil {
 			r.Ledger.Abort() // such a transaction shares no commit
 			return Result{}, err
 		}
@@ -188,25 +183,19 @@ func (r *Replica) stageSole(now time.Time, d *Draft, step sandbox.Step, requestI
 	return r.answer(requestID, p, d.outcome(), results, ""), nil
 }
 
-// stageSchema stages a schema change with any edits that it has. Nothing is stamped after it until it is saved.
-func (r *Replica) stageSchema(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
-	change := op.Schema{Text: step.Schema}
-	if len(step.Edits) > 0 {
-		stamped, err := r.stamp(now, basis, step)
-		if err != nil {
+// stageStep stages a step's edits, or its schema change with any edits that it has. Nothing is stamped after a schema change until that is saved.
+func (r *Replica) stageStep(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
+	var stamped tables.Stamped
+	if step.Schema == "" || len(step.Edits) > 0 {
+		var err error
+		if stamped, err = r.stamp(now, basis, step); err != nil {
 			return 0, err
 		}
-		change.Rows = stamped.Rows
 	}
-	return r.Author.WriteAnswer(r.Signer, millis(now), change, receipt, groupsToWitness(step)...)
-}
-
-func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, receipt op.Receipt) (Pos, error) {
-	stamped, err := r.stamp(now, basis, step)
-	if err != nil {
-		return 0, err
+	if step.Schema == "" {
+		return r.stageStamped(now, stamped, receipt, groupsToWitness(step)...)
 	}
-	return r.stageStamped(now, stamped, receipt, groupsToWitness(step)...)
+	return r.Author.WriteAnswer(r.Signer, millis(now), op.Schema{Text: step.Schema, Rows: stamped.Rows}, receipt, groupsToWitness(step)...)
 }
 
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
@@ -341,7 +330,7 @@ func (d *Draft) Close() {
 // The operation descends from what arrived since the draft began. If that makes it differ
 // from a concurrent write, Stage fails with tables.ErrOvertaken.
 func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID string) (Result, error) {
-	if result, ok := r.answered(requestID); ok {
+	if result, ok := r.Answered(requestID); ok {
 		return result, nil
 	}
 	if err := d.begin(); err != nil {
