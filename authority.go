@@ -117,7 +117,7 @@ func ReadProposal(file []byte) (Proposal, error) {
 
 // Cosign adds the signature of the device whose folder is dir to a proposal. It needs only the
 // key: no network, and no copy of the database. But only a replica can tell what a schema change,
-// or a revocation with marks or notices, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
+// or a revocation with marks, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
 func Cosign(dir string, file []byte) (Proposal, error) {
 	if p, err := ReadProposal(file); err == nil && p.NeedsReview() {
 		unreviewed := fmt.Errorf("%w: nothing was signed, since only a replica can tell what this proposal would cancel or keep", schema.ErrConstraint)

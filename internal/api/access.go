@@ -1,10 +1,7 @@
 package api
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/hex"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,11 +15,7 @@ import (
 
 // ReadOnlyToken derives from a replica's token one that cannot write. Nothing is
 // stored for it, and it stops working when the replica's token is replaced.
-func ReadOnlyToken(token string) string {
-	mac := hmac.New(sha256.New, []byte(token))
-	mac.Write([]byte("tidewatch read-only token"))
-	return "ro-" + hex.EncodeToString(mac.Sum(nil))
-}
+func ReadOnlyToken(token string) string { return "ro-" + macOf(token, "tidewatch read-only token") }
 
 // ParseOrigin turns a site's URL into the Origin that a browser sends for its pages.
 func ParseOrigin(text string) (string, error) {

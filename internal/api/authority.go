@@ -36,7 +36,7 @@ func (o actionOptions) retryID() string {
 }
 
 func (actionOptions) answer(r tidewatch.Result) any {
-	return written{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, Warning: r.Warning}
+	return Written{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, Warning: r.Warning}
 }
 
 // retrying gives the retry of a saved write its first answer, also if f fails before it
@@ -60,14 +60,15 @@ func retrying[In retriable](s *server, f func(*http.Request, In) (any, error)) f
 	}
 }
 
-// dryRun is an Effect, shaped like the answer to a write that wrote nothing.
-type dryRun struct {
+// A DryRun is an Effect, shaped like the answer to a write that wrote nothing.
+type DryRun struct {
 	Op     *tidewatch.ID `json:"op"`
 	DryRun bool          `json:"dry_run"`
 	tidewatch.Effect
 }
 
-type written struct {
+// Written is the answer to an action.
+type Written struct {
 	Op       *tidewatch.ID  `json:"op"`
 	Ops      []tidewatch.ID `json:"ops,omitempty"`
 	Disputed []tidewatch.ID `json:"disputed,omitempty"`
@@ -80,7 +81,7 @@ func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ an
 	}
 	if o.DryRun {
 		effect, err := s.db.DryRun(r.Context(), a)
-		return dryRun{nil, true, effect}, err
+		return DryRun{nil, true, effect}, err
 	}
 	a.RequestID = o.RequestID
 	result, err := s.db.Do(r.Context(), a)
@@ -330,12 +331,12 @@ type submitRequest struct {
 func (s *server) submit(r *http.Request, in submitRequest) (any, error) {
 	if in.DryRun {
 		effect, err := s.db.ReviewProposal(r.Context(), in.File)
-		return dryRun{nil, true, effect}, err
+		return DryRun{nil, true, effect}, err
 	}
 	submit := s.db.Submit
 	if in.Force {
 		submit = s.db.ForceSubmit
 	}
 	result, err := submit(r.Context(), in.File)
-	return written{Op: result.Op, Warning: result.Warning}, err
+	return Written{Op: result.Op, Warning: result.Warning}, err
 }

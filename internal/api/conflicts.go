@@ -17,7 +17,7 @@ type settleRequest struct {
 
 func (in settleRequest) retryID() string { return in.RequestID }
 
-func (settleRequest) answer(r tidewatch.Result) any { return written{Op: r.Op} }
+func (settleRequest) answer(r tidewatch.Result) any { return Written{Op: r.Op} }
 
 func (s *server) settle(r *http.Request, in settleRequest) (_ any, err error) {
 	settlement := tidewatch.Settlement{Conflict: in.Conflict, Decision: in.Decision, Set: map[string]any{}, RequestID: in.RequestID}

@@ -40,10 +40,10 @@ func (s *server) log(r *http.Request) (_ any, err error) {
 	if f.Row, err = rowKey(r); err != nil {
 		return nil, err
 	}
-	if f.Before, err = number(r, "before", 0); err != nil {
+	if f.Before, err = number(r, "before"); err != nil {
 		return nil, err
 	}
-	if f.Limit, err = number(r, "limit", 0); err != nil {
+	if f.Limit, err = number(r, "limit"); err != nil {
 		return nil, err
 	}
 	if query.Has("author") {

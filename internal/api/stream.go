@@ -189,10 +189,10 @@ func appendChange(b []byte, c *tidewatch.Change) []byte {
 }
 
 // number reads a count from the URL's query.
-func number(r *http.Request, name string, absent int64) (int64, error) {
+func number(r *http.Request, name string) (int64, error) {
 	text := r.URL.Query().Get(name)
 	if text == "" {
-		return absent, nil
+		return 0, nil
 	}
 	n, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {

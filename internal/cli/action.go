@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
@@ -50,30 +51,17 @@ type request struct {
 	proposal     client.Object
 }
 
-type written struct {
-	Op       *tidewatch.ID  `json:"op"`
-	Ops      []tidewatch.ID `json:"ops,omitempty"`
-	Disputed []tidewatch.ID `json:"disputed,omitempty"`
-	Warning  string         `json:"warning,omitempty"`
+func (r request) send(ctx context.Context, c *client.Client) (api.Written, error) {
+	return client.Call[api.Written](ctx, c, r.method, r.path, r.body)
 }
 
-type dryRun struct {
-	Op     *tidewatch.ID `json:"op"`
-	DryRun bool          `json:"dry_run"`
-	tidewatch.Effect
-}
-
-func (r request) send(ctx context.Context, c *client.Client) (written, error) {
-	return client.Call[written](ctx, c, r.method, r.path, r.body)
-}
-
-func (r request) dryRun(ctx context.Context, c *client.Client) (dryRun, error) {
+func (r request) dryRun(ctx context.Context, c *client.Client) (api.DryRun, error) {
 	if r.body == nil {
-		return client.Call[dryRun](ctx, c, r.method, r.path+"?dry_run=true", nil)
+		return client.Call[api.DryRun](ctx, c, r.method, r.path+"?dry_run=true", nil)
 	}
 	body := maps.Clone(r.body)
 	body["dry_run"] = true
-	return client.Call[dryRun](ctx, c, r.method, r.path, body)
+	return client.Call[api.DryRun](ctx, c, r.method, r.path, body)
 }
 
 // complete makes the request, first asking for what is missing if it may.
@@ -114,7 +102,7 @@ func direct(g *globals, define func() action) *cobra.Command {
 			}
 			return g.show(effect, func() { printEffect(ctx, g.out, c, effect.Effect) })
 		}
-		var result written
+		var result api.Written
 		needed, err := g.confirm(ctx, c, r, a.caution, yes)
 		if err == nil && needed {
 			result, err = r.send(ctx, c)

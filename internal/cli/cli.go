@@ -161,10 +161,15 @@ func interruptible(f func(ctx context.Context, args []string) error) runFunc {
 	}
 }
 
-// attached runs f with a client of the folder's replica.
-func (g *globals) attached(f func(ctx context.Context, c *client.Client, args []string) error) runFunc {
+// A clientFunc is a command that works through a client of the folder's replica.
+type clientFunc func(ctx context.Context, c *client.Client, args []string) error
+
+// attached runs f with the client that attach gives.
+func (g *globals) attached(f clientFunc) runFunc { return withClient(g.attach, f) }
+
+func withClient(attach func(context.Context) (*client.Client, error), f clientFunc) runFunc {
 	return interruptible(func(ctx context.Context, args []string) error {
-		c, err := g.attach(ctx)
+		c, err := attach(ctx)
 		if err != nil {
 			return err
 		}
@@ -178,6 +183,17 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true, LeaveOutParts: true})
+}
+
+// attachOnline is attach for a command that needs the peers. It reads the options once the flags have been parsed.
+func (g *globals) attachOnline(o *tidewatch.Options) func(context.Context) (*client.Client, error) {
+	return func(ctx context.Context) (*client.Client, error) {
+		if err := g.needKey(); err != nil {
+			return nil, err
+		}
+		listenAsUsual(g.dir, o)
+		return g.attachWith(ctx, *o)
+	}
 }
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {

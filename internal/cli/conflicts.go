@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
@@ -129,7 +130,7 @@ restores a hidden row with its children, or turns a count into a recount. To dis
 					return err
 				}
 			}
-			result, err := client.Post[written](ctx, c, "/v1/settlements", body)
+			result, err := client.Post[api.Written](ctx, c, "/v1/settlements", body)
 			if err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 
@@ -23,20 +22,12 @@ device has there, so if serve is not running, this connects to the peers for jus
 The replica copies all that it keeps, and answers nothing meanwhile.`,
 		Example: "  tidewatch drop south\n  tidewatch drop south --follow north",
 		Args:    takes(1, 1),
-		RunE: interruptible(func(ctx context.Context, args []string) error {
-			if err := g.needKey(); err != nil {
-				return err
-			}
-			listenAsUsual(g.dir, &options)
-			c, err := g.attachWith(ctx, options)
+		RunE: withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, args []string) error {
+			answer, err := client.Call[struct{}](ctx, c, http.MethodDelete, "/v1/groups/"+url.PathEscape(args[0]), nil)
 			if err != nil {
 				return err
 			}
-			answer, err := client.Call[struct{}](ctx, c, http.MethodDelete, "/v1/groups/"+url.PathEscape(args[0]), nil)
-			if err == nil {
-				err = g.showf(answer, "Dropped the group %s.\n", args[0])
-			}
-			return errors.Join(err, c.Close())
+			return g.showf(answer, "Dropped the group %s.\n", args[0])
 		}),
 	}
 	followFlag(cmd, &options)

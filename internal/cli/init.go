@@ -21,7 +21,7 @@ func initCommand(g *globals) *cobra.Command {
 		Use:   "init --schema FILE",
 		Short: "Found a database, with this device as founder",
 		Long: `Found a database, with this device as founder. A founder may write any row and grant any
-role, and cannot be revoked or replaced, so guard its key. With other founders and a
+role, and cannot be revoked, so guard its key. With other founders and a
 threshold, it takes that many of them to act: see propose.`,
 		Example: `  tidewatch init --schema flood.sql
   tidewatch init --schema flood.sql --founder KEY2 --founder KEY3 --threshold 2    any 2 of 3`,

@@ -68,7 +68,7 @@ Only the ticket goes to standard output.`,
 	label := cmd.Flags().String("label", "", "what to call the ticket in this device's list")
 	uses := cmd.Flags().Int("uses", 1, "how many devices may join with it")
 	ticket := addTicketFlags(cmd)
-	cmd.RunE = g.listening(func(ctx context.Context, c *client.Client, args []string) error {
+	cmd.RunE = withClient(g.attachListening, func(ctx context.Context, c *client.Client, args []string) error {
 		if *uses < 1 {
 			return errors.New("--uses must be at least 1")
 		}
@@ -100,7 +100,7 @@ assignments. The cut is chosen as for revoke.`,
 	// The gain was not measured. See journal/command-line.md.
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	revoke := action{onDevice: true, ask: cut.ask, request: cut.request}
-	cmd.RunE = g.listening(func(ctx context.Context, c *client.Client, args []string) error {
+	cmd.RunE = withClient(g.attachListening, func(ctx context.Context, c *client.Client, args []string) error {
 		r, err := g.complete(ctx, c, revoke, args, !*yes)
 		if err != nil {
 			return err
@@ -181,17 +181,6 @@ func findTicket(ctx context.Context, c *client.Client, text string) (string, err
 		return open[0].ID.String(), nil
 	}
 	return "", fmt.Errorf("%d open tickets have that label; give an id from tidewatch tickets", len(open))
-}
-
-// listening is attached for a command that issues a ticket.
-func (g *globals) listening(f func(ctx context.Context, c *client.Client, args []string) error) runFunc {
-	return interruptible(func(ctx context.Context, args []string) error {
-		c, err := g.attachListening(ctx)
-		if err != nil {
-			return err
-		}
-		return errors.Join(f(ctx, c, args), c.Close())
-	})
 }
 
 // startingTime is how long a serve that has just been started may take to claim its folder.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
@@ -102,8 +103,8 @@ func printProposal(w io.Writer, p tidewatch.Proposal) {
 const submitPath = "/v1/proposals/submit"
 
 // reviewProposal asks a replica what a proposal would do there.
-func reviewProposal(ctx context.Context, c *client.Client, file []byte) (dryRun, error) {
-	return client.Post[dryRun](ctx, c, submitPath, client.Object{"file": file, "dry_run": true})
+func reviewProposal(ctx context.Context, c *client.Client, file []byte) (api.DryRun, error) {
+	return client.Post[api.DryRun](ctx, c, submitPath, client.Object{"file": file, "dry_run": true})
 }
 
 // vetProposal tries a proposal out on the replica in dir, or else on this device's, if there is
@@ -253,7 +254,7 @@ cancel writes which its drafter lacked, and a proposal that marks operations whi
 				if onlyShow {
 					return g.showProposal(ctx, c, p)
 				}
-				result, err := client.Post[written](ctx, c, submitPath, client.Object{"file": p.File, "force": force})
+				result, err := client.Post[api.Written](ctx, c, submitPath, client.Object{"file": p.File, "force": force})
 				if err != nil {
 					return err
 				}

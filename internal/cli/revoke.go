@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
@@ -157,7 +158,7 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 
 // settleCut rewrites a revocation to name the tips that its dry run proposed, so that what is signed is what was shown.
 // A person first chooses among any disputed changes. Without one, the cut stays by time, so that it raises its alert.
-func (g *globals) settleCut(ctx context.Context, c *client.Client, r request, proposed dryRun, asking bool) (_ dryRun, err error) {
+func (g *globals) settleCut(ctx context.Context, c *client.Client, r request, proposed api.DryRun, asking bool) (_ api.DryRun, err error) {
 	disputed := proposed.Cut.Disputed
 	if len(disputed) > 0 && !asking && r.body["move"] == nil {
 		return proposed, nil

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,16 +27,8 @@ device wrote. If serve is not running, connect to the peers for just that long.
 It fails if nothing moves for as long as --wait.`,
 		Example: "  tidewatch sync\n  tidewatch sync --peer hq.example.org:7400 && poweroff",
 		Args:    takes(0, 0),
-		RunE: interruptible(func(ctx context.Context, _ []string) error {
-			if err := g.needKey(); err != nil {
-				return err
-			}
-			listenAsUsual(g.dir, &options)
-			c, err := g.attachWith(ctx, options)
-			if err != nil {
-				return err
-			}
-			return errors.Join(g.sync(ctx, c, peers), c.Close())
+		RunE: withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {
+			return g.sync(ctx, c, peers)
 		}),
 	}
 	cmd.Flags().StringArrayVar(&peers, "peer", nil, "another peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
