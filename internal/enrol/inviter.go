@@ -58,7 +58,7 @@ func (in *Inviter) Invite(ctx context.Context, offer invite.Offer, life time.Dur
 			dates = append(dates, g.Date)
 		}
 		t.Secret = offer.NewSecret(in.host.Signer())
-		return t, in.book.IssueWith(t.Secret, now, offer, dates...)
+		return t, in.book.Issue(t.Secret, now, offer, dates...)
 	})
 }
 

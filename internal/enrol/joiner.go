@@ -2,7 +2,6 @@ package enrol
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,8 +36,7 @@ type Joined struct {
 // folder that holds the database still starts, and one that does not says so.
 func ReadJoined(folder disk.FS) Joined {
 	var j Joined
-	text, err := disk.ReadFile(folder, joinedFile)
-	if err != nil || json.Unmarshal(text, &j) != nil {
+	if disk.ReadJSON(folder, joinedFile, &j) != nil {
 		return Joined{}
 	}
 	return j
@@ -114,9 +112,5 @@ func (j *Joiner) note(t invite.Ticket, e invite.Enrolment) error {
 			j.host.AddPeer(addr.String()) // one has just worked, so the others may fail
 		}
 	}
-	text, err := json.Marshal(joined)
-	if err != nil {
-		return err
-	}
-	return errors.Join(disk.WriteFile(j.folder, joinedFile, text), replica.ForgetNewKey(j.folder))
+	return errors.Join(disk.WriteJSON(j.folder, joinedFile, joined), replica.ForgetNewKey(j.folder))
 }

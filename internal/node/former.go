@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"slices"
@@ -45,18 +44,10 @@ type formerPeers struct {
 	DroppedHeads       map[string][]struct{ ID op.ID } `json:"dropped_heads"`
 }
 
-func readJSON(folder disk.FS, name string, into any) error {
-	text, err := disk.ReadFile(folder, name)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, into)
-}
-
 func (k *floorKeeper) derive(r *repair) {
 	n := k.node
 	var s formerState
-	switch err := readJSON(n.folder, formerFile, &s); {
+	switch err := disk.ReadJSON(n.folder, formerFile, &s); {
 	case errors.Is(err, fs.ErrNotExist): // Only a founder's folder had no such file.
 		s.Fill.Final.Whole = wire.Everything
 	case err != nil:
@@ -64,7 +55,7 @@ func (k *floorKeeper) derive(r *repair) {
 		s = formerState{Filling: true}
 	}
 	var peers formerPeers
-	arePeersLost := readJSON(n.folder, peersFile, &peers) != nil
+	arePeersLost := disk.ReadJSON(n.folder, peersFile, &peers) != nil
 	k.Floor = coverage.Derive(k, k.former(s, peers))
 
 	ownTips, err := replica.SetAsideTips(n.folder, n.key)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -79,7 +78,7 @@ type peerWatch struct {
 // recallPeers takes in the peers of the last run. It returns those to wait for, and whether the replica knows of any peer.
 func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	var saved savedPeers
-	err := readJSON(n.folder, peersFile, &saved)
+	err := disk.ReadJSON(n.folder, peersFile, &saved)
 	saved.Keys = slices.DeleteFunc(saved.Keys, n.isRevoked) // or every start would wait for a thief who has left
 	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers)+len(n.config.inviter) > 0
 	if len(saved.Addrs) == 0 {
@@ -360,11 +359,7 @@ func (n *Node) savePeers(again bool) error {
 	if !unsaid && !again {
 		return nil
 	}
-	text, err := json.Marshal(saved)
-	if err != nil {
-		return err
-	}
-	return disk.WriteFile(n.folder, peersFile, text)
+	return disk.WriteJSON(n.folder, peersFile, saved)
 }
 
 // unheardLinks counts the mesh's links that the engine has not been told of yet.

@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -159,15 +158,8 @@ func (b *Book) NoteRestore() error {
 // ID names a secret's ticket, and gives nothing away.
 func (s Secret) ID() op.ID { return sha256.Sum256(s[:]) }
 
-// Issue notes a new ticket, and returns its secret. Granted is the dates of the grants
-// that this device has made, in milliseconds.
-func (b *Book) Issue(now time.Time, o Offer, granted ...int64) (s Secret, err error) {
-	rand.Read(s[:])
-	return s, b.IssueWith(s, now, o, granted...)
-}
-
-// IssueWith is Issue for a secret that the caller has made.
-func (b *Book) IssueWith(s Secret, now time.Time, o Offer, granted ...int64) error {
+// Issue notes a new ticket. Granted is the dates of the grants that this device has made, in milliseconds.
+func (b *Book) Issue(s Secret, now time.Time, o Offer, granted ...int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
@@ -428,10 +420,7 @@ func (b *Book) load() error {
 		return nil
 	}
 	var entries map[op.ID]entry
-	text, err := disk.ReadFile(b.folder, local.TicketsFile)
-	if err == nil {
-		err = json.Unmarshal(text, &entries)
-	}
+	err := disk.ReadJSON(b.folder, local.TicketsFile, &entries)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading %s, which can be deleted to void every ticket: %w", local.TicketsFile, err)
 	}
@@ -447,14 +436,10 @@ func (b *Book) load() error {
 }
 
 func (b *Book) save() error {
-	text, err := json.Marshal(b.entries)
-	if err != nil {
-		return err
-	}
 	if err := b.emptyMark(); err != nil {
 		return fmt.Errorf("emptying %s, which can be deleted: %w", local.TicketsMarkFile, err)
 	}
-	err = disk.WriteFile(b.folder, local.TicketsFile, text)
+	err := disk.WriteJSON(b.folder, local.TicketsFile, b.entries)
 	b.filed = b.filed || err == nil
 	return err
 }

@@ -94,7 +94,7 @@ func offer(uses int) Offer {
 
 func issue(t *testing.T, b *Book) Secret {
 	t.Helper()
-	s, err := b.Issue(noon, offer(1))
+	s, err := issueAt(b, noon, offer(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -135,8 +135,8 @@ func TestTicketsOfOneInstantAreToldApart(t *testing.T) {
 	book, log := NewBook(disktest.New()), new(grants)
 	byHand := noon.Add(-time.Millisecond)
 	log.grant(Claim{Key: op.Key{9}, Date: byHand.UnixMilli()})
-	first, _ := book.Issue(noon, offer(1), byHand.UnixMilli())
-	second, _ := book.Issue(noon, offer(1), byHand.UnixMilli())
+	first, _ := issueAt(book, noon, offer(1), byHand.UnixMilli())
+	second, _ := issueAt(book, noon, offer(1), byHand.UnixMilli())
 	for i, s := range []Secret{first, second} {
 		if _, err := book.Redeem(noon, s, op.Key{byte(1 + i)}, "", log.grant); err != nil {
 			t.Errorf("ticket %d: %v", i, err)
@@ -200,11 +200,11 @@ func TestFullBookForgetsOnlySpentTickets(t *testing.T) {
 	for i := range limit.Tickets - 1 {
 		book.entries[op.ID{1, byte(i), byte(i >> 8)}] = &entry{Offer: Offer{Uses: 1, Expires: noon.Add(time.Minute)}}
 	}
-	if _, err := book.Issue(noon, offer(1)); !errors.Is(err, ErrTooMany) {
+	if _, err := issueAt(book, noon, offer(1)); !errors.Is(err, ErrTooMany) {
 		t.Errorf("issuing from a full book: %v", err)
 	}
 	later := noon.Add(2 * time.Minute)
-	if _, err := book.Issue(later, offer(1)); err != nil {
+	if _, err := issueAt(book, later, offer(1)); err != nil {
 		t.Errorf("issuing once the others have expired: %v", err)
 	}
 	if _, err := book.Redeem(later, good, op.Key{1}, "", log.grant); err != nil {
@@ -216,8 +216,8 @@ func TestFullBookForgetsOnlySpentTickets(t *testing.T) {
 func TestTicketForSeveralKeepsCountAcrossARestore(t *testing.T) {
 	folder, log := disktest.New(), new(grants)
 	book := NewBook(folder)
-	secret, _ := book.Issue(noon, offer(3))
-	other, _ := book.Issue(noon, offer(3))
+	secret, _ := issueAt(book, noon, offer(3))
+	other, _ := issueAt(book, noon, offer(3))
 	backup := NewBook(disktest.New())
 	backup.entries = map[op.ID]*entry{secret.ID(): new(*book.entries[secret.ID()])}
 	for _, step := range []struct {
@@ -241,7 +241,7 @@ func TestTicketForSeveralKeepsCountAcrossARestore(t *testing.T) {
 func TestVoidTicketLetsNobodyElseIn(t *testing.T) {
 	folder, log := disktest.New(), new(grants)
 	book := NewBook(folder)
-	secret, _ := book.Issue(noon, offer(5))
+	secret, _ := issueAt(book, noon, offer(5))
 	book.Redeem(noon, secret, op.Key{1}, "Vera", log.grant)
 	if err := book.Void(secret.ID()); err != nil {
 		t.Fatal(err)
@@ -270,7 +270,7 @@ func TestTicketOfAnOlderBuildIsRefusedAsSuch(t *testing.T) {
 func TestATicketIsNotListedAsVoidUntilThatIsSaved(t *testing.T) {
 	folder := disktest.New()
 	book := NewBook(folder)
-	secret, _ := book.Issue(noon, offer(1))
+	secret, _ := issueAt(book, noon, offer(1))
 	folder.SetHook(func(c disktest.Call) error {
 		if c.Kind == disktest.Write {
 			return disk.ErrFull
@@ -312,4 +312,9 @@ func TestOnlyAnEnrolmentByAnOlderBuildIsRefused(t *testing.T) {
 	if _, err := sample.ReadReply(noon, []byte(`{"enrolment": {"new": 1}, "wire": 1000, "new": 1}`)); err != nil {
 		t.Errorf("a later build's reply gives the error %v", err)
 	}
+}
+
+func issueAt(b *Book, now time.Time, o Offer, granted ...int64) (Secret, error) {
+	s := o.NewSecret(nil)
+	return s, b.Issue(s, now, o, granted...)
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -68,25 +67,10 @@ const (
 )
 
 func readSuccessions(folder disk.FS) (known []knownSuccession, _ error) {
-	data, err := disk.ReadFile(folder, successionsFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(data, &known)
-	}
-	if err != nil {
+	if err := disk.ReadJSON(folder, successionsFile, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("reading %s: %w", successionsFile, err)
 	}
 	return known, nil
-}
-
-func writeSuccessions(folder disk.FS, known []knownSuccession) error {
-	data, err := json.Marshal(known)
-	if err != nil {
-		return err
-	}
-	return disk.WriteFile(folder, successionsFile, data)
 }
 
 // recordSuccessions durably adds to the successions that a folder knows of.
@@ -106,7 +90,7 @@ func recordSuccessions(folder disk.FS, more ...knownSuccession) error {
 	if slices.Equal(known, before) {
 		return nil
 	}
-	return writeSuccessions(folder, known)
+	return disk.WriteJSON(folder, successionsFile, known)
 }
 
 // ForgetSuccession has a folder forget a succession that it signed, and that was never submitted.
@@ -119,7 +103,7 @@ func ForgetSuccession(folder disk.FS, id op.ID) error {
 	if at < 0 {
 		return fmt.Errorf("%w: this folder knows of no change of founders %s", ErrNotFound, id.Short())
 	}
-	return writeSuccessions(folder, slices.Delete(known, at, at+1))
+	return disk.WriteJSON(folder, successionsFile, slices.Delete(known, at, at+1))
 }
 
 // checkKnownSuccessions refuses a proposal that leaves out a succession of which a folder knows.
