@@ -138,7 +138,7 @@ const (
 	folderName  = "replica"
 	summaryName = "summary"
 	// followerPrefix begins the names of the folders that Split adds later.
-	followerPrefix = "follower-of-"
+	followerPrefix = "member-of-"
 )
 
 // lock waits for whoever else is making the entry.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,6 +130,9 @@ func (h *History) readPartitions(wanted map[string][]*op.Op) (err error) {
 	return s.log.Err()
 }
 
+// noGroup is what the folder that has only the root follows. No group has that name.
+const noGroup = "none"
+
 // makeFollower makes the folder that has the root and one partition. It gets its name only once it is whole.
 func (h *History) makeFollower(partition string, ops []*op.Op) error {
 	final := h.partitionFolder(partition)
@@ -144,6 +148,8 @@ func (h *History) makeFollower(partition string, ops []*op.Op) error {
 	if err != nil {
 		return err
 	}
+	// Tables that followed every group would list all 40,000 grants, and each replica would delete those when it started.
+	s.ledger.SetFollower(op.Key{}, []string{cmp.Or(partition, noGroup)})
 	if err := errors.Join(s.add(ops), s.close()); err != nil {
 		return fmt.Errorf("the follower of %q: %w", partition, err)
 	}
