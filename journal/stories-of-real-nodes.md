@@ -34,6 +34,16 @@ Thirteen stories failed, and each passes now. One was the third fault above. In 
 
 That was not one run of one build. The first 7,000 seeds met the first [roll call](roll-call.md), and passed again with the second. After the last fix, 6,000 fresh seeds from 100,000 passed.
 
+## A second search
+
+Seeds 200,000 to 300,000 ran at 96742fc5, and three failed.
+
+| seed | what happened | whose fault |
+| --- | --- | --- |
+| 248754 | A folder was rolled back and forked its key. Its peer took the new branch's length to cover the old branch, and so showed no signature. The folder went on answering until that branch came | The product's. A list now always begins with the signatures of the reader's latest tips |
+| 214511 | A damaged folder lost the withdrawal that had let its only peer back in. It served what it had, and said so, as one that knows of no peer does | The judge's. It counted an address that was given only after the start |
+| 202111 | A newcomer was revoked between its link's opening and its list. It was told no heads, was cut off, and answered from a part without being `synced` | The judge's, which excuses a revoked reader but looked only when the link opened |
+
 ## Whether it can see a fault
 
 Each of these was planted, and given 500 stories:

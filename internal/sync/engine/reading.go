@@ -175,7 +175,7 @@ func (l *link) onStart(m *wire.Start) error {
 	l.updateShared()
 	l.noteScope(m)
 	l.caughtUp = l.caughtUp && l.refusal == "" // To have read a list that ended early says nothing of this one.
-	l.judgedIn, l.revisedAt, l.maySign = l.engine.generation, time.Time{}, true
+	l.judgedIn, l.revisedAt, l.maySign = l.engine.generation, time.Time{}, limit.KeyBranches
 	if l.engine.pool.HasStaleCopies() {
 		l.judgedIn-- // Some of its entries may be passed over on an earlier generation's verdict.
 	}

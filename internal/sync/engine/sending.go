@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -204,12 +205,14 @@ func (l *link) answerOpening(now time.Time) {
 		l.out.add(&wire.Insider{Proof: e.insiderProof(e.config.Key, l.peer.Key)})
 		start.Notice = l.permit.reason
 	}
-	var latest dag.Index
+	var latest []dag.Index
 	start.Yours, latest = l.tipsOfPeer(terms)
 	l.warn()
 	l.sendStatement(now)
 	l.out.add(&start)
-	l.sendSigned(latest, terms)
+	for _, tip := range latest {
+		l.sendSigned(tip)
+	}
 	l.answered, l.listedAt, l.quietSent = true, now, false
 	if l.hasRegainedGroup() {
 		l.sendAgain()
@@ -218,8 +221,8 @@ func (l *link) answerOpening(now time.Time) {
 }
 
 // tipsOfPeer names the last operation of each branch of the peer's own chains, in a list with those terms.
-// It also returns the latest of them.
-func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name, latest dag.Index) {
+// It also returns the latest few of them, the latest first. The very latest may be on a branch that the peer has only just made.
+func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name, latest []dag.Index) {
 	h := l.engine.history
 	for _, partition := range terms.View.Partitions() {
 		chain, found := h.AuthorIn(l.peer.Key, partition)
@@ -232,11 +235,13 @@ func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name, latest dag.Index)
 			if listed && len(tips) <= wire.MaxGroups {
 				name := terms.View.Name(&entry)
 				name.ID = &entry.ID // The peer may have written another operation with that seq.
-				tips, latest = append(tips, name), max(latest, tip)
+				tips, latest = append(tips, name), append(latest, tip)
 			}
 		}
 	}
-	return tips, latest
+	slices.Sort(latest)
+	slices.Reverse(latest)
+	return tips, latest[:min(len(latest), limit.KeyBranches)]
 }
 
 // owesAncestors reports whether a request for ancestors has not been answered in full.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
-	"tidewatch.example/tidewatch/internal/sync/feed"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -45,8 +45,8 @@ type believing struct {
 
 	// signed is an operation that this device has provably signed, and that it lacks and the peer has.
 	signed *op.SignedHeader
-	// maySign is set from the start of a list until the peer has shown such a signature.
-	maySign bool
+	// maySign is how many more such signatures the peer may show, until it starts another list.
+	maySign int
 }
 
 // SetRollCall says whether this replica is too busy to vouch, and how near a peer is that someone misses, from wire.MaxAbsence
@@ -181,31 +181,27 @@ func (l *link) retryAt(now time.Time) time.Time {
 	return l.revisedAt.Add(retryAfter)
 }
 
-// sendSigned shows the reader its own signature of its latest operation, if the list has that.
-// The names in Start are only the sender's word, and this proves that the reader's disk is old.
-func (l *link) sendSigned(latest dag.Index, terms feed.Terms) {
-	history := l.engine.history
-	if latest == 0 || latest < terms.From {
-		return
-	}
-	if entry := history.Entry(latest); terms.Held != nil && terms.Held.Has(latest, &entry) {
-		return
-	}
-	if o, err := history.Op(latest); err == nil { // The history remembers a failure.
+// sendSigned shows the reader its own signature of the latest operation on one of its branches. The names in Start are only
+// the sender's word, and this proves that the reader's disk is old. A reader that seems to have that operation may have forked.
+func (l *link) sendSigned(latest dag.Index) {
+	if o, err := l.engine.history.Op(latest); err == nil { // The history remembers a failure.
 		l.out.add(&wire.Signed{Header: o.SignedHeader()})
 	}
 }
 
 func (l *link) onSigned(m *wire.Signed) error {
-	if !l.maySign {
+	if l.maySign == 0 {
 		return errors.New("a signature that follows no start of a list")
 	}
-	l.maySign = false
+	isLatest := l.maySign == limit.KeyBranches
+	l.maySign--
 	header, id := m.Header, m.Header.ID()
 	if header.Author != l.engine.config.Key || !(op.Signing{Key: &header.Author, ID: &id, Sig: &header.Sig}).IsGood() {
 		return op.ErrSignature
 	}
-	l.signed, l.engine.news = &header, true
+	if isLatest || !l.provedOurs() {
+		l.signed, l.engine.news = &header, true
+	}
 	return nil
 }
 

@@ -74,8 +74,9 @@ func (t *truth) heardOf() (heard set) {
 
 // runFacts is what has really happened in one run.
 type runFacts struct {
-	isAccepted bool
-	isDoomed   bool // It will crash at some call of the disk.
+	isAccepted    bool
+	wasGivenPeers bool
+	isDoomed      bool // It will crash at some call of the disk.
 	// isWorking is set once the device answers, has saved that, and has nothing in its past for which a peer could stop it.
 	// wasWorking says the same of the run before an ordinary restart.
 	isWorking, wasWorking      bool
@@ -341,6 +342,9 @@ func (w *world) noteView(d *device) {
 func (w *world) noteDelivery(d *device) {
 	if f := &d.facts; f.met.count() == 1 && !f.hasLoaded {
 		for source := range f.met.all() {
+			if w.isRevoked(w.devices[source].view.held, d.id) { // perhaps before it could say what it has
+				f.told = w.narrowedFor(d.id, f.told)
+			}
 			w.noteSource(d, source, f.told)
 			w.checkRollback(d, &w.devices[source])
 		}
@@ -514,7 +518,7 @@ func (w *world) checkAnswers(d *device) {
 		return
 	}
 	// A damaged folder that knows of no peer serves what it holds, and says why.
-	knowsPeers := d.given != 0 && t.knowsPeers || t.knowsPeers && len(w.revocations) == 0
+	knowsPeers := d.facts.wasGivenPeers && t.knowsPeers || t.knowsPeers && len(w.revocations) == 0
 	isAlone := t.isDamaged && !knowsPeers && d.view.reason != ""
 	for p := range d.view.followed.all() {
 		switch {

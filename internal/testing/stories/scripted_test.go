@@ -28,6 +28,7 @@ func TestScriptedStories(t *testing.T) {
 				{verb: "restarts with all others"}, {verb: "is restored", a: cara},
 			},
 		},
+		"a folder is rolled back, forks, and meets a peer who has the other branch": draw(248754),
 	} {
 		for _, f := range playIn(t, b, s, *narrates).findings {
 			t.Errorf("%s: %v", name, f)
