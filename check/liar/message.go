@@ -221,31 +221,31 @@ func sizeClass(size int) (class int) {
 	return class
 }
 
-// appendDistances appends near parents, which must ascend, in Elias's gamma code.
+// appendDistances appends near parents, which must ascend, as the words of a bitmap.
 func appendDistances(b wire.Buffer, distances []int) wire.Buffer {
-	var code []byte
-	length := 0
-	put := func(bit int) {
-		if length%8 == 0 {
-			code = append(code, 0)
+	var code wire.Buffer
+	words, next := 0, 0
+	for len(distances) > 0 {
+		number := distances[0] / 64
+		if number > next {
+			code = append(code, 0).Count(number - next)
 		}
-		code[length/8] |= byte(bit) << (length % 8)
-		length++
+		var mask byte
+		var word [8]byte
+		for ; len(distances) > 0 && distances[0]/64 == number; distances = distances[1:] {
+			place := distances[0] % 64
+			mask |= 1 << (place / 8)
+			word[place/8] |= 1 << (place % 8)
+		}
+		code = append(code, mask)
+		for _, eight := range word {
+			if eight != 0 {
+				code = append(code, eight)
+			}
+		}
+		words, next = words+1, number+1
 	}
-	last := 0
-	for _, distance := range distances {
-		gap := distance - last
-		k := bits.Len(uint(gap)) - 1
-		for range k {
-			put(0)
-		}
-		put(1)
-		for i := range k {
-			put(gap >> i & 1)
-		}
-		last = distance
-	}
-	return b.Count(len(distances)).Bytes(code)
+	return append(b.Count(words), code...)
 }
 
 // saltedHash is the protocol's H.

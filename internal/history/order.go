@@ -65,6 +65,23 @@ func (o *order) indexOf(p Pos) Index {
 	return Index(int64(p) + int64(o.page(n / pageOps).toIndex[n%pageOps]))
 }
 
+// appendIndexes is indexOf for ascending positions.
+func (o *order) appendIndexes(indexes []Index, positions []Pos) []Index {
+	var shifts *[pageOps]int32
+	pageEnd := o.same
+	for _, p := range positions {
+		n := uint64(p) - o.same - 1
+		if uint64(p) > pageEnd {
+			shifts, pageEnd = &o.page(n/pageOps).toIndex, o.same+(n/pageOps+1)*pageOps
+		}
+		if shifts != nil {
+			p += Pos(shifts[n%pageOps])
+		}
+		indexes = append(indexes, Index(p))
+	}
+	return indexes
+}
+
 // add records where an operation was saved.
 func (o *order) add(i Index, p Pos) {
 	shift := int64(p) - int64(i)

@@ -61,8 +61,8 @@ func TestWhatIsPagedOutIsServedAndShownAsBefore(t *testing.T) {
 		if err != nil || !bytes.Equal(o.Encode(), v.Op().Encode()) {
 			t.Fatalf("operation %d differs: %v", i, err)
 		}
-		r, err := c.Record(nil, i)
-		if err != nil || !bytes.Equal(r.Rest, o.Rest()) || r.Catalog != o.Catalog || !slices.Equal(op.AppendSorted(nil, c.AppendIDs(nil, r.Parents)), o.Parents) {
+		r, err := c.Record(i)
+		if err != nil || !bytes.Equal(r.Rest, o.Rest()) || r.Catalog != o.Catalog || !slices.Equal(op.AppendSorted(nil, c.AppendIDs(nil, r.Parents.AppendTo(nil))), o.Parents) {
 			t.Fatalf("the record of operation %d differs: %v", i, err)
 		}
 		if slices.Contains(c.Heads(), i) {

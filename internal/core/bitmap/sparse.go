@@ -21,6 +21,39 @@ const WordBytes = 16
 // Last is the greatest number in a word that is not zero.
 func (w Word[N]) Last() N { return w.First + N(bits.Len64(w.Bits)-1) }
 
+// Lowest is the least number in a word that is not zero.
+func (w Word[N]) Lowest() N { return w.First + N(bits.TrailingZeros64(w.Bits)) }
+
+// Last is the greatest number in the set, or zero.
+func (s Sparse[N]) Last() N {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].Last()
+}
+
+// Count is how many numbers the set has.
+func (s Sparse[N]) Count() (count int) {
+	for _, word := range s {
+		count += bits.OnesCount64(word.Bits)
+	}
+	return count
+}
+
+// AppendBits adds first+n for each bit n of run. First must be above every number in the set.
+func (s Sparse[N]) AppendBits(first N, run uint64) Sparse[N] {
+	low, high := Word[N]{first &^ 63, run << (first % 64)}, Word[N]{first&^63 + 64, run >> 1 >> (63 - first%64)}
+	if last := len(s) - 1; last >= 0 && s[last].First == low.First {
+		s[last].Bits |= low.Bits
+	} else if low.Bits != 0 {
+		s = append(s, low)
+	}
+	if high.Bits != 0 {
+		s = append(s, high)
+	}
+	return s
+}
+
 // Has reports whether a number is in the set.
 func (s Sparse[N]) Has(number N) bool {
 	at := slices.IndexFunc(s, func(word Word[N]) bool { return word.First == number&^63 })

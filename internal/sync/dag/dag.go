@@ -35,7 +35,7 @@ type Reader interface {
 	Entry(i Index) Entry
 	ID(i Index) op.ID
 	AppendIDs(ids []op.ID, of []Index) []op.ID
-	Record(spare []Index, i Index) (history.Record, error)
+	Record(i Index) (history.Record, error)
 	Op(i Index) (*op.Op, error)
 	// Live reports whether the operation at i is not cancelled.
 	Live(i Index) bool

@@ -158,7 +158,7 @@ func TestThirtyLiarsTakeBoundedMemory(t *testing.T) {
 		}
 	}
 	net.Run(time.Second)
-	orphan := wire.Record{Near: []uint32{1}, Far: slices.Repeat([]wire.Name{{Length: 8, Seq: 1, ID: new(op.ID)}}, 1000)}
+	orphan := wire.Record{Near: wire.DistancesOf(1), Far: slices.Repeat([]wire.Name{{Length: 8, Seq: 1, ID: new(op.ID)}}, 1000)}
 	for _, liar := range liars {
 		liar.Inject(victim, slices.Repeat([]wire.Message{&wire.Answer{Record: orphan.Append(nil, 2)}}, 20)...)
 	}

@@ -168,10 +168,10 @@ func (d *descent) take(floor dag.Index, bytes int) (fitted bool) {
 			break
 		}
 		var stored dag.Record
-		if stored, d.err = d.history.Record(d.parents, latest); d.err != nil {
+		if stored, d.err = d.history.Record(latest); d.err != nil {
 			break
 		}
-		d.parents = stored.Parents
+		d.parents = stored.Parents.AppendTo(d.parents[:0])
 		size := d.sizeOf(&stored)
 		d.reads += 1 + size/bytesPerRead
 		if d.bytes+size > bytes && len(d.taken) > 0 {
@@ -181,7 +181,7 @@ func (d *descent) take(floor dag.Index, bytes int) (fitted bool) {
 		d.taken[latest] = true
 		d.order = append(d.order, latest)
 		d.bytes += size
-		for _, parent := range stored.Parents {
+		for _, parent := range d.parents {
 			if parent == stored.Prev || !d.history.Live(parent) {
 				d.visit(parent)
 			}
@@ -193,5 +193,5 @@ func (d *descent) take(floor dag.Index, bytes int) (fitted bool) {
 // sizeOf is at least the size of an operation's full form.
 func (d *descent) sizeOf(stored *dag.Record) int {
 	const headerBytes = 4*len(op.ID{}) + 24 // the database, the author, prev and the catalog, and some numbers
-	return headerBytes + len(d.history.PartitionOf(stored.Author)) + len(op.ID{})*len(stored.Parents) + len(stored.Rest)
+	return headerBytes + len(d.history.PartitionOf(stored.Author)) + len(op.ID{})*stored.Parents.Count() + len(stored.Rest)
 }

@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -96,8 +97,55 @@ func TestARecordGivesListedParentsAsDistancesAndTheRestByName(t *testing.T) {
 			record.Decode(m.Record, 2)
 		}
 	}
-	if !skipped || !slices.Equal(record.Near, []uint32{1}) || len(record.Far) != 1 || record.PrevDistance != 0 || record.PrevID != nil {
+	if !skipped || !slices.Equal(record.Near, wire.DistancesOf(1)) || len(record.Far) != 1 || record.PrevDistance != 0 || record.PrevID != nil {
 		t.Errorf("skipped: %t; the record is %+v", skipped, record)
+	}
+}
+
+func TestRecordsNameTheRightParentsOnAListWithGaps(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	f := start(1)
+	listed := f.list(feed.Manner{})[:1]
+	authors := syncnet.Authors("a", 20)
+	var ops []op.Verified
+	for range 600 {
+		parents := slices.DeleteFunc(slices.Clone(ops), func(op.Verified) bool { return random.IntN(4) > 0 })
+		ops = append(ops, authors[random.IntN(len(authors))].Next(parents...))
+		f.history.Add(ops[len(ops)-1])
+		f.source.Young.Add(now, f.history.Len(), push.Pulled, missing.Links{})
+		if random.IntN(40) == 0 {
+			f.source.Young.Confirm(f.history.Len(), 0)
+		}
+	}
+	listed = append(listed, f.list(feed.Manner{Leaf: true, UpTo: f.history.Len()})...)
+	if len(listed) > len(ops) {
+		t.Fatal("the list has no gap")
+	}
+	for entry, i := range listed {
+		f.OnPull(wire.Run{First: uint64(entry), Count: 1}, false)
+		frame, _ := f.AppendAnswer(nil)
+		stored, _ := f.history.Record(i)
+		var record wire.Record
+		for m := range new(wire.Decoder).Messages(frame) {
+			if answer, is := m.(*wire.Answer); is {
+				record.Decode(answer.Record, stored.Seq)
+			}
+		}
+		var parents []dag.Index
+		if record.PrevDistance != 0 {
+			parents = append(parents, listed[entry-int(record.PrevDistance)])
+		} else if stored.Seq > 1 {
+			parents = append(parents, stored.Prev)
+		}
+		for _, distance := range record.Near.AppendTo(nil) {
+			parents = append(parents, listed[entry-int(distance)])
+		}
+		for _, name := range record.Far {
+			parents = append(parents, f.view.Find(name))
+		}
+		if slices.Sort(parents); !slices.Equal(parents, stored.Parents.AppendTo(nil)) {
+			t.Fatalf("the record of %d names %v, and not %v", i, parents, stored.Parents.AppendTo(nil))
+		}
 	}
 }
 

@@ -1,17 +1,18 @@
 package feed
 
 import (
+	"math/bits"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // An encoder is the scratch space for making records. It holds nothing between calls.
 type encoder struct {
-	parents []dag.Index
-	record  wire.Record
-	bytes   []byte
+	record wire.Record
+	bytes  []byte
 }
 
 // A sharedRecord is a record with what its form depends on: which of the parents it gives as distances.
@@ -50,12 +51,11 @@ func (f *Feed) record(entry uint64) (record []byte, catalog [32]byte, err error)
 // encode makes the record of an entry, which stands for the operation at i.
 func (f *Feed) encode(entry uint64, i dag.Index) (sharedRecord, error) {
 	history, scratch := f.source.History, &f.source.encoder
-	stored, err := history.Record(scratch.parents, i)
+	stored, err := history.Record(i)
 	if err != nil {
 		return sharedRecord{}, err
 	}
 	made := sharedRecord{catalog: stored.Catalog, firstNear: i}
-	scratch.parents = stored.Parents
 	r := &scratch.record
 	*r = wire.Record{Depth: stored.Depth, Far: r.Far[:0], Near: r.Near[:0], Rest: stored.Rest}
 	if stored.Seq == 1 {
@@ -64,33 +64,41 @@ func (f *Feed) encode(entry uint64, i dag.Index) (sharedRecord, error) {
 
 	// Runs keep to the history's order, so the distances ascend.
 	var listed run // the run of the last parent, which the next is most likely in too
-	for _, parent := range slices.Backward(stored.Parents) {
-		if !listed.has(parent) {
-			listed = f.told.runOf(parent)
-		}
-		distance := entry - listed.entryOf(parent)
-		near := listed.count > 0 && distance-1 < wire.MaxDistance
-		if near {
-			made.firstNear = parent
-		} else {
-			made.lastFar = max(made.lastFar, parent)
-		}
-		switch {
-		case near && parent == stored.Prev:
-			r.PrevDistance = uint32(distance)
-		case near:
-			r.Near = append(r.Near, uint32(distance))
-		case parent == stored.Prev:
-			r.PrevID = f.View.Name(&dag.Entry{Author: stored.Author}).ID
-			if r.PrevID != nil {
-				*r.PrevID = history.ID(parent)
+	for _, word := range slices.Backward(stored.Parents) {
+		for word.Bits != 0 {
+			parent := word.Last()
+			if !listed.has(parent) {
+				listed = f.told.runOf(parent)
 			}
-		default:
-			e := history.Entry(parent)
-			r.Far = append(r.Far, f.View.Name(&e))
+			distance := entry - listed.entryOf(parent)
+			if isNear := listed.count > 0 && distance-1 < wire.MaxDistance; !isNear {
+				made.lastFar = max(made.lastFar, parent)
+				f.addFar(r, &stored, parent)
+				word.Bits &^= 1 << (parent % 64)
+				continue
+			}
+			reach := min(uint64(parent-listed.index), wire.MaxDistance-distance, uint64(parent%64))
+			near := bitmap.Word[dag.Index]{First: word.First, Bits: word.Bits &^ (1<<((uint64(parent)-reach)%64) - 1)}
+			word.Bits, made.firstNear = word.Bits^near.Bits, near.Lowest()
+			if back := uint64(parent - stored.Prev); stored.Prev != 0 && back <= reach {
+				r.PrevDistance = uint32(distance + back)
+				near.Bits &^= 1 << (stored.Prev % 64)
+			}
+			r.Near = r.Near.AppendBits(distance, bits.Reverse64(near.Bits)>>(63-parent%64))
 		}
 	}
 	scratch.bytes = r.Append(scratch.bytes[:0], stored.Seq)
 	r.Rest, made.bytes = nil, scratch.bytes
 	return made, nil
+}
+
+// addFar has a record name a parent that it cannot give as a distance.
+func (f *Feed) addFar(r *wire.Record, stored *dag.Record, parent dag.Index) {
+	history := f.source.History
+	if parent != stored.Prev {
+		e := history.Entry(parent)
+		r.Far = append(r.Far, f.View.Name(&e))
+	} else if r.PrevID = f.View.Name(&dag.Entry{Author: stored.Author}).ID; r.PrevID != nil {
+		*r.PrevID = history.ID(parent)
+	}
 }

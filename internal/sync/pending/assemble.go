@@ -108,7 +108,7 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		p.release(a)
 		return false
 	}
-	a.parentage = p.newParentage(1 + len(r.Far) + len(r.Near))
+	a.parentage = p.newParentage(1 + len(r.Far) + r.Near.Count())
 	found := search{arrival: a, pool: p, end: p.History.Len()}
 	if a.Seq == 1 {
 		found.author, found.partition, found.tag = r.Author, r.Partition, wire.TagOf(r.Author, r.Partition)
@@ -167,12 +167,9 @@ func (p *Pool) decode(a *arrival) error {
 	if err := r.Decode(a.record, a.Seq); err != nil {
 		return err
 	}
-	furthest := r.PrevDistance
-	if len(r.Near) > 0 {
-		furthest = max(furthest, r.Near[len(r.Near)-1])
-	}
+	furthest := max(uint64(r.PrevDistance), r.Near.Last())
 	switch {
-	case uint64(furthest) > a.Number-a.source.list.First():
+	case furthest > a.Number-a.source.list.First():
 		return errors.New("a parent is before the start of the list")
 	case len(r.Rest) > a.Class.Bytes():
 		return errors.New("it is larger than its entry said")
@@ -207,13 +204,12 @@ type search struct {
 func (f *search) all(r *wire.Record) {
 	list := f.source.list
 	thorough := list.HasPassed() || f.source.hasGaps || f.source.latelyLostParent()
-	for near := r.Near; ; near = near[1:] {
-		f.parents, near = list.AppendHeld(f.parents, f.Number, near, f.end)
-		if len(near) == 0 {
-			break
-		}
-		if f.add(list.Lookup(f.Number-uint64(near[0]), f.end)) && !thorough {
-			return
+	for _, word := range r.Near {
+		f.parents, word = list.AppendHeld(f.parents, f.Number, word, f.end)
+		for ; word.Bits != 0; word.Bits &= word.Bits - 1 {
+			if f.add(list.Lookup(f.Number-word.Lowest(), f.end)) && !thorough {
+				return
+			}
 		}
 	}
 	if f.Seq > 1 && f.addPrev(r) && !thorough {

@@ -267,7 +267,7 @@ func TestCopiesOfTheHeadUnderALaterEntryAreChargedAndLeaveNothingBehind(t *testi
 	f := newFixture(nil, []op.Verified{only, only})
 	before := flat.LiveBytes()
 	for range copies {
-		f.send(1, func(r *wire.Record) { r.Near = []uint32{1} }) // It names the head as a parent.
+		f.send(1, func(r *wire.Record) { r.Near = wire.DistancesOf(1) }) // It names the head as a parent.
 		f.admit()
 	}
 	if grown := flat.LiveBytes() - before; grown > copies*4 || f.source.Waste < copies {

@@ -127,14 +127,14 @@ func (s Sampler) lastHeld(checkpoints []wire.Sample) (held wire.Sample, gap uint
 // were in flight together lie in any order, so the reader may lack some of those too.
 func StartFor(history dag.Reader, position uint64, end dag.Index) dag.Index {
 	next := dag.Index(min(position, uint64(end))) + 1
-	record, err := history.Record(nil, min(next, end))
+	record, err := history.Record(min(next, end))
 	if position == 0 || err != nil {
 		return 1
 	}
 	leadIn := dag.Index(leastGap)
 	// Its prev and its grant may be of any age.
-	if oldOnes := 2; len(record.Parents) > oldOnes {
-		leadIn += next - record.Parents[oldOnes]
+	if parents, oldOnes := record.Parents.AppendTo(nil), 2; len(parents) > oldOnes {
+		leadIn += next - parents[oldOnes]
 	}
 	return next - min(leadIn, limit.LeadIn, next-1)
 }

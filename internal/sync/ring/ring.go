@@ -33,12 +33,30 @@ func (r *Ring[T]) Len() int { return int(r.end - r.first) }
 func (r *Ring[T]) Has(n uint64) bool { return r.first <= n && n < r.end }
 
 // At is item n, which must be held. The pointer is good until the Ring next changes.
-func (r *Ring[T]) At(n uint64) *T {
+func (r *Ring[T]) At(n uint64) *T { return r.items.At(r.slot(n)) }
+
+func (r *Ring[T]) slot(n uint64) int {
 	slot := int(n - r.origin)
 	if slot >= r.items.Len() {
 		slot -= r.items.Len()
 	}
-	return r.items.At(slot)
+	return slot
+}
+
+// Span is the 64 items from number n on, which may have wrapped around below zero, with zeros for those that are not held.
+// The result is read-only. It uses spare unless the items lie together.
+func (r *Ring[T]) Span(n uint64, spare *[64]T) *[64]T {
+	items := r.items.Items()
+	if r.Has(n) && r.Has(n+63) && r.slot(n)+64 <= len(items) {
+		return (*[64]T)(items[r.slot(n):])
+	}
+	clear(spare[:])
+	if from, to := max(int64(r.first-n), 0), min(int64(r.end-n), 64); from < to {
+		held := spare[from:to]
+		copied := copy(held, items[r.slot(n+uint64(from)):])
+		copy(held[copied:], items)
+	}
+	return spare
 }
 
 // Front is the oldest item. There must be one.

@@ -19,6 +19,13 @@ func TestItemsKeepTheirNumbersAsTheRingGrowsAndShrinks(t *testing.T) {
 				t.Fatalf("item %d is %d", n, *r.At(n))
 			}
 		}
+		for n := r.First() - 70; n != r.End()+2; n += min(1+random.Uint64N(50), r.End()+2-n) {
+			for i, item := range r.Span(n, &[64]uint64{1, 2, 3}) {
+				if at := n + uint64(i); r.Has(at) && item != at || !r.Has(at) && item != 0 {
+					t.Fatalf("item %d is %d in a span", at, item)
+				}
+			}
+		}
 		if r.Has(r.First()-1) || r.Has(r.End()) {
 			t.Fatal("it has an item beyond its ends")
 		}

@@ -14,10 +14,10 @@ func BenchmarkRecord(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	records, encoded := make([]Record, 512), make([][]byte, 512)
 	for i := range records {
-		distance := uint32(300)
+		distance := uint64(300)
 		for range 390 {
-			distance += 1 + uint32(3*random.ExpFloat64())
-			records[i].Near = append(records[i].Near, distance)
+			distance += 1 + uint64(3*random.ExpFloat64())
+			records[i].Near = records[i].Near.AppendBits(distance, 1)
 		}
 		encoded[i] = records[i].Append(nil, 2)
 	}
@@ -37,28 +37,30 @@ func BenchmarkRecord(b *testing.B) {
 	})
 }
 
-// readBitByBit is the gamma code as docs/protocol.md gives it.
-func readBitByBit(code []byte, count int) (distances []uint32, ok bool) {
-	at, distance := 0, uint32(0)
-	bit := func() uint32 {
-		if at++; at > 8*len(code) {
-			return 1
+// readBitByBit reads so many words as docs/protocol.md gives them.
+func readBitByBit(code []byte, words int) (distances []uint64, ok bool) {
+	r, first := codec.NewReader(code), uint64(0)
+	for range words {
+		mask, before := r.Byte(), len(distances)
+		if mask == 0 {
+			first += 64 * min(r.Uvarint(), MaxDistance)
+			mask = r.Byte()
 		}
-		return uint32(code[(at-1)/8] >> ((at - 1) % 8) & 1)
-	}
-	for range count {
-		zeros := 0
-		for bit() == 0 {
-			zeros++
+		for place := range uint64(8) {
+			if mask>>place&1 == 0 {
+				continue
+			}
+			b := r.Byte()
+			for bit := range uint64(8) {
+				if b>>bit&1 == 1 {
+					distances = append(distances, first+8*place+bit)
+				}
+			}
 		}
-		distance += 1 << min(zeros, 20)
-		for place := range min(zeros, 20) {
-			distance += bit() << place
-		}
-		if at > 8*len(code) || distance > MaxDistance {
+		if r.Err() != nil || len(distances) == before || distances[0] == 0 || distances[len(distances)-1] > MaxDistance || len(distances) > limit.Parents {
 			return nil, false
 		}
-		distances = append(distances, distance)
+		first += 64
 	}
 	return distances, true
 }
@@ -74,8 +76,8 @@ func TestAnyCodeOfDistancesIsReadAsSpecified(t *testing.T) {
 			}
 		}
 		count := random.IntN(1<<random.IntN(11) + 1)
-		r := codec.NewReader(codec.AppendBytes(codec.AppendInt(nil, count), code))
-		got := readDistances(&r, nil, limit.Parents)
+		r := codec.NewReader(append(codec.AppendInt(nil, count), code...))
+		got := readDistances(&r, nil, limit.Parents).AppendTo(nil)
 		want, ok := readBitByBit(code, count)
 		if ok != (r.Err() == nil) || !slices.Equal(got, want) {
 			t.Fatalf("%d distances in %x are read as %v, %v; want %v, %v", count, code, got, r.Err(), want, ok)

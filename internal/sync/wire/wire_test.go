@@ -58,11 +58,11 @@ func TestMessagesSurviveAFrame(t *testing.T) {
 
 // The bytes here were worked out by hand from docs/protocol.md.
 func TestTheBytesAreAsSpecified(t *testing.T) {
-	record := Record{PrevDistance: 2, Depth: 9, Far: []Name{short}, Near: []uint32{1, 4, 9}, Rest: []byte{0xff}}
+	record := Record{PrevDistance: 2, Depth: 9, Far: []Name{short}, Near: DistancesOf(1, 4, 9), Rest: []byte{0xff}}
 	for want, got := range map[string][]byte{
 		"14030101abcdefac024d00000000000000": Frame(&Entries{3, []Entry{{short, 1}}, 77}),
 		"0a02c801030501":                     Frame(&Pull{[]Run{{100, 3}, {100, 1}}}),
-		"03090100abcdefac020302cd00ff":       record.Append(nil, 2),
+		"03090100abcdefac0201031202ff":       record.Append(nil, 2),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)
@@ -94,10 +94,10 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	}
 }
 
-func randomDistances(random *rand.Rand, count, span int) []uint32 {
-	var distances []uint32
+func randomDistances(random *rand.Rand, count, span int) []uint64 {
+	var distances []uint64
 	for _, d := range random.Perm(span)[:count] {
-		distances = append(distances, uint32(d+1))
+		distances = append(distances, uint64(d+1))
 	}
 	slices.Sort(distances)
 	return distances
@@ -105,22 +105,22 @@ func randomDistances(random *rand.Rand, count, span int) []uint32 {
 
 func TestRecordsSurvive(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	cases := [][]uint32{{MaxDistance}, {1, MaxDistance}}
+	cases := [][]uint64{{MaxDistance}, {1, MaxDistance}}
 	for range 200 {
 		span := 1 + random.IntN(MaxDistance>>random.IntN(12))
 		cases = append(cases, randomDistances(random, 1+random.IntN(min(span, limit.Parents-3)), span))
 	}
 	for i, near := range cases {
 		want := []Record{{Author: op.Key{1}, Partition: "g"}, {PrevID: &op.ID{2}}, {PrevDistance: MaxDistance}, {}}[i%4]
-		want.Depth, want.Far, want.Near, want.Rest = 7, []Name{short, long}, near, []byte("rest")
+		want.Depth, want.Far, want.Near, want.Rest = 7, []Name{short, long}, DistancesOf(near...), []byte("rest")
 		var got Record
 		seq := uint32(1 + i%4)
 		if err := got.Decode(want.Append(nil, seq), seq); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v (%v), want %+v", got, err, want)
 		}
 	}
-	for _, near := range [][]uint32{{MaxDistance + 1}, randomDistances(random, limit.Parents, 2000)} {
-		if new(Record).Decode((&Record{Near: near}).Append(nil, 2), 2) == nil {
+	for _, near := range [][]uint64{{MaxDistance + 1}, randomDistances(random, limit.Parents, 2000)} {
+		if new(Record).Decode((&Record{Near: DistancesOf(near...)}).Append(nil, 2), 2) == nil {
 			t.Errorf("%d parents, up to %d back, were accepted beside prev", len(near), near[len(near)-1])
 		}
 	}
@@ -154,13 +154,13 @@ func FuzzFrame(f *testing.F) {
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add((&Record{Far: []Name{long}, Near: []uint32{1, 2, 900, MaxDistance}}).Append(nil, 2), uint32(2))
+	f.Add((&Record{Far: []Name{long}, Near: DistancesOf(1, 2, 900, MaxDistance)}).Append(nil, 2), uint32(2))
 	f.Fuzz(func(t *testing.T, b []byte, seq uint32) {
 		var record, again Record
 		if record.Decode(b, seq) != nil {
 			return
 		}
-		if len(slices.Compact(slices.Sorted(slices.Values(record.Near)))) != len(record.Near) || slices.Contains(record.Near, 0) {
+		if near := record.Near.AppendTo(nil); !slices.Equal(DistancesOf(slices.Sorted(slices.Values(near))...), record.Near) || slices.Contains(near, 0) {
 			t.Fatalf("the distances are %v", record.Near)
 		}
 		if err := again.Decode(record.Append(nil, seq), seq); err != nil || !reflect.DeepEqual(record, again) {

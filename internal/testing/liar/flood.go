@@ -237,11 +237,11 @@ func (f *Flooder) stranger(record *wire.Record) item {
 
 // parentBomb names as many of the entries before it as may be.
 func (f *Flooder) parentBomb() item {
-	near := make([]uint32, min(limit.Parents, int(f.next()-f.first)+len(f.waiting)))
+	near := make([]uint64, min(limit.Parents, int(f.next()-f.first)+len(f.waiting)))
 	for i := range near {
-		near[i] = uint32(i + 1)
+		near[i] = uint64(i + 1)
 	}
-	return f.stranger(&wire.Record{Near: near})
+	return f.stranger(&wire.Record{Near: wire.DistancesOf(near...)})
 }
 
 func (f *Flooder) oldParents() item {

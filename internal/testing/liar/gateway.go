@@ -85,16 +85,18 @@ func (g *Gateway) noteEntry(n number) func(uint64) {
 func (g *Gateway) record(o *op.Op, parents []number, entry uint64) []byte {
 	ops := g.population.all()
 	r := wire.Record{Author: o.Author, Depth: o.Depth, Rest: o.Rest(), Far: []wire.Name{g.population.grants[o.Uses[0].Op]}}
+	var near []uint64
 	for _, n := range parents {
 		switch at := uint64(g.entries[n]) - 1; {
 		case ops[n].ID == o.Prev || ops[n].ID == o.Uses[0].Op:
 		case g.feeder.first <= at && at < entry && entry-at <= wire.MaxDistance:
-			r.Near = append(r.Near, uint32(entry-at))
+			near = append(near, entry-at)
 		default:
 			r.Far = append(r.Far, ops[n].name)
 		}
 	}
-	slices.Sort(r.Near)
+	slices.Sort(near)
+	r.Near = wire.DistancesOf(near...)
 	return r.Append(nil, o.Seq)
 }
 

@@ -451,7 +451,7 @@ func TestRecordsAreNotCheckedAgainAndAgainAtNoCharge(t *testing.T) {
 	unwanted := nobody.Next(op.Merge{})
 	bait := observer.Next(op.Merge{}, unwanted).Op()
 	child := observer.Next(op.Merge{}).Op()
-	baitRecord := (&wire.Record{Author: bait.Author, Depth: bait.Depth, Far: []wire.Name{shortName(maker)}, Near: []uint32{1}, Rest: bait.Rest()}).Append(nil, 1)
+	baitRecord := (&wire.Record{Author: bait.Author, Depth: bait.Depth, Far: []wire.Name{shortName(maker)}, Near: wire.DistancesOf(1), Rest: bait.Rest()}).Append(nil, 1)
 
 	liar := new(scriptedLiar)
 	pushed, allowance := uint64(0), uint64(wire.FirstAllowance)

@@ -425,7 +425,7 @@ func (b *besieger) wakeBadRecords() {
 	var first uint64 // the entry of the unwanted parent
 	recordOf := func(entry uint64) []byte {
 		if entry == first+1 || entry > first+1+children {
-			return (&wire.Record{Author: bait.Author, Depth: bait.Depth, Far: maker, Near: []uint32{uint32(entry - first)}, Rest: bait.Rest()}).Append(nil, 1)
+			return (&wire.Record{Author: bait.Author, Depth: bait.Depth, Far: maker, Near: wire.DistancesOf(entry - first), Rest: bait.Rest()}).Append(nil, 1)
 		}
 		return (&wire.Record{PrevDistance: uint32(entry - first - 1), Depth: 9, Far: maker, Rest: child.Rest()}).Append(nil, 2)
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
@@ -255,14 +256,18 @@ func (h *History) AppendIDs(ids []op.ID, of []dag.Index) []op.ID {
 	return ids
 }
 
-func (h *History) Record(spare []dag.Index, i dag.Index) (history.Record, error) {
+func (h *History) Record(i dag.Index) (history.Record, error) {
 	if i == 0 {
 		return history.Record{}, errors.New("no such operation")
 	}
 	e, o := &h.entries[i-1], h.op(i)
+	var parents bitmap.Sparse[dag.Index]
+	for _, parent := range e.parents {
+		parents = parents.AppendBits(parent, 1)
+	}
 	return history.Record{
 		Author: e.chain, Seq: o.Seq, Depth: o.Depth, Catalog: o.Catalog,
-		Prev: e.prev, Parents: append(spare[:0], e.parents...), Rest: o.Rest(),
+		Prev: e.prev, Parents: parents, Rest: o.Rest(),
 	}, nil
 }
 
