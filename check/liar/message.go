@@ -60,8 +60,8 @@ const (
 	tagProgress
 )
 
-// tagStalled is an added message, so its fields come as bytes.
-const tagStalled = 128
+// These are added messages, so their fields come as bytes.
+const tagStalled, tagHint = 128, 129
 
 // The protocol's limits.
 const (
@@ -127,6 +127,7 @@ var layouts = map[byte]string{
 	tagStatement:     "[b1[i][i]]",
 	tagLacking:       "[i]",
 	tagStalled:       "b",
+	tagHint:          "b",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

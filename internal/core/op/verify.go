@@ -58,6 +58,18 @@ func Verify(o *Op) (Verified, error) {
 	return Verified{o}, nil
 }
 
+// A Hint makes a signature quicker to check in a batch. A wrong one changes no verdict.
+type Hint = sigbatch.Hint
+
+// LastSignature is the author's signature at the end of a Rest, if that has no co-signatures. Otherwise it is some other bytes.
+func LastSignature(rest []byte) *[64]byte {
+	const sealBytes = len(Signature{}) + 1
+	if len(rest) < sealBytes {
+		return new([64]byte)
+	}
+	return (*[64]byte)(rest[len(rest)-sealBytes:])
+}
+
 // batchSize is where the cost of a signature stops falling, while one bad signature still spoils little.
 const batchSize = 128
 
@@ -111,8 +123,10 @@ func areAllGood(ops []*Op) bool {
 		b = otherBatches.Get().(*sigbatch.Batch)
 	}
 	for _, o := range ops {
+		hint := &o.Hint
 		for s := range o.Signatures {
-			b.Add((*[32]byte)(s.Key), (*[64]byte)(s.Sig), message(*s.ID))
+			b.Add((*[32]byte)(s.Key), (*[64]byte)(s.Sig), message(*s.ID), hint)
+			hint = nil
 		}
 	}
 	allGood := b.Verify()

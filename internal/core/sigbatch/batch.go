@@ -38,6 +38,7 @@ type signature struct {
 	nonce               compressed    // R
 	response, challenge scalar.Scalar // S and k
 	signer              int
+	hasRoot             bool // its hint has given the x of R
 }
 
 // A signer is a key, and the weight that all its signatures give it.
@@ -52,11 +53,12 @@ type signer struct {
 	vacant  *tableSlot // where the key's table is to go, or nil
 }
 
-// Add takes in a signature. It keeps none of its arguments.
-func (b *Batch) Add(key *[32]byte, sig *[64]byte, message []byte) {
+// Add takes in a signature, with its hint or nil. It keeps none of its arguments.
+func (b *Batch) Add(key *[32]byte, sig *[64]byte, message []byte, hint *Hint) {
 	b.signatures = append(b.signatures, signature{signer: b.placeOf(key)})
 	s := &b.signatures[len(b.signatures)-1]
 	s.nonce.set((*[32]byte)(sig[:32]))
+	s.hasRoot = s.nonce.takeHint(hint)
 	b.isSpoilt = b.isSpoilt || !scalar.ScMinimalVartime(sig[32:])
 
 	hashed := append(make([]byte, 0, 128), sig[:32]...)
@@ -123,7 +125,9 @@ func (b *Batch) reset() {
 // findPoints decompresses every R, and finds the multiples of every key. It reports whether all are points, and the keys usable.
 func (b *Batch) findPoints() bool {
 	for i := range b.signatures {
-		b.unsolved = append(b.unsolved, &b.signatures[i].nonce)
+		if s := &b.signatures[i]; !s.hasRoot {
+			b.unsolved = append(b.unsolved, &s.nonce)
+		}
 	}
 	for i := range b.signers {
 		s := &b.signers[i]

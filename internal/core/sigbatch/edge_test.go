@@ -64,13 +64,31 @@ func (s signed) plus(n *big.Int) signed {
 	return s
 }
 
+// anyHint is none, the right one, its negative, or a wrong one.
+func (s signed) anyHint() *Hint {
+	var hint Hint
+	switch sig := s.sig; sig[40] % 4 {
+	case 0:
+		return nil
+	case 1:
+		hint.Set(&sig)
+	case 2:
+		sig[31] ^= 0x80
+		hint.Set(&sig)
+	case 3:
+		hint.Set(&sig)
+		hint[sig[41]%32] ^= 1 << (sig[42] % 8)
+	}
+	return &hint
+}
+
 // wantLibrarysVerdict returns that verdict.
 func wantLibrarysVerdict(t *testing.T, b *Batch, all ...signed) bool {
 	t.Helper()
 	rules := &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 	want := true
 	for _, s := range all {
-		b.Add(&s.key, &s.sig, s.message)
+		b.Add(&s.key, &s.sig, s.message, s.anyHint())
 		want = want && ed25519.VerifyWithOptions(s.key[:], s.message, s.sig[:], rules)
 	}
 	if b.Verify() != want {

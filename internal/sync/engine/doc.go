@@ -62,7 +62,8 @@
 // What it means to be level with a peer is in standing.go, and what peers tell each other of their floors is in statements.go and progress.go.
 // Package wire has the messages, package names the short names in
 // them, and package backfill fetches the ancestors that a list has left out. Package dag is the
-// interface to the history, and package ring is a queue.
+// interface to the history, package hints keeps what makes signatures quicker to check,
+// and package ring is a queue.
 //
 // The main tunables are in peers.go of package limit. Those of Cadence are in its quota.go, and
 // many lesser ones are constants beside their use. ../mechanisms_test.go names the test that needs

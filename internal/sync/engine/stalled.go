@@ -18,7 +18,9 @@ func (l *link) sendStalled(now time.Time) {
 
 // onExtension ignores the messages of later builds.
 func (l *link) onExtension(m *wire.Extension) {
-	if stalled, is := m.Stalled(); is {
+	if hint := m.Hint(); hint != nil {
+		l.source.OnHint(hint)
+	} else if stalled, is := m.Stalled(); is {
 		l.list.OnStalled(stalled)
 	}
 }

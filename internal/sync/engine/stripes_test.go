@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
@@ -90,4 +91,38 @@ func askNoPushes(_ *replica, m wire.Message) []wire.Message {
 		credit.Pushes = wire.Pushes{}
 	}
 	return []wire.Message{m}
+}
+
+func TestABusyReaderGetsTrueHintsThoughItsRelayGotFalseOnes(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	author, relay, reader := net.Add(), net.Add(), net.Add()
+	author.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		if extension, is := m.(*wire.Extension); is && extension.Hint() != nil {
+			extension.Hint()[0]++
+		}
+		return []wire.Message{m}
+	}
+	var hint op.Hint
+	hinted := 0
+	relay.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		switch m := m.(type) {
+		case *wire.Extension:
+			hint = *m.Hint()
+		case *wire.Push:
+			if hint.Fits(op.LastSignature(m.Record)) {
+				hinted++
+			} else if hint != (op.Hint{}) {
+				t.Error("a false hint was passed on")
+			}
+			hint = op.Hint{}
+		}
+		return []wire.Message{m}
+	}
+	line(net, author, relay, reader)
+	load(net, 100, time.Second, []*replica{author}, []*replica{reader})
+	atMost(t, "hints in light traffic", hinted, 0)
+	load(net, 1500, 3*time.Second, []*replica{author}, []*replica{reader})
+	if hinted < 1000 {
+		t.Errorf("only %d records had hints", hinted)
+	}
 }

@@ -178,7 +178,7 @@ func (b *builder) build(a *arrival) {
 	}
 	b.sorted = op.AppendSorted(b.sorted[:0], ids)
 	if form, err := op.SkimParts(header, b.sorted, a.rest); err == nil {
-		a.form, a.copy.ID = form, form.ID
+		a.form, a.copy.ID, form.Hint = form, form.ID, a.hint
 	}
 	a.rest, a.heldIDs = nil, nil
 }

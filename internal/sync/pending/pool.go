@@ -29,6 +29,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/backfill"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/hints"
 	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/names"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -45,6 +46,8 @@ type Config struct {
 	OnAdmitted func(now time.Time, i dag.Index, hops uint8, listed missing.Links)
 	// Bulk gains the cancelled operations that are admitted in large sets, for the sake of a descendant.
 	Bulk *bitmap.Editor
+	// Hints gains those of the operations that are admitted.
+	Hints *hints.Cache
 }
 
 // Counts are totals since the Pool was made.
@@ -114,6 +117,7 @@ type arrival struct {
 	// It came as a record under that catalog, or else in full form, which is verified at once.
 	record  []byte
 	catalog *[32]byte
+	hint    op.Hint
 
 	// These are set while it is parked.
 	waits  reason

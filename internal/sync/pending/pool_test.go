@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/hints"
 	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/names"
 	"tidewatch.example/tidewatch/internal/sync/pending"
@@ -42,7 +43,7 @@ func newFixture(held, listed []op.Verified) *fixture {
 	f.reader = fetch.Reader{History: h, Table: missing.NewTable(), OnListed: ignore, OnChecked: ignore}
 	directory := names.NewDirectory(h)
 	f.Pool = pending.NewPool(pending.Config{
-		History: h, Table: f.reader.Table, Directory: directory,
+		History: h, Table: f.reader.Table, Directory: directory, Hints: new(hints.Cache),
 		Pipeline:   &pipeline.Pipeline{Verify: syncnet.Verify, IsSerial: true},
 		OnAdmitted: func(time.Time, dag.Index, uint8, missing.Links) {},
 	})

@@ -40,6 +40,7 @@ type Source struct {
 	pool    *Pool
 	list    *fetch.List
 	catalog *[32]byte // for the records that come next
+	hint    op.Hint   // the last that came, until a record takes it
 
 	arrivals int // all that are charged to it
 	queue    queue
@@ -122,6 +123,9 @@ func (s *Source) OnCatalog(m *wire.Catalog) {
 	s.catalog = &hash
 }
 
+// OnHint takes the hint for the next record.
+func (s *Source) OnHint(hint *op.Hint) { s.hint = *hint }
+
 // mostParentsBytes bounds all of a record but its rest.
 const mostParentsBytes = 48 << 10
 
@@ -135,7 +139,8 @@ func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
 		s.list.WantAgain(d.Number)
 		s.Waste += wasteOf(len(record))
 	default:
-		s.take(arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog}, len(record))
+		s.take(arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog, hint: s.hint}, len(record))
+		s.hint = op.Hint{}
 	}
 	return nil
 }

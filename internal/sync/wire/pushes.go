@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"math"
-
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -11,6 +9,7 @@ import (
 type Pushes struct {
 	Stripe Stripe
 	Young  bool // also those outside the stripe that have come few hops
+	Hints  bool // with each record, pushed or pulled, the hint for its signature
 }
 
 // Circle is the number of places on the circle of ids. An id's place is its last byte, modulo Circle.
@@ -28,18 +27,21 @@ func NthStripe(n, count, copies int) Stripe {
 // Has reports whether an id is in the stripe.
 func (s Stripe) Has(id *op.ID) bool { return (id[len(id)-1]-s.First)%Circle < s.Width }
 
-// youngBit is where Young is encoded, between the stripe's First and its Width.
-const youngBit = Circle
+// Young is encoded between the stripe's First and its Width, and Hints above them.
+const youngBit, hintsBit = Circle, 1 << 16
 
 func (p Pushes) append(b []byte) []byte {
 	n := uint64(p.Stripe.Width)<<8 | uint64(p.Stripe.First)
 	if p.Young {
 		n |= youngBit
 	}
+	if p.Hints {
+		n |= hintsBit
+	}
 	return codec.AppendInt(b, n)
 }
 
 func (p *Pushes) read(r *codec.Reader) {
-	n := r.AtMost(math.MaxUint16, "the pushes that are asked for")
-	*p = Pushes{Stripe: Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}, Young: n&youngBit != 0}
+	n := r.AtMost(2*hintsBit-1, "the pushes that are asked for")
+	*p = Pushes{Stripe: Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}, Young: n&youngBit != 0, Hints: n&hintsBit != 0}
 }

@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// These are the numbers of the Extensions that this build knows.
+const (
+	stalledExtension = iota
+	hintExtension
+)
+
+// Stalled gives a new backlog for a list that has had no credit for a while, and so no Entries to say it in.
+type Stalled struct{ Backlog uint64 }
+
+// Extension is the message as it is sent.
+func (m Stalled) Extension() *Extension {
+	return &Extension{stalledExtension, codec.AppendInt(nil, m.Backlog)}
+}
+
+// Stalled reports whether the extension is such a message.
+func (m *Extension) Stalled() (Stalled, bool) {
+	r := codec.NewReader(m.Fields)
+	backlog := min(r.Uvarint(), maxNumber)
+	return Stalled{backlog}, m.Number == stalledExtension && r.Err() == nil
+}
+
+// AppendHint appends the hint for the signature of the next record, unless it is nil.
+func AppendHint(frame []byte, hint *op.Hint) []byte {
+	if hint == nil {
+		return frame
+	}
+	return (&Extension{hintExtension, hint[:]}).Append(frame)
+}
+
+// Hint is nil unless the extension is such a message.
+func (m *Extension) Hint() *op.Hint {
+	if m.Number != hintExtension || len(m.Fields) != len(op.Hint{}) {
+		return nil
+	}
+	return (*op.Hint)(m.Fields)
+}
