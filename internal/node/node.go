@@ -7,7 +7,7 @@
 // A step (step.go) is the replica's dealing with its peers. Every 20 to 80 ms, one goroutine
 // reads the links, has the sync engine verify and admit what has come, and writes to each
 // link. It holds the step's lock (Node.mu), and never waits under it for an fsync, the tables or
-// a client. What it admits goes into the history's window, and is relayed from there.
+// a slow client. What it admits goes into the history's window, and is relayed from there.
 //
 // A save (save.go) moves operations into the log and the tables:
 //
@@ -20,8 +20,9 @@
 // writes are staged first: one descends from the whole log, so it must have seen it all in
 // the tables.
 //
-// A writer makes a save itself, for all who are queued behind it, so a write waits for no
-// step but one that has begun. The saver's goroutine makes the others. A large batch is shown on a goroutine of its
+// A writer makes a save itself, for all who are queued behind it, and the saver's goroutine makes one only
+// while no write is queued. So a write waits for the save in progress, and twice for a part of a step: before
+// it is staged, and after its fsync. A large batch is shown on a goroutine of its
 // own, while the next is saved. A revocation that changes many verdicts is applied speculatively before it
 // is staged (speculation.go). Readers use immutable snapshots, and take neither lock.
 //
@@ -137,29 +138,32 @@ type Node struct {
 	// saveMu is the save lock. Only its holder may append to the ledger or use the tables.
 	// It comes before mu.
 	saveMu   sync.Mutex
-	writers  writers       // local writes that hold it or wait for it
+	writers  atomic.Int32  // local writes that hold it or wait for it
 	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
 	saverDue chan struct{} // holds a token if the saver has work
 	loans    loansLog      // guarded by saveMu
+	// hasDeferred is history.Deferred as of the saver's last waking.
+	hasDeferred atomic.Bool
 
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
-	mu      sync.Mutex
-	replica *replica.Replica
-	history *history.History
-	engine  *engine.Engine
-	mesh    *transport.Mesh // nil while paused
-	links   map[engine.LinkID]*transport.Link
-	events  []event       // the last step's, for reuse
-	awaited map[op.ID]int // how many clients wait for each of these operations
-	load    loadMeter
-	backlog backlogWatch
-	pacer   pacer
-	peers   peerWatch
-	floor   *floorKeeper
-	catchUp *catchUp
-	notary  *notary
-	saves   saveCounts
-	groups  groupWatch
+	mu       sync.Mutex
+	replica  *replica.Replica
+	history  *history.History
+	engine   *engine.Engine
+	mesh     *transport.Mesh // nil while paused
+	links    map[engine.LinkID]*transport.Link
+	events   []event       // the last step's, for reuse
+	outgoing []outgoing    // likewise
+	awaited  map[op.ID]int // how many clients wait for each of these operations
+	load     loadMeter
+	backlog  backlogWatch
+	pacer    pacer
+	peers    peerWatch
+	floor    *floorKeeper
+	catchUp  *catchUp
+	notary   *notary
+	saves    saveCounts
+	groups   groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
 	olderPeer   olderPeer
@@ -232,7 +236,6 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
 		replica: r, links: map[engine.LinkID]*transport.Link{}, inbox: newInbox(),
 		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
-		writers:   writers{left: make(chan struct{}, 1)},
 		saves:     saveCounts{since: time.Now()},
 		writeLock: writeLock{shares: semaphore.NewWeighted(exclusive)},
 	}
@@ -242,7 +245,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.projector = newProjector(n)
 	n.writes = writeQueue{
 		life: n.life, writeLock: &n.writeLock, replica: r, shown: &n.shown, projector: n.projector, pacer: &n.pacer,
-		stepWith: n.stepWith, turn: make(chan struct{}, 1),
+		stepWith: n.stepWith, asideIfSlow: n.asideIfSlow, turn: make(chan struct{}, 1),
 	}
 	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, lanes: newLiveLanes()}
 	n.querier.past = &pastViews{life: n.life, busy: &n.busy}

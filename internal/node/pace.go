@@ -16,6 +16,8 @@ type pacer struct {
 	share float64       // of the time, averaged over about paceMemory
 	noted time.Time     // when the last step ended
 	took  time.Duration // how long that step took, with its waits
+	// givenWay is how long the step in progress has waited for local writes.
+	givenWay time.Duration
 	// strainEnds is when the replica will have kept up for long enough. See isStrained.
 	strainEnds time.Time
 }
@@ -37,6 +39,7 @@ const (
 
 // noteStep records a step that should have begun at due, and has just ended.
 func (p *pacer) noteStep(due, now time.Time) {
+	due, p.givenWay = due.Add(p.givenWay), 0
 	elapsed := now.Sub(p.noted)
 	if elapsed <= 0 {
 		return
@@ -49,7 +52,7 @@ func (p *pacer) noteStep(due, now time.Time) {
 
 // skip leaves a step out of the share. One that works through a backlog takes all the time
 // that it is given, which says nothing about the processor.
-func (p *pacer) skip(began, now time.Time) { p.noted, p.took = now, now.Sub(began) }
+func (p *pacer) skip(began, now time.Time) { p.noted, p.took, p.givenWay = now, now.Sub(began), 0 }
 
 // interval is the time from the start of one step to the start of the next.
 func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, limit.LongestStep) }
@@ -82,7 +85,7 @@ func (p *pacer) saveInterval() time.Duration {
 	return stretch(p.share+savesLead, limit.ShowEvery, limit.LongestShowEvery)
 }
 
-// patience is the longest that a step waits for a local write to end.
+// patience is the longest that a local write's SQL keeps the step's lock.
 func (p *pacer) patience() time.Duration { return max(p.interval(), p.took) / 2 }
 
 // quickWriteTime is how long the SQL of the writes that share a save may take. It grows with the

@@ -401,7 +401,7 @@ func (p *projector) close(sound bool) {
 }
 
 // withTables runs f with the latest snapshot, which shows the whole log. The
-// caller holds both locks.
+// caller holds the save lock.
 func (p *projector) withTables(f func(latest *replica.Snapshot) error) error {
 	if err := p.settle(); err != nil {
 		return err
@@ -411,12 +411,17 @@ func (p *projector) withTables(f func(latest *replica.Snapshot) error) error {
 	return f(latest)
 }
 
-// flushed is the latest snapshot in the form that past views and row histories
-// need. The caller holds both locks.
-func (p *projector) flushed() (snapshot *replica.Snapshot, err error) {
+// flushed is the latest snapshot in the form that past views and row histories need.
+func (p *projector) flushed() (*replica.Snapshot, error) {
+	p.node.saveMu.Lock()
+	defer p.node.saveMu.Unlock()
+	return p.flush()
+}
+
+// flush is flushed for a caller that holds the save lock, and not the step's.
+func (p *projector) flush() (snapshot *replica.Snapshot, err error) {
 	err = p.withTables(func(latest *replica.Snapshot) error {
-		p.node.aside(func() { snapshot, err = p.node.replica.Flush(latest) })
-		if err != nil {
+		if snapshot, err = p.node.replica.Flush(latest); err != nil {
 			p.node.fail(err)
 		}
 		return err

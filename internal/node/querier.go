@@ -36,7 +36,7 @@ func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replic
 		return apitype.Rows{}, nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
 	}
 	// It has asked for the merge state, which takes a flush to read.
-	return r.runOn(ctx, q, func() (*replica.Snapshot, error) { return betweenSaves(r.locks, r.projector.flushed) })
+	return r.runOn(ctx, q, r.projector.flushed)
 }
 
 // runOn is run with the latest snapshot, as take gives it.
@@ -99,7 +99,9 @@ func (r *querier) beginPast(ctx context.Context, q *Query) (*replica.PastView, e
 		if past, err = r.replica.Ledger.PastView(named[:len(q.At):len(q.At)], named[len(q.At):]); err != nil {
 			return nil, err
 		}
-		return r.projector.flushed()
+		r.locks.step.Unlock()
+		defer r.locks.step.Lock()
+		return r.projector.flush()
 	})
 	if err != nil {
 		return nil, err

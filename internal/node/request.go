@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -50,25 +51,39 @@ func (l *requestLocks) release(id string) {
 	delete(l.held, id)
 }
 
-// once is the way in for every write that may have a request id. It calls write, unless
-// the id has been answered, and then gives that answer.
+// once is the way in for every write that may have a request id. It gives the answer that the id
+// has had, or else that of write, which must stage nothing under an id that has been answered.
 //
 // Prepare waits until the replica may write, or says why it may not. A retry gets its
 // answer even then, since a refusal would say that nothing was saved.
 func (n *Node) once(ctx context.Context, requestID string, prepare func(context.Context) error, write func(context.Context) (replica.Result, error)) (replica.Result, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
 		refusal := prepare(ctx)
-		if requestID != "" {
-			if err := n.requests.acquire(ctx, requestID); err != nil {
-				return replica.Result{}, err
-			}
-			defer n.requests.release(requestID)
-			if first, at, found, err := n.lookUp(requestID); found || err != nil {
-				n.shown.reach(n.life, at) // A write that has just been fetched may not show yet.
-				return first, err
-			}
+		if requestID == "" && refusal != nil {
+			return replica.Result{}, refusal
+		} else if requestID == "" {
+			return write(ctx)
 		}
-		if refusal != nil {
+		if err := n.requests.acquire(ctx, requestID); err != nil {
+			return replica.Result{}, err
+		}
+		defer n.requests.release(requestID)
+
+		// A lookup waits for the step's lock, and staging repeats it. So a request that seems new is looked up only if it fails.
+		seemsNew := refusal == nil && !n.readiness.get().isCut() && !n.replica.IsInJournal(requestID)
+		if seemsNew {
+			result, err := write(ctx)
+			if err == nil {
+				return result, nil
+			}
+			refusal = err
+		}
+		first, at, found, err := n.lookUp(requestID)
+		switch {
+		case err == nil && found, err != nil && !seemsNew:
+			n.shown.reach(n.life, at) // A write that has just been fetched may not show yet.
+			return first, err
+		case refusal != nil:
 			return replica.Result{}, refusal
 		}
 		return write(ctx)
@@ -78,8 +93,6 @@ func (n *Node) once(ctx context.Context, requestID string, prepare func(context.
 // lookUp finds the answer to a request id, and the position of its operation, if any. The caller holds that id's lock, so nothing
 // that is staged carries it, and there is no need to wait for a save to end.
 func (n *Node) lookUp(requestID string) (first replica.Result, at replica.Pos, found bool, err error) {
-	n.writers.enter()
-	defer n.writers.leave()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	first, found = n.replica.Answered(requestID)
@@ -96,10 +109,10 @@ func (n *Node) lookUp(requestID string) (first replica.Result, at replica.Pos, f
 // Answered gives the answer to an earlier write with a request id, if there is one. It
 // waits for a write with that id that is still running.
 func (n *Node) Answered(ctx context.Context, requestID string) (first replica.Result, found bool, err error) {
-	found = true
-	first, err = n.once(ctx, requestID, func(context.Context) error { return nil }, func(context.Context) (replica.Result, error) {
-		found = false
-		return replica.Result{}, nil
-	})
-	return first, found && err == nil, err
+	errUnanswered := errors.New("the request has no answer")
+	first, err = n.once(ctx, requestID, func(context.Context) error { return errUnanswered }, nil)
+	if errors.Is(err, errUnanswered) {
+		return first, false, nil
+	}
+	return first, err == nil, err
 }

@@ -33,10 +33,8 @@ func (n *Node) saveWhenDue(now time.Time) time.Time {
 	if due.IsZero() || due.After(now) {
 		return due
 	}
-	select {
-	case n.saverDue <- struct{}{}:
-	default:
-	}
+	n.hasDeferred.Store(n.history.Deferred())
+	nudge(n.saverDue)
 	return time.Time{}
 }
 
@@ -49,11 +47,16 @@ func (n *Node) saver() {
 		case <-n.saverDue:
 		}
 		n.saveMu.Lock()
-		err := n.commit(n.admitDeferred, n.saveSize)
+		var err error
+		if n.writes.len() > 0 && !n.hasDeferred.Load() {
+			n.inbox.wake() // The write's save takes what is due. If the write is abandoned, the next step asks again.
+		} else {
+			err = n.commit(n.admitDeferred)
+		}
 		n.saveMu.Unlock()
 		if err != nil {
 			sleep(n.life, limit.FailureGap)
-		} else if n.writers.any() {
+		} else if n.writers.Load() > 0 {
 			runtime.Gosched() // or this goroutine could have the lock again first
 		}
 	}
@@ -83,8 +86,8 @@ func (n *Node) admitAppending(now time.Time) {
 // nothing if stage fails. When stage runs, nothing is staged and the tables show the whole log,
 // so a write descends from just what it has seen.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
-	n.writers.enter()
-	defer n.writers.leave()
+	n.writers.Add(1)
+	defer n.writers.Add(-1)
 	n.saveMu.Lock()
 	defer n.saveMu.Unlock()
 	if err := n.saveAgain(); err != nil {
@@ -93,7 +96,7 @@ func (n *Node) stepWith(stage func(now time.Time) error) error {
 	if err := n.projector.settle(); err != nil {
 		return err
 	}
-	return n.commit(stage, n.ridingSize)
+	return n.commit(stage)
 }
 
 // appendWith is stepWith for a stage that does not use the tables.
@@ -103,7 +106,7 @@ func (n *Node) appendWith(stage func(now time.Time) error) error {
 	if err := n.saveAgain(); err != nil {
 		return err
 	}
-	return n.commit(stage, n.saveSize)
+	return n.commit(stage)
 }
 
 // saveAgain saves what the last save lost, if anything. The peers know of that, and it may be
@@ -112,13 +115,13 @@ func (n *Node) saveAgain() error {
 	if !n.stuck {
 		return nil
 	}
-	return n.commit(func(time.Time) error { return nil }, n.saveSize)
+	return n.commit(func(time.Time) error { return nil })
 }
 
-// commit saves what stage stages, with as many due operations as size says, and then shows it.
-// The caller holds saveMu. Stage and size run under the step's lock, and the fsync and the fold outside it.
-func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
-	saved, moreDue, err := n.stageAndSave(stage, size)
+// commit saves what stage stages, with the operations that are due, and then shows it.
+// The caller holds saveMu. Stage runs under the step's lock, and the fsync and the fold outside it.
+func (n *Node) commit(stage func(now time.Time) error) error {
+	saved, moreDue, err := n.stageAndSave(stage)
 	switch ops := len(saved.Batch.Ops); {
 	case moreDue && ops >= limit.SaveWhileWriting && !isBacklog(saved):
 		n.projector.showSlice(saved)
@@ -128,7 +131,7 @@ func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
 	return err
 }
 
-func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (saved replica.Saved, moreDue bool, err error) {
+func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Saved, moreDue bool, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
@@ -142,7 +145,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	err = stage(time.Now())
 	start := time.Now()
 	if err == nil {
-		moreDue, err = n.history.StageUpTo(start, size())
+		moreDue, err = n.history.StageUpTo(start, n.saveSize())
 	}
 	if err == nil {
 		n.load.beginSave(start)
@@ -181,20 +184,14 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	return saved, moreDue, err
 }
 
-// saveSize is the most operations of peers' for one save. A local write waits for the save
-// before it to be shown, so a device that is writing takes a backlog in slices.
+// saveSize is the most operations of peers' for one save. A local write waits for the save before it and
+// for its own, so a device that is writing takes a backlog in slices, though in none that cost less than an fsync.
 func (n *Node) saveSize() int {
+	const opTime = 50 * time.Microsecond // to stage and show one, on a busy processor
 	if !n.isWriting() {
 		return limit.WindowOps
 	}
-	return max(limit.SaveWhileWriting, n.ridingSize())
-}
-
-// ridingSize is the most operations of peers' that share a local write's save. They would otherwise need a
-// save of their own, so the write takes all that a few steps bring, or as many as cost less than an fsync.
-func (n *Node) ridingSize() int {
-	const opTime = 50 * time.Microsecond // to stage and show one, on a busy processor
-	return max(limit.SaveWithWrite, int(n.load.diskTook/opTime))
+	return max(limit.SaveWhileWriting, int(n.load.diskTook/opTime))
 }
 
 // waitAside is aside for what the replica waits for: the disk, or a client's SQL.
@@ -209,7 +206,7 @@ func (n *Node) waitAside(f func()) {
 }
 
 // isWriting reports whether a local write is in progress, or was lately.
-func (n *Node) isWriting() bool { return n.writers.any() || n.saves.wroteLately() }
+func (n *Node) isWriting() bool { return n.writers.Load() > 0 || n.saves.wroteLately() }
 
 // saveCounts is what has been saved, for pacing and for metrics.
 type saveCounts struct {

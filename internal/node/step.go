@@ -32,7 +32,6 @@ func (n *Node) loop() {
 // While frames keep coming, they are left in the kernel until the next step. It returns the
 // mesh to collect them from.
 func (n *Node) step() *transport.Mesh {
-	gaveWay := n.writers.giveWay(n.pacer.patience())
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
@@ -41,7 +40,9 @@ func (n *Node) step() *transport.Mesh {
 	start := time.Now()
 	wasDue := earlier(start, n.inbox.dueAt())
 	heard := n.receive(start)
+	n.giveWay()
 	more := n.admit(start, start.Add(limit.Step))
+	n.giveWay()
 	n.speculator.reviewCostly()
 	now := time.Now()
 	n.send(now)
@@ -52,7 +53,7 @@ func (n *Node) step() *transport.Mesh {
 	if more {
 		n.pacer.skip(start, now)
 	} else {
-		n.pacer.noteStep(wasDue.Add(gaveWay), time.Now())
+		n.pacer.noteStep(wasDue, time.Now())
 	}
 	cadence := n.engine.Cadence()
 	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
@@ -90,7 +91,6 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 			}
 			turn.Yield()
 			runtime.Gosched()
-			n.writers.giveWay(n.pacer.patience())
 		})
 	}
 	return false
@@ -110,6 +110,27 @@ func (n *Node) aside(f func()) {
 	n.mu.Unlock()
 	defer n.mu.Lock()
 	f()
+}
+
+// asideIfSlow runs f, and lets go of the step's lock only if f takes long. Whoever lets go of
+// the lock may have to wait for a part of a step to get it back.
+func (n *Node) asideIfSlow(f func()) {
+	letGo := time.AfterFunc(n.pacer.patience(), n.mu.Unlock)
+	defer func() {
+		if !letGo.Stop() {
+			n.mu.Lock()
+		}
+	}()
+	f()
+}
+
+// giveWay lets a local write have the step's lock, between two parts of a step.
+func (n *Node) giveWay() {
+	if n.writers.Load() > 0 {
+		start := time.Now()
+		n.aside(runtime.Gosched)
+		n.pacer.givenWay += time.Since(start)
+	}
 }
 
 // earlier takes the zero time for never.
@@ -173,7 +194,15 @@ func (n *Node) forget(now time.Time, id engine.LinkID) {
 	}
 }
 
+// An outgoing is a frame that the engine has made for a link.
+type outgoing struct {
+	link  *transport.Link
+	frame []byte
+}
+
+// send writes to the links without the step's lock. Each write may wake another process, which may then get this one's processor.
 func (n *Node) send(now time.Time) {
+	frames := n.outgoing[:0]
 	queued := func(id engine.LinkID) int { return n.links[id].Queued() }
 	for _, out := range n.engine.Flush(now, queued) {
 		link := n.links[out.Link]
@@ -181,8 +210,8 @@ func (n *Node) send(now time.Time) {
 			continue
 		}
 		link.Earn(out.Earned)
-		link.SendCopy(out.Frame)
 		if out.Drop == nil {
+			frames = append(frames, outgoing{link, out.Frame})
 			continue
 		}
 		link.Close(out.Drop)
@@ -194,4 +223,11 @@ func (n *Node) send(now time.Time) {
 		}
 		n.forget(now, out.Link)
 	}
+	n.aside(func() {
+		for _, out := range frames {
+			out.link.SendCopy(out.frame)
+		}
+	})
+	clear(frames)
+	n.outgoing = frames
 }

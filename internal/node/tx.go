@@ -149,7 +149,7 @@ func (t *Tx) vet(ctx context.Context, st sandbox.Statement) error {
 	if !t.draft.MayMissRows(st.SQL) {
 		return nil
 	}
-	flushed, err := locked(t.node, t.node.projector.flushed)
+	flushed, err := t.node.projector.flushed()
 	if err != nil {
 		return err
 	}

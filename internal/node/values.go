@@ -156,7 +156,7 @@ func (v *valueHost) Census(ctx context.Context, depth values.Depth) (map[value.H
 		return nil, nil
 	}
 	return call(ctx, n, func(ctx context.Context) (map[value.Handle]values.Naming, error) {
-		s, err := betweenSaves(n.locks, n.projector.flushed)
+		s, err := n.projector.flushed()
 		if err != nil {
 			return nil, err
 		}

@@ -262,7 +262,7 @@ func (n *Node) vet(ctx context.Context, a replica.Action) (vetted [32]byte, err 
 	if !errors.Is(err, tables.ErrUnflushed) {
 		return vetted, err
 	}
-	flushed, err := locked(n, n.projector.flushed)
+	flushed, err := n.projector.flushed()
 	if err != nil {
 		return vetted, err
 	}

@@ -27,13 +27,14 @@ type write struct {
 // A writeQueue makes group commit out of waiting: whoever gets the turn saves all
 // that is queued, and those who queue meanwhile share the next fsync.
 type writeQueue struct {
-	life      context.Context
-	writeLock *writeLock
-	replica   *replica.Replica
-	shown     *shown
-	projector *projector
-	pacer     *pacer
-	stepWith  func(stage func(now time.Time) error) error // makes a save
+	life        context.Context
+	writeLock   *writeLock
+	replica     *replica.Replica
+	shown       *shown
+	projector   *projector
+	pacer       *pacer
+	stepWith    func(stage func(now time.Time) error) error // makes a save
+	asideIfSlow func(sql func())
 
 	turn chan struct{} // holds a token while someone is writing
 
@@ -185,6 +186,7 @@ func (q *writeQueue) stageGroup(now time.Time, latest *replica.Snapshot) (staged
 		return nil, err
 	}
 	defer g.Close()
+	g.Aside = q.asideIfSlow
 	start, allowed := time.Now(), max(q.pacer.quickWriteTime(), q.leastTime)
 	for len(staged) < limit.GroupWrites && q.len() > 0 && time.Since(start) < allowed && g.Err() == nil {
 		w := q.pop()

@@ -29,6 +29,12 @@ const savedCounterBack = 1 << 30
 const counterWarning = "a counter was saved back with its row at the value that it had, which is no recount, so other devices' " +
 	"earlier additions will still be added to it; to record a count, set the counter in a statement of its own"
 
+// IsInJournal reports whether the folder's journal has an answer to a request id. It is safe on any goroutine.
+func (r *Replica) IsInJournal(requestID string) bool {
+	_, isKnown := r.Log.Journal().Answer(keyOfRequest(requestID))
+	return isKnown
+}
+
 // IsInDoubt reports whether a request id has an answer whose operation has been cut from the log since.
 func (r *Replica) IsInDoubt(requestID string) bool {
 	a, isKnown := r.Log.Journal().Answer(keyOfRequest(requestID))

@@ -45,6 +45,9 @@ func (r Result) WithResultsFor(statements []sandbox.Statement) Result {
 // A Group stages transactions that will share one Commit. Each sees those before
 // it, is exactly its SQL run on its causal past, and fails alone.
 type Group struct {
+	// Aside runs the transactions' SQL. It begins as the Replica's.
+	Aside func(func())
+
 	replica *Replica
 	draft   *Draft
 	// isStaged says that the draft's open transaction has been staged. It is kept only if another follows.
@@ -65,7 +68,7 @@ func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 		return nil, err
 	}
 	r.tables.Forget() // the stamps of a group whose Commit failed
-	return &Group{replica: r, draft: d}, nil
+	return &Group{Aside: r.Aside, replica: r, draft: d}, nil
 }
 
 // Stage runs a transaction and stages its operation, unless its request id has
@@ -80,7 +83,7 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 	}
 	var steps []sandbox.Step
 	var err error
-	r.Aside(func() {
+	g.Aside(func() {
 		if err = d.RunAll(ctx, statements); err == nil {
 			steps, err = d.scratch.Steps()
 		}
