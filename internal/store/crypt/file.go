@@ -15,6 +15,7 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
+	"slices"
 	"sync"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -25,6 +26,7 @@ import (
 
 const (
 	sectorBytes = 512
+	blockBytes  = aes.BlockSize
 	readTries   = 8
 	// pieceBytes bounds the buffer of one read or write.
 	pieceBytes = 256 << 10
@@ -65,6 +67,9 @@ func Like(model, plain disk.FS) disk.FS {
 	return plain
 }
 
+// BlockBytes serves disk.Padding.
+func (f *FS) BlockBytes() int64 { return blockBytes }
+
 // leadingHash matches the part of a name that gives a file a key of its own, and that a rename must therefore keep.
 // Such files are many, and others choose their contents, so equal blocks in two of them must not look equal.
 var leadingHash = regexp.MustCompile(`^[0-9a-f]{64}`)
@@ -100,7 +105,7 @@ func (f *FS) Open(name string) (disk.File, error) {
 	})}, nil
 }
 
-// A file is stored one sector longer than its contents, unless it is empty. So its last sector is whole at any size, and
+// A file is stored one block longer than its contents, unless it is empty. So its last block is whole at any size, and
 // the size needs no record of its own that a crash could tear. A stored block of zeros is a hole, and reads as zeros.
 type file struct {
 	disk.File
@@ -109,7 +114,7 @@ type file struct {
 }
 
 func sectorStart(offset int64) int64 { return offset - offset%sectorBytes }
-func sectorEnd(offset int64) int64   { return sectorStart(offset + sectorBytes - 1) }
+func blockEnd(offset int64) int64    { return (offset + blockBytes - 1) / blockBytes * blockBytes }
 
 func (f *file) Close() error {
 	f.release()
@@ -124,7 +129,7 @@ func (f *file) Size() (int64, error) {
 
 func (f *file) size() (int64, error) {
 	stored, err := f.File.Size()
-	return max(stored-sectorBytes, 0), err
+	return max(stored-blockBytes, 0), err
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
@@ -138,7 +143,7 @@ func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
 	for at := offset; at < end && err == nil; at = offset + int64(n) {
 		from := sectorStart(at)
 		to := min(from+pieceBytes, end)
-		sectors := pool.Get(int(sectorEnd(to) - from))
+		sectors := pool.Get(int(blockEnd(to) - from))
 		if err = f.readSectors(sectors, from); err == nil {
 			n += copy(b[n:], sectors[at-from:to-from])
 		}
@@ -150,21 +155,23 @@ func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// readSectors reads whole blocks, from the start of a sector.
 func (f *file) readSectors(sectors []byte, from int64) error {
 	if n, err := f.File.ReadAt(sectors, from); n < len(sectors) {
 		return err
 	}
-	for ; len(sectors) > 0; sectors, from = sectors[sectorBytes:], from+sectorBytes {
-		stored := [sectorBytes]byte(sectors)
-		if stored == [sectorBytes]byte{} {
-			continue
+	number := uint64(from / sectorBytes)
+	for sector := range slices.Chunk(sectors, sectorBytes) {
+		var stored [sectorBytes]byte
+		if copy(stored[:], sector); stored != [sectorBytes]byte{} {
+			f.cipher.Decrypt(sector, sector, number)
 		}
-		f.cipher.Decrypt(sectors, sectors[:sectorBytes], uint64(from/sectorBytes))
-		for at := 0; at < sectorBytes; at += aes.BlockSize {
-			if [aes.BlockSize]byte(stored[at:]) == [aes.BlockSize]byte{} {
-				clear(sectors[at : at+aes.BlockSize])
+		for at := 0; at < len(sector); at += blockBytes {
+			if [blockBytes]byte(stored[at:]) == [blockBytes]byte{} {
+				clear(sector[at : at+blockBytes])
 			}
 		}
+		number++
 	}
 	return nil
 }
@@ -185,7 +192,7 @@ func (f *file) WriteAt(b []byte, offset int64) (n int, err error) {
 		n += len(piece)
 	}
 	if end := offset + int64(n); err == nil && end > size {
-		err = f.File.Truncate(end + sectorBytes)
+		err = f.File.Truncate(end + blockBytes)
 	}
 	if err != nil {
 		return 0, err
@@ -193,18 +200,18 @@ func (f *file) WriteAt(b []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-// writeSectors writes the sectors that b touches. They keep whatever else they have below size, and get zeros beyond it.
+// writeSectors writes the sectors that b touches, up to its last block. They keep whatever else they have below size, and get zeros beyond it.
 func (f *file) writeSectors(b []byte, offset, size int64) error {
 	end := offset + int64(len(b))
-	from, to := sectorStart(offset), sectorEnd(end)
+	from, to := sectorStart(offset), blockEnd(end)
 	sectors := pool.Get(int(to - from))
 	defer pool.Put(sectors)
 	for at := from; at < to; at += sectorBytes {
-		sector := sectors[at-from:][:sectorBytes]
-		if isPartly := at < offset || at+sectorBytes > end; isPartly {
-			kept := min(max(size-at, 0), sectorBytes)
+		sector := sectors[at-from:][:min(sectorBytes, to-at)]
+		if isPartly := at < offset || at+int64(len(sector)) > end; isPartly {
+			kept := min(max(size-at, 0), int64(len(sector)))
 			for tries := 1; kept > 0; tries++ { // A passing fault of a read would not fail a plain file's write.
-				if err := f.readSectors(sector, at); err == nil {
+				if err := f.readSectors(sector[:blockEnd(kept)], at); err == nil {
 					break
 				} else if tries == readTries {
 					return err
@@ -221,8 +228,8 @@ func (f *file) writeSectors(b []byte, offset, size int64) error {
 
 // clearPadding makes zeros of what is stored beyond size, where a crash or a truncation leaves former contents.
 func (f *file) clearPadding(size int64) error {
-	var zeros [sectorBytes]byte
-	rest := sectorEnd(size) - size
+	var zeros [blockBytes]byte
+	rest := blockEnd(size) - size
 	if rest > 0 {
 		if err := f.writeSectors(zeros[:rest], size, size); err != nil {
 			return err
@@ -243,7 +250,7 @@ func (f *file) Truncate(size int64) error {
 		err = f.clearPadding(was)
 	}
 	if err == nil {
-		err = f.File.Truncate(size + sectorBytes)
+		err = f.File.Truncate(size + blockBytes)
 	}
 	if err == nil && size < was {
 		err = f.clearPadding(size)

@@ -54,6 +54,17 @@ func IsFull(err error) bool {
 	return errors.Is(err, ErrFull) || slices.ContainsFunc(fullErrors, func(full error) bool { return errors.Is(err, full) })
 }
 
+// Padding is how many bytes must follow a record that ends at an offset, so that one bad bit cannot spoil the next
+// record too. It is zero unless the folder is encrypted, where a bad bit spoils a whole block of the cipher.
+func Padding(folder FS, end int64) int64 {
+	blocks, hasBlocks := folder.(interface{ BlockBytes() int64 })
+	if !hasBlocks {
+		return 0
+	}
+	size := blocks.BlockBytes()
+	return (size - end%size) % size
+}
+
 // Exists reports whether the folder has a file of that name.
 func Exists(folder FS, name string) (bool, error) {
 	names, err := folder.List()

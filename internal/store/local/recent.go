@@ -124,7 +124,7 @@ func (r *recent) add(serial uint64, payload []byte) error {
 	if err := r.file.Sync(); err != nil {
 		return err
 	}
-	r.next = commit.end()
+	r.next = commit.end() + disk.Padding(r.folder, commit.end())
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // NoAuthor is the number of no chain.
@@ -151,8 +152,12 @@ func (l *Log) stageRecord(record []byte, alone bool) int64 {
 	offset, end := l.openFrame, l.recentAt+int64(len(l.recent))
 	if offset == 0 || alone || end-offset+int64(len(record))+2 > frameBytes {
 		offset, l.recent = end, appendFrame(l.recent, l.len+1, l.saved)
+	} else {
+		l.recent = l.recent[:len(l.recent)-l.padding]
 	}
 	l.recent = addRecord(l.recent, int(offset-l.recentAt), record)
+	l.padding = int(disk.Padding(l.fs, l.recentAt+int64(len(l.recent))))
+	l.recent = padFrame(l.recent, int(offset-l.recentAt), l.padding)
 	l.openFrame = offset
 	if alone {
 		l.openFrame = 0

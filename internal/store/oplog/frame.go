@@ -20,6 +20,7 @@ import (
 //	last      1  1 if it ends a Sync
 //	received  8  the time of that Sync
 //	records      each after its length
+//	padding      zeros, only in an encrypted folder: see disk.Padding
 //
 // A Sync counts once the journal has it. The saved field shows the same if the journal is
 // lost or out of date: what a crash tears was never called saved by a later frame.
@@ -86,6 +87,12 @@ func addRecord(b []byte, start int, record []byte) []byte {
 	le.PutUint32(b[start+4:], uint32(len(b)-start))
 	b[start+24]++
 	return b
+}
+
+// padFrame extends the frame at b[start:] with zeros.
+func padFrame(b []byte, start, padding int) []byte {
+	le.PutUint32(b[start+4:], uint32(len(b)-start+padding))
+	return append(b, make([]byte, padding)...)
 }
 
 func (f frame) seal(offset, received int64, last bool) {

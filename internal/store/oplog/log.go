@@ -57,6 +57,7 @@ type Log struct {
 	undo      flat.Array[chainUndo]
 	refusal   error // why the next Sync must fail
 	openFrame int64 // the offset of the last staged frame, if it may take more
+	padding   int   // how many bytes of padding end that frame
 	lastFrame frameID
 	dirtyTail bool  // a failed Sync may have left frames past end
 	uncut     error // why the log could not be cut at its damage; nothing may be written over that

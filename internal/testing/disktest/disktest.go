@@ -78,6 +78,14 @@ func New() *FS {
 // folder. Crashes, failures, flips and limits then act on the stored bytes.
 var isEncrypted = os.Getenv("DISKTEST_ENCRYPTED") != ""
 
+// BlockBytes serves disk.Padding.
+func (f *FS) BlockBytes() int64 {
+	if encrypted, ok := f.files.(*crypt.FS); ok {
+		return encrypted.BlockBytes()
+	}
+	return 1
+}
+
 // stored opens an FS's files as they are on its disk.
 type stored struct{ *FS }
 
