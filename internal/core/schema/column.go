@@ -159,7 +159,7 @@ var afterType = []string{"CONSTRAINT", "PRIMARY", "NOT", "NULL", "UNIQUE", "CHEC
 func (p *parser) column(s *script, table token) columnDecl {
 	d := columnDecl{table: table, name: p.newColumnName()}
 	d.typeName = p.typeName()
-	p.columns = append(p.columns, d)
+	defer func() { p.columns = append(p.columns, d) }()
 	for {
 		name := p.constraintName()
 		switch at := p.peek().at; {

@@ -27,7 +27,7 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 	defer catch(text, &err)
 	if p := (parser{text: text, tokens: lex(text)}); p.seesAny("ALTER", "DROP") {
 		change := compile(current, op.ID(current.hash), 0, text)
-		change.refuseNearCounters(current)
+		change.refuseNearTypes(current)
 		change.requireParents()
 		return Migration{Text: text, Steps: p.outline()}, nil
 	}
@@ -39,7 +39,7 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 		d.wanted = compileLeniently(text)
 		d.requireNoNewPendingKey()
 	}
-	d.wanted.refuseNearCounters(current)
+	d.wanted.refuseNearTypes(current)
 	d.roles()
 	d.derived()
 	d.tables()

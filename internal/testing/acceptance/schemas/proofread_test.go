@@ -35,6 +35,10 @@ func TestASlipInASchemaIsRefusedWithItsLineAndCause(t *testing.T) {
 		"n INTEGER COUNTER":                       "not COUNTER",
 		"n counter int NOT NULL":                  "not COUNTER",
 		"n COUNTER(10)":                           "not COUNTER",
+		"n TEXT ERASABLE":                         "not ERASABLE",
+		"n ERASEABLE TEXT":                        "not ERASABLE",
+		"n ERASABLE BLOB":                         "not ERASABLE",
+		"n ERASABLE TEXT AS ('a')":                "not ERASABLE",
 		"n COUTNER":                               "not COUNTER",
 		"n COUNTR":                                "not COUNTER",
 		"n СOUNTER":                               "not COUNTER", // The first letter is Cyrillic.

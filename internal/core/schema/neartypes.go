@@ -8,7 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// CheckDraft is Compile for a text that is yet to be signed. It also refuses a type that almost says COUNTER, as Diff does.
+// CheckDraft is Compile for a text that is yet to be signed. It also refuses a type that almost says COUNTER or ERASABLE, as Diff does.
 // That decides no validity, so a signed text keeps its meaning. Current is nil for a genesis. Errors are *Error.
 func CheckDraft(current *Catalog, text string) (err error) {
 	defer catch(text, &err)
@@ -16,19 +16,24 @@ func CheckDraft(current *Catalog, text string) (err error) {
 	if current != nil {
 		id = current.hash
 	}
-	compile(current, id, 0, text).refuseNearCounters(current)
+	compile(current, id, 0, text).refuseNearTypes(current)
 	return nil
 }
 
-// refuseNearCounters refuses a type that almost says COUNTER. That would make an ordinary column, which loses concurrent additions.
-func (p *parser) refuseNearCounters(current *Catalog) {
+// refuseNearTypes refuses a type that almost says COUNTER or ERASABLE. That would make an ordinary column.
+func (p *parser) refuseNearTypes(current *Catalog) {
 	for _, d := range p.columns {
 		words := strings.FieldsFunc(fold(d.typeName), func(r rune) bool { return r < utf8.RuneSelf && (r < 'a' || r > 'z') })
-		if sameName(d.typeName, "COUNTER") || !slices.ContainsFunc(words, resemblesCounter) || current.declares(d) {
-			continue
+		isErasable := d.generated == nil && (slices.Equal(words, []string{"erasable"}) || slices.Equal(words, []string{"erasable", "text"}))
+		switch {
+		case current.declares(d):
+		case slices.ContainsFunc(words, resemblesCounter) && !sameName(d.typeName, "COUNTER"):
+			refuse(d.name.at, "write COUNTER by itself, or INTEGER for an ordinary number, and check that no comma is missing",
+				"the type of %s is %.80q, which is not COUNTER, so concurrent additions to it would be lost", d.name.text, d.typeName)
+		case slices.ContainsFunc(words, resemblesErasable) && !isErasable:
+			refuse(d.name.at, "write ERASABLE TEXT, for a column that is not generated",
+				"%s is declared %.80q, and is not ERASABLE: it would keep no value, and what it held could not be erased", d.name.text, d.typeName)
 		}
-		refuse(d.name.at, "write COUNTER by itself, or INTEGER for an ordinary number, and check that no comma is missing",
-			"the type of %s is %.80q, which is not COUNTER, so concurrent additions to it would be lost", d.name.text, d.typeName)
 	}
 }
 
@@ -44,6 +49,8 @@ func (c *Catalog) declares(d columnDecl) bool {
 func resemblesCounter(word string) bool {
 	return word == "count" || strings.Contains(word, "counter") || isOneSlipApart([]rune(word), []rune("counter"))
 }
+
+func resemblesErasable(word string) bool { return isOneSlipApart([]rune(word), []rune("erasable")) }
 
 // isOneSlipApart reports whether at most one letter is added, left out, changed or swapped with the next.
 func isOneSlipApart(a, b []rune) bool {
