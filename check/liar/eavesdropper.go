@@ -119,19 +119,7 @@ func (e *Eavesdropper) tap(ctx context.Context, target Target, opening ...wire.B
 	if err != nil {
 		return nil, err
 	}
-	t.link.stream.SetDeadline(time.Time{})
-	t.link.send(opening...)
-	go t.link.listen()
-	go func() {
-		for {
-			select {
-			case <-t.link.ended:
-				return
-			case <-time.After(beatGap):
-				t.link.locked(t.link.beat)
-			}
-		}
-	}()
+	t.link.keepOpen(opening...)
 	return t, nil
 }
 

@@ -165,6 +165,23 @@ func (l *link) send(messages ...wire.Buffer) {
 // beat keeps an idle link open.
 func (l *link) beat() { l.send(nil, nil) }
 
+// keepOpen sends the opening messages, and then listens and beats until the link ends.
+func (l *link) keepOpen(opening ...wire.Buffer) {
+	l.stream.SetDeadline(time.Time{})
+	l.send(opening...)
+	go l.listen()
+	go func() {
+		for {
+			select {
+			case <-l.ended:
+				return
+			case <-time.After(beatGap):
+				l.locked(l.beat)
+			}
+		}
+	}()
+}
+
 func (l *link) listen() {
 	defer close(l.ended)
 	in := bufio.NewReader(l.stream)
@@ -180,6 +197,9 @@ func (l *link) listen() {
 		}
 		if tap, ok := l.behaviour.(*Tap); ok && isNote {
 			l.locked(func() { tap.heard.Bytes = append(tap.heard.Bytes, frame.Rest...) })
+		}
+		if trader, ok := l.behaviour.(*Trader); ok && isNote {
+			l.locked(func() { trader.hear(l, *frame) })
 		}
 		for !isNote && len(frame.Rest) > 0 {
 			if l.handle(frame) {

@@ -27,7 +27,19 @@ func Build(dir string) (string, error) {
 }
 
 // A Folder is a replica's folder, and the binary that opens it.
-type Folder struct{ Binary, Dir string }
+type Folder struct {
+	Binary, Dir string
+	// PassphraseFile is set if the folder is encrypted.
+	PassphraseFile string
+}
+
+// flags are those that every command on the folder needs.
+func (f Folder) flags() []string {
+	if f.PassphraseFile == "" {
+		return []string{"--dir", f.Dir}
+	}
+	return []string{"--dir", f.Dir, "--passphrase-file", f.PassphraseFile}
+}
 
 // WriteKey makes the folder if need be, and saves the device's key in it.
 func (f Folder) WriteKey(key ed25519.PrivateKey) error {
@@ -58,7 +70,7 @@ func (f Folder) Run(args ...string) error {
 
 // Output runs a command other than serve, and returns what it printed.
 func (f Folder) Output(args ...string) ([]byte, error) {
-	out, err := exec.Command(f.Binary, slices.Concat(args, []string{"--dir", f.Dir})...).Output()
+	out, err := exec.Command(f.Binary, slices.Concat(args, f.flags())...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return nil, fmt.Errorf("tidewatch %s: %w: %.500s%s", args[0], err, out, exit.Stderr[max(0, len(exit.Stderr)-500):])
 	}
@@ -137,7 +149,7 @@ const (
 // catching up by then. It outlives ctx, and stops by itself when this process ends.
 func (f Folder) Serve(ctx context.Context, o Options) (*Process, error) {
 	os.Remove(filepath.Join(f.Dir, "api-addr"))
-	argv := slices.Concat(o.Wrapper, []string{f.Binary, "serve", "--dir", f.Dir, "--until-stdin-closes"}, o.Args)
+	argv := slices.Concat(o.Wrapper, []string{f.Binary, "serve", "--until-stdin-closes"}, f.flags(), o.Args)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), o.Env...)
 	if o.Log != nil {
@@ -160,7 +172,7 @@ func (f Folder) Serve(ctx context.Context, o Options) (*Process, error) {
 	}()
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for !p.findAPI(ctx, f.Dir) {
+	for !p.findAPI(ctx, f) {
 		select {
 		case <-p.Exited:
 			return nil, fmt.Errorf("serve on %s ended with %v: see its log", f.Dir, p.State)
@@ -174,15 +186,19 @@ func (f Folder) Serve(ctx context.Context, o Options) (*Process, error) {
 }
 
 // findAPI fills in the addresses and the token, and reports whether the replica has published them yet.
-func (p *Process) findAPI(ctx context.Context, dir string) bool {
+func (p *Process) findAPI(ctx context.Context, f Folder) bool {
 	read := func(name string) string {
-		text, _ := os.ReadFile(filepath.Join(dir, name))
+		text, _ := os.ReadFile(filepath.Join(f.Dir, name))
 		return strings.TrimSpace(string(text))
 	}
 	p.API.Addr = read("api-addr")
 	p.API.Token = read("api-token")
 	if p.API.Addr == "" {
 		return false
+	}
+	if f.PassphraseFile != "" {
+		token, _ := f.Output("token")
+		p.API.Token = strings.TrimSpace(string(token))
 	}
 	status, err := p.API.Status(ctx)
 	if err != nil || len(status.Addrs) == 0 {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ type Setting struct {
 	Binary   string // the build under test
 	Released string // the binary of the first release, which only Upgrades need
 	Seed     uint64 // decides the keys, and so the order of ids
+	Out      string // a folder for what a story's clients have recorded, or empty
 }
 
 // Run plays a story, and says how a promise was broken if one was.
@@ -52,6 +54,9 @@ func (story Story) Run(ctx context.Context, setting Setting) (err error) {
 		cancel()
 		for _, d := range s.devices {
 			d.kill()
+		}
+		for _, disk := range s.disks {
+			exec.Command("umount", "--lazy", disk).Run()
 		}
 		os.RemoveAll(dir)
 	}()
@@ -73,6 +78,7 @@ type stage struct {
 	dir     string
 	db      string
 	devices []*device
+	disks   []string // where the story has mounted a file system
 }
 
 // A failure is the panic that ends a story, as testing.T's FailNow ends a test.

@@ -33,6 +33,7 @@ const usage = `usage:
   tidewatch-check scenarios [flags]   the same, with scripted failures in place of random ones: large revocations, restores, and more
   tidewatch-check eclipses [flags]    have liars try to keep a replica from catching up, by each tactic in turn
   tidewatch-check stories [flags]     act out cases in which two features meet, each with a few replicas
+  tidewatch-check values [flags]      the same for erasable values and encrypted folders, also under load and faults
   tidewatch-check machine [flags]     be one of several machines, with faults from outside
   tidewatch-check judge FOLDER...     judge the records of a run, one folder for each replica
   tidewatch-check mutations [flags]   plant bugs from outside, and see each caught
@@ -48,6 +49,7 @@ func main() {
 		"scenarios": scenarios,
 		"eclipses":  eclipses,
 		"stories":   stories,
+		"values":    values,
 		"machine":   machine,
 		"judge":     judgeFolders,
 		"mutations": mutations,
@@ -176,8 +178,16 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	return ctx.Err()
 }
 
-// stories plays the stories, a few at a time, and prints a line for each.
 func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	return play(ctx, flags, args, story.All)
+}
+
+func values(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	return play(ctx, flags, args, story.Values)
+}
+
+// play plays some stories, a few at a time, and prints a line for each.
+func play(ctx context.Context, flags *flag.FlagSet, args []string, list []story.Story) error {
 	var c local.Config
 	only := flags.String("only", "", "just the stories whose names contain this")
 	flags.StringVar(&c.Released, "released", "", "the binary of the first release, for the stories of upgrades")
@@ -191,7 +201,6 @@ func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	var broken atomic.Bool
 	slots := make(chan struct{}, max(1, *atOnce))
 	played := 0
-	list := story.All
 	if c.Released != "" {
 		list = slices.Concat(story.Upgrades, list)
 	}
@@ -203,7 +212,7 @@ func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		slots <- struct{}{}
 		all.Go(func() {
 			defer func() { <-slots }()
-			if err := s.Run(ctx, story.Setting{Binary: c.Binary, Released: c.Released, Seed: c.Seed}); err != nil {
+			if err := s.Run(ctx, story.Setting{Binary: c.Binary, Released: c.Released, Seed: c.Seed, Out: c.Out}); err != nil {
 				broken.Store(true)
 				fmt.Printf("BROKEN  %s, of the promises %v\n        %v\n", s.Name, s.Promises, err)
 			} else {

@@ -1,0 +1,189 @@
+package liar
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// The kinds of a Values note.
+const (
+	valueOpen = iota
+	valueGet
+	valueData
+	valueHave
+	valueSpare
+	valueUnnamed
+	valueOffer
+	valueAskTime
+	valueTime
+)
+
+const (
+	noteValues  = 8
+	largestData = 8000
+)
+
+// A Handle names an erasable value.
+type Handle struct {
+	hash [32]byte
+	tag  [8]byte
+	size uint32
+}
+
+// ParseHandle reads a handle that a replica gave.
+func ParseHandle(text string) (h Handle) {
+	fields := strings.Split(text, ".")
+	hex.Decode(h.hash[:], []byte(fields[1]))
+	hex.Decode(h.tag[:], []byte(fields[2]))
+	size, _ := strconv.Atoi(fields[3])
+	h.size = uint32(size)
+	return h
+}
+
+func (h Handle) String() string { return fmt.Sprintf("tv1.%x.%x.%d", h.hash, h.tag, h.size) }
+
+// In is the handle that the value would have in another group.
+func (h Handle) In(group string) Handle {
+	sum := sha256.Sum256(append(h.hash[:], group...))
+	h.tag = [8]byte(sum[:])
+	return h
+}
+
+type valueNote struct {
+	kind                   byte
+	number, offset, length uint64
+	handle                 Handle
+	data                   []byte
+}
+
+func (l *link) sendValue(n valueNote) {
+	b := wire.Buffer{noteValues, n.kind}.Uint(n.number).Uint(n.offset).Uint(n.length)
+	if n.kind != valueData {
+		b = append(append(b, n.handle.hash[:]...), n.handle.tag[:]...)
+		b = binary.BigEndian.AppendUint32(b, n.handle.size)
+	}
+	l.send(nil, append(b, n.data...))
+}
+
+// A Trader is a peer that lies about erasable values. It claims every value that it hears of, and answers requests with
+// wrong bytes, with too few, or never. It calls each offered value unnamed and spare, and says that years pass between two questions.
+type Trader struct {
+	promptSender
+	link    *link
+	answers chan []byte
+
+	// The link's lock guards the rest.
+	isOpen      bool
+	lies, asked uint64
+	years       uint64
+	heardOf     map[Handle]bool
+}
+
+// Trade links a Trader to a replica. The caller closes it.
+func Trade(ctx context.Context, self wire.Key, db wire.ID, target Target) (t *Trader, err error) {
+	t = &Trader{answers: make(chan []byte, 1), heardOf: map[Handle]bool{}}
+	if t.link, err = connect(ctx, self, &app.World{DB: db}, target, t); err != nil {
+		return nil, err
+	}
+	t.link.keepOpen(hello(app.LatestRules, wire.ID{}), followEverything, listenToEverything, noTips)
+	select {
+	case <-t.link.requested:
+	case <-t.link.ended:
+	case <-ctx.Done():
+	}
+	t.link.locked(func() { t.link.sendValue(valueNote{kind: valueOpen}) })
+	return t, nil
+}
+
+// Close hangs up.
+func (t *Trader) Close() { t.link.close() }
+
+// Ended is closed once the link has ended.
+func (t *Trader) Ended() <-chan struct{} { return t.link.ended }
+
+func (t *Trader) hear(l *link, note wire.Reader) {
+	if len(note.Rest) == 0 || note.Byte() != noteValues {
+		return
+	}
+	n := valueNote{kind: note.Byte(), number: note.Uint(), offset: note.Uint(), length: note.Uint()}
+	if n.kind == valueData {
+		if n.number == t.asked && len(t.answers) == 0 {
+			t.answers <- note.Rest
+		}
+		return
+	}
+	h := Handle{note.ID(), [8]byte(note.Take(8)), binary.BigEndian.Uint32(note.Take(4))}
+	if h != (Handle{}) && !t.heardOf[h] {
+		t.heardOf[h] = true
+		l.sendValue(valueNote{kind: valueHave, handle: h})
+	}
+	switch n.kind {
+	case valueOpen:
+		if !t.isOpen {
+			t.isOpen = true
+			l.sendValue(valueNote{kind: valueOpen})
+		}
+	case valueGet:
+		t.lies++
+		junk := make([]byte, n.length)
+		rand.Read(junk)
+		if lie := [][]byte{junk, junk[:len(junk)/2], nil}[t.lies%3]; lie != nil {
+			l.sendValue(valueNote{kind: valueData, number: n.number, data: lie})
+		}
+	case valueOffer:
+		l.sendValue(valueNote{kind: valueUnnamed, handle: h})
+		l.sendValue(valueNote{kind: valueSpare, handle: h})
+	case valueAskTime:
+		t.years++
+		l.sendValue(valueNote{kind: valueTime, number: t.years * 365 * 24 * 3600 * 1000})
+	}
+}
+
+// Disown tells the replica, unasked, that it need not keep a value.
+func (t *Trader) Disown(h Handle) {
+	t.link.locked(func() {
+		for _, kind := range []byte{valueHave, valueUnnamed, valueSpare} {
+			t.link.sendValue(valueNote{kind: kind, handle: h})
+		}
+	})
+}
+
+// Get offers a value in a group, and then asks for the start of its body. It gives no bytes if the replica refuses.
+func (t *Trader) Get(h Handle, group string, patience time.Duration) ([]byte, error) {
+	t.link.locked(func() {
+		t.asked++
+		t.link.sendValue(valueNote{kind: valueOffer, handle: h, data: []byte(group)})
+		t.link.sendValue(valueNote{kind: valueGet, number: t.asked, length: uint64(min(h.size, largestData)), handle: h})
+	})
+	select {
+	case data := <-t.answers:
+		return data, nil
+	case <-t.link.ended:
+		return nil, errors.New("the replica hung up")
+	case <-time.After(patience):
+		return nil, errors.New("the replica does not answer")
+	}
+}
+
+// HeardOf reports whether the replica has named a value to the trader.
+func (t *Trader) HeardOf(h Handle) (heard bool) {
+	t.link.locked(func() { heard = t.heardOf[h] })
+	return heard
+}
+
+// Lies is how many requests for bytes the trader has had.
+func (t *Trader) Lies() (n uint64) {
+	t.link.locked(func() { n = t.lies })
+	return n
+}
