@@ -23,7 +23,7 @@ type ValueOptions struct {
 	// CacheBytes, if it is positive, has the device fetch others' values of over 16 KiB only when they are
 	// asked for, and keep at most so many bytes of those. If it is negative, as at first, the device fetches all.
 	//
-	// That spares a phone's disk and link. It is off because such a device passes on only what it has looked at, so each group
+	// That spares a phone's disk and link. It is off because such a device is no lasting home for a photo, so each group
 	// needs one that fetches all. Package mobile turns it on. The gain was not measured. See journal/erasable-values.md.
 	CacheBytes int64
 }

@@ -144,13 +144,15 @@ type SyncState struct {
 	Awaited []op.Key `json:"awaited"`
 	// Unreached is the named addresses at which no peer is linked.
 	Unreached []string `json:"unreached"`
+	// Unshared counts the device's own erasable values that no peer keeps yet, if nothing else keeps Done from being true.
+	Unshared int `json:"unshared,omitempty"`
 }
 
 // ValueStatus counts a device's erasable values.
 type ValueStatus struct {
 	Held  int   `json:"held"`
 	Bytes int64 `json:"bytes"` // of those
-	// Unshared counts this device's own values that no peer has said that it has.
+	// Unshared counts this device's own values that no peer has said that it keeps.
 	Unshared int `json:"unshared"`
 	// Missing counts the values that the device is trying to fetch, and OverQuota those that a quota keeps it from fetching.
 	Missing   int `json:"missing"`
@@ -165,6 +167,6 @@ type ValueInfo struct {
 	Received int64 `json:"received"` // how many of those bytes have come
 	Sent     int64 `json:"sent"`     // how many a peer has taken, until the value is shared
 	Here     bool  `json:"here"`
-	// Shared is false for a value of this device's own, until a peer has said that it has it.
+	// Shared is false for a value of this device's own, until a peer has said that it keeps it.
 	Shared bool `json:"shared"`
 }

@@ -469,6 +469,7 @@ paths:
                   done: {type: boolean}
                   awaited: {$ref: "#/components/schemas/Hexes"}
                   unreached: {type: array, items: {type: string}}
+                  unshared: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/peers:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"strconv"
@@ -28,11 +29,11 @@ func (s *server) putValue(w http.ResponseWriter, r *http.Request) error {
 	if !share.Hold(int(size)) {
 		return errManyValues
 	}
-	contents, err := io.ReadAll(io.LimitReader(r.Body, value.MaxBytes+1))
-	if err != nil {
+	contents := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
+	if _, err := contents.ReadFrom(io.LimitReader(r.Body, value.MaxBytes+1)); err != nil {
 		return badRequest("reading the value: %v", err)
 	}
-	handle, err := s.db.PutValue(r.Context(), r.URL.Query().Get("group"), contents)
+	handle, err := s.db.PutValue(r.Context(), r.URL.Query().Get("group"), contents.Bytes())
 	return answer(w, StoredValue{handle}, err)
 }
 

@@ -66,7 +66,7 @@ func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, n
 		if err == nil {
 			s, err = c.Status(ctx)
 		}
-		if err != nil || state.Done {
+		if err != nil || state.Done || state.Unshared > 0 {
 			return s, err
 		}
 		if present := progressOf(s, state); present.hasMovedFrom(last) {

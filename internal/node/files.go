@@ -81,7 +81,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings)
 	}
 	return n.values.use(func(keeper *values.Keeper) error {
 		return keeper.Export(ctx, w, func(v values.Naming) bool {
-			return except.IsZero() || export.Gives(v.Group) && export.HasWritten(replica.Pos(v.Written))
+			return except.IsZero() || export.GivesValues(v.Group) && export.HasWritten(replica.Pos(v.Written))
 		})
 	})
 }
@@ -96,13 +96,13 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	if err != nil {
 		return report, err
 	}
-	isSwept := false
+	isReviewed := false
 	var damage error // One damaged value does not keep out the rest.
 	err = ops.Values(func(h value.Handle, body []byte) error {
 		isNew, err := WithValues(ctx, n, func(ctx context.Context, keeper *values.Keeper) (bool, error) {
-			if !isSwept {
-				isSwept = true
-				if err := keeper.Sweep(ctx); err != nil {
+			if !isReviewed {
+				isReviewed = true
+				if err := keeper.ReviewAll(ctx); err != nil {
 					return false, err
 				}
 			}

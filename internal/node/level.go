@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 // CheckSync says how far the replica has come since a moment, which is now if since is zero.
@@ -25,7 +27,14 @@ func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (api
 		brief, cancel := context.WithTimeout(ctx, limit.BehindAfter)
 		defer cancel()
 		state.Done = n.waitVisible(brief, heads) == nil
-		return state, ctx.Err()
+		err = n.values.use(func(keeper *values.Keeper) error {
+			if state.Done {
+				state.Unshared = keeper.Status(ctx).Unshared
+				state.Done = state.Unshared == 0
+			}
+			return nil
+		})
+		return state, cmp.Or(err, ctx.Err())
 	})
 }
 

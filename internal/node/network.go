@@ -94,6 +94,7 @@ func (n *Node) Pause() error {
 func (n *Node) SetLeaf(leaf bool) error {
 	return n.changeNetwork(func(*transport.Mesh) error {
 		n.config.leaf = leaf
+		n.values.isThrifty.Store(leaf)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.engine.SetLeaf(leaf)

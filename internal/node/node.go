@@ -273,6 +273,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer,
 	}
 	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}
+	n.values.isThrifty.Store(c.leaf)
 	r.SetValueReader(n.values.contents)
 	n.members.update(r.Ledger)
 	host := enrolling{n, watched{n}}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,10 +36,13 @@ type valueHost struct {
 	// keeper is nil until it is needed.
 	keeper atomic.Pointer[values.Keeper]
 
-	// Only Census uses the rest. Its last result holds for the snapshot counted, and its last thorough one for swept.
-	counted, swept *replica.Snapshot
-	named          map[value.Handle]values.Naming
-	inConflicts    replica.Namings
+	// isThrifty is set while the device is to relay as little as it can.
+	isThrifty atomic.Bool
+
+	// Only Census uses the rest. Its last success was at the snapshot counted. It has since met the handles in unreported.
+	mentions   replica.Mentions
+	counted    *replica.Snapshot
+	unreported []value.Handle
 }
 
 // WithValues is call for an f that uses a node's values. It fails with ErrNoValues if the node keeps none.
@@ -146,50 +148,58 @@ func (v *valueHost) contents(h value.Handle) []byte {
 // Changed implements values.Host.
 func (v *valueHost) Changed() { v.node.shown.noteValues() }
 
+// IsThrifty implements values.Host.
+func (v *valueHost) IsThrifty() bool { return v.isThrifty.Load() }
+
 // Census implements values.Host.
-func (v *valueHost) Census(ctx context.Context, depth values.Depth) (map[value.Handle]values.Naming, error) {
-	n := v.node
-	switch latest := n.shown.last(); {
-	case v.counted == nil || latest.MayNameMore(v.counted):
-	case depth == values.Additions || v.swept != nil && latest.Position() == v.swept.Position():
-		v.counted = latest
-		return nil, nil
-	}
-	return call(ctx, n, func(ctx context.Context) (map[value.Handle]values.Naming, error) {
-		s, err := n.projector.flushed()
-		if err != nil {
-			return nil, err
+func (v *valueHost) Census(ctx context.Context, asked []value.Handle, known func(value.Handle) (values.Naming, bool)) (values.Census, error) {
+	return call(ctx, v.node, func(ctx context.Context) (census values.Census, err error) {
+		s := v.node.shown.last()
+		if err := v.catchUp(ctx, s); err != nil {
+			return census, err
 		}
-		defer s.Release()
-		inConflicts := v.inConflicts
-		shown, err := s.ShownValues(ctx)
-		if err == nil && depth == values.Conflicts {
-			inConflicts, err = s.ConflictValues(ctx)
+		if len(v.unreported) > 0 || slices.ContainsFunc(asked, v.mentions.Has) {
+			if s, err = v.node.projector.flushed(); err != nil {
+				return census, err
+			}
+			defer s.Release()
+			if err := v.catchUp(ctx, s); err != nil {
+				return census, err
+			}
+			if census.Named, err = v.findNamings(ctx, s, slices.Concat(v.unreported, asked), known); err != nil {
+				return census, err
+			}
 		}
-		if err != nil {
-			return nil, err
-		}
-		found := replica.Namings{}
-		maps.Copy(found, inConflicts)
-		maps.Copy(found, shown)
-		named, err := v.attribute(s, found)
-		if err != nil {
-			return nil, err
-		}
-		if v.counted, v.named, v.inConflicts = s, named, inConflicts; depth == values.Conflicts {
-			v.swept = s
-		}
-		return named, nil
+		census.Covered, census.Mentioned = slices.Concat(v.unreported, asked), v.mentions.Handles
+		census.Position, census.IsRejudged = uint32(s.Position()), v.counted != nil && !s.IsJudgedLike(v.counted)
+		v.counted, v.unreported = s, nil
+		return census, nil
 	})
 }
 
-// attribute finds who made the write that named each value. It reads only the writes that are new since the last census.
-func (v *valueHost) attribute(s *replica.Snapshot, found replica.Namings) (map[value.Handle]values.Naming, error) {
+func (v *valueHost) catchUp(ctx context.Context, s *replica.Snapshot) error {
+	met, err := v.mentions.CatchUp(ctx, s)
+	v.unreported = append(v.unreported, met...)
+	return err
+}
+
+// findNamings looks some values up in the rows. It finds who made the write that names each, unless that is known.
+func (v *valueHost) findNamings(ctx context.Context, s *replica.Snapshot, handles []value.Handle,
+	known func(value.Handle) (values.Naming, bool),
+) (map[value.Handle]values.Naming, error) {
+	found, err := v.mentions.Namings(ctx, s, handles)
+	if err != nil {
+		return nil, err
+	}
 	named := make(map[value.Handle]values.Naming, len(found))
+	byWrite := map[replica.Naming]values.Naming{} // One write may name thousands.
 	for h, at := range found {
-		naming, isKnown := v.named[h]
-		if !isKnown || naming.Written != uint32(at.Written) {
-			o, err := s.Log().Op(max(at.Written, 1)) // A value whose write is not known counts as the first founder's.
+		naming, isRead := byWrite[at]
+		if !isRead {
+			naming, _ = known(h)
+		}
+		if naming.Written != uint32(at.Written) {
+			o, err := s.Log().Op(at.Written)
 			if err != nil {
 				return nil, err
 			}
@@ -198,7 +208,7 @@ func (v *valueHost) attribute(s *replica.Snapshot, found replica.Namings) (map[v
 			v.node.mu.Unlock()
 			naming = values.Naming{Group: at.Group, Author: o.Author, Sponsor: sponsor.Key, Written: uint32(at.Written)}
 		}
-		named[h] = naming
+		named[h], byWrite[at] = naming, naming
 	}
 	return named, nil
 }

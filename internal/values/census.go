@@ -1,70 +1,67 @@
 package values
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
-	"errors"
-	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
-	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/values/erasure"
 )
 
 const (
 	// peersGap is the pause between two looks at who is linked, and at what each may read.
 	peersGap = 500 * time.Millisecond
-	// After a review, the next of its kind waits restFactor times as long as that took, and at least leastRest.
-	restFactor = 20
-	leastRest  = 100 * time.Millisecond
-	// A sweep is a thorough review, which may erase. There are at least so many in one wait, and one each sweepGap if they are cheap.
-	sweepsInWait = 10
-	sweepGap     = time.Minute
-	// While values are coming, a census is due this often, so that the transfer of a deleted row's value stops.
-	pullingCensusGap = 2 * time.Second
-	// saveGap bounds the running time that a crash takes back.
-	saveGap = 10 * time.Minute
+	// After a review or a sweep, the next waits restFactor times as long as that took. A review waits between leastRest and mostRest.
+	restFactor          = 20
+	leastRest, mostRest = 20 * time.Millisecond, 2 * time.Second
+	// So long after a change, the rows are asked about the values that are on their way, so that a delete ends a transfer.
+	movingGap = time.Second
 )
 
 // Run fetches, serves and erases values until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	running.Go(func() {
-		for k.reviewPeers(ctx, &running); sleep(ctx, peersGap); {
-			k.reviewPeers(ctx, &running)
-		}
-	})
-	sweep := time.NewTimer(min(time.Second, k.EraseAfter/sweepsInWait)) // A short command is over by then.
-	for ctx.Err() == nil {
-		isSweep := false
+	defer running.Wait()
+	running.Go(func() { k.keepSweeping(ctx) })
+	running.Go(func() { k.keepReviewing(ctx) })
+	for k.reviewPeers(ctx, &running); sleep(ctx, peersGap); {
+		k.reviewPeers(ctx, &running)
+	}
+}
+
+func (k *Keeper) keepReviewing(ctx context.Context) {
+	var movingDue <-chan time.Time
+	for {
+		var asked []value.Handle
 		select {
 		case <-ctx.Done():
-			continue
+			return
 		case <-k.nudged:
-		case <-sweep.C:
-			isSweep = true
+			if movingDue == nil {
+				movingDue = time.After(movingGap)
+			}
+		case <-movingDue:
+			asked, movingDue = k.listMoving(), nil
 		}
 		began := time.Now()
-		if err := k.review(ctx, isSweep); err != nil && ctx.Err() == nil {
-			k.logger.Warn("cannot review the values; will try again", "error", err)
+		if _, err := k.review(ctx, asked...); err != nil && ctx.Err() == nil {
+			k.logger.Warn("cannot look for values in the rows; will try again", "error", err)
+			sleep(ctx, mostRest)
+			k.Nudge()
 		}
-		rest := restFactor * time.Since(began)
-		if isSweep {
-			// Sweeps come sooner after a start, since a phone may run for only a few seconds.
-			sweep.Reset(min(k.EraseAfter/sweepsInWait, max(sweepGap, restFactor*rest), time.Since(k.started)+rest+time.Second))
-		} else {
-			sleep(ctx, min(max(leastRest, rest), sweepGap))
-		}
+		sleep(ctx, min(max(leastRest, restFactor*time.Since(began)), mostRest))
 	}
-	running.Wait()
-	k.reviewing.Lock()
-	defer k.reviewing.Unlock()
-	_ = k.saveCountdown() // What is lost only delays an erasure.
+}
+
+// listMoving lists some of the values that have been coming since the last call, or that wait for a peer to take them.
+func (k *Keeper) listMoving() []value.Handle {
+	unshared := k.listUnshared(false)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	defer clear(k.pulled)
+	return slices.AppendSeq(unshared[:min(len(unshared), sweptAtOnce)], maps.Keys(k.pulled))
 }
 
 // sleep reports false if ctx ends first.
@@ -77,121 +74,36 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// review takes a census, and acts on it.
-func (k *Keeper) review(ctx context.Context, isSweep bool) error {
-	k.reviewing.Lock()
-	defer k.reviewing.Unlock()
-	// A group's standing is read before the census as well as after, so that it holds for the census.
-	standings := map[string]Standing{}
-	if isSweep {
-		k.isSweeping.Store(true)
-		defer k.isSweeping.Store(false)
-		for _, e := range k.vault.Entries() {
-			if _, isKnown := standings[e.Group]; !isKnown {
-				standings[e.Group] = k.host.Standing(e.Group)
-			}
-		}
+// review takes a census of some values and of the newly written ones, and seeks those that are named and missing.
+func (k *Keeper) review(ctx context.Context, asked ...value.Handle) (Census, error) {
+	select {
+	case k.reviewing <- struct{}{}:
+		defer func() { <-k.reviewing }()
+	case <-ctx.Done():
+		return Census{}, ctx.Err()
 	}
-	depth := Additions
-	if isSweep {
-		depth = Conflicts
-	} else if k.isPulling.Load() && time.Since(k.countedAt) > pullingCensusGap {
-		depth = Removals
+	census, err := k.host.Census(ctx, asked, k.naming)
+	if census.IsRejudged {
+		signal(k.rejudged)
 	}
-	began := time.Now()
-	named, err := k.host.Census(ctx, depth)
-	if err != nil {
-		return err
-	} else if named != nil {
-		k.countedAt = time.Now()
-		k.isPulling.Store(false)
-		if !isSweep {
-			k.isCensusSlow.Store(time.Since(began) > leastRest)
-		}
-	}
-	for group, before := range standings {
-		standings[group] = min(before, k.host.Standing(group))
-	}
-	if named == nil && !isSweep {
-		return nil
-	}
-
-	k.mu.Lock()
-	if named != nil {
-		k.named = named
-		k.plan()
-	}
-	unnamed := map[value.Handle]bool{}
-	held := k.vault.Entries()
-	for h, e := range held {
-		if n, isNamed := k.named[h]; !isNamed {
-			unnamed[h] = isSweep && (standings[e.Group] >= Whole || standings[e.Group] == Left && k.disowned[h])
-		} else if e.Author == (op.Key{}) && e.IsWhole {
-			_ = k.vault.Relabel(h, n.label()) // This mends a damaged label.
-		}
-	}
-	now := k.now()
-	hasChanged := k.countdown.Update(now, k.EraseAfter, unnamed)
-	due := k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool { return standings[held[h].Group] == Synced })
-	if len(due) > 0 {
-		err = k.remove(due...)
-		k.plan()
-	}
-	isWaiting := len(k.countdown.Cohorts) > 0
-	k.mu.Unlock()
-
-	if len(due) > 0 {
-		k.logger.Info("erased values that no row names", "count", len(due))
-		k.host.Changed()
+	if err != nil || len(census.Covered) == 0 {
+		return census, err
 	}
 	for _, s := range *k.sessions.Load() {
-		if isSweep {
-			s.remind(isWaiting)
+		s.currentPeer() // A request gives away its handle, so it must go by rights that are as new as the census.
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	maps.Copy(k.named, census.Named)
+	for _, h := range census.Covered {
+		if _, isNamed := census.Named[h]; isNamed {
+			continue
+		}
+		delete(k.named, h)
+		if w := k.wants[h]; w != nil && !w.isClaimed {
+			k.endWant(w)
 		}
 	}
-	if hasChanged || time.Since(k.savedAt) > min(saveGap, k.EraseAfter/sweepsInWait) {
-		err = errors.Join(err, k.saveCountdown())
-	}
-	return err
-}
-
-func (k *Keeper) now() erasure.Moment {
-	return erasure.Moment{Running: k.ranBefore + time.Since(k.started), CalendarMs: time.Now().UnixMilli()}
-}
-
-// countdownFile has a SHA-256, and then the JSON of a savedCountdown.
-const countdownFile = "erasure"
-
-type savedCountdown struct {
-	Settings  Settings
-	Running   time.Duration
-	Countdown erasure.Countdown
-}
-
-// loadCountdown starts every wait afresh if the file is missing or damaged.
-func (k *Keeper) loadCountdown() {
-	var saved savedCountdown
-	b, _ := disk.ReadFile(k.folder, countdownFile)
-	if len(b) > sha256.Size && sha256.Sum256(b[sha256.Size:]) == [sha256.Size]byte(b) && json.Unmarshal(b[sha256.Size:], &saved) == nil {
-		k.ranBefore, k.countdown = saved.Running, saved.Countdown
-	}
-	k.EraseAfter = cmp.Or(k.EraseAfter, saved.Settings.EraseAfter, defaultEraseAfter)
-	k.QuotaBytes = cmp.Or(k.QuotaBytes, saved.Settings.QuotaBytes, defaultQuota)
-	k.CacheBytes = cmp.Or(k.CacheBytes, saved.Settings.CacheBytes)
-}
-
-// saveCountdown leaves the save due if it fails. The caller holds k.reviewing.
-func (k *Keeper) saveCountdown() error {
-	k.savedAt = time.Time{}
-	k.mu.Lock()
-	text, err := json.Marshal(savedCountdown{k.Settings, k.now().Running, k.countdown})
-	k.mu.Unlock()
-	if sum := sha256.Sum256(text); err == nil {
-		err = disk.WriteFile(k.folder, countdownFile, append(sum[:], text...))
-	}
-	if err != nil {
-		return fmt.Errorf("saving which values wait to be erased: %w", err)
-	}
-	k.savedAt = time.Now()
-	return nil
+	k.seekMissing(census.Covered)
+	return census, nil
 }

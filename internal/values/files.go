@@ -14,7 +14,7 @@ import (
 // Export adds values to an export whose operations have been written. It adds those that are here,
 // and that gives accepts. A value that no row names is described with a Written of zero.
 func (k *Keeper) Export(ctx context.Context, to io.Writer, gives func(Naming) bool) error {
-	if err := k.review(ctx, false); err != nil {
+	if err := k.ReviewAll(ctx); err != nil {
 		return err
 	}
 	out := opfile.ValueWriter{To: to}
@@ -34,11 +34,8 @@ func (k *Keeper) Export(ctx context.Context, to io.Writer, gives func(Naming) bo
 	return out.Close()
 }
 
-// Sweep takes a thorough census. Call it between the import of a file's operations and that of its values.
-func (k *Keeper) Sweep(ctx context.Context) error { return k.review(ctx, true) }
-
 // Import stores a value from a file, and reports whether that was new. It fails with ErrUnnamed for a value that no row
-// names, so an old backup brings nothing back that has been erased. The quotas hold too.
+// names, so an old backup brings nothing back that has been erased. The quotas hold too. Call ReviewAll before the first.
 func (k *Keeper) Import(ctx context.Context, h value.Handle, body []byte) (isNew bool, err error) {
 	w, err := k.demand(h)
 	if w == nil {
@@ -71,12 +68,12 @@ func (k *Keeper) Import(ctx context.Context, h value.Handle, body []byte) (isNew
 
 // Verify reads every value. It lists those that are damaged, which are then fetched again, and the device's own that are missing.
 func (k *Keeper) Verify(ctx context.Context) (checked int, problems []string, err error) {
-	if err := k.review(ctx, false); err != nil {
+	if err := k.ReviewAll(ctx); err != nil {
 		return 0, nil, err
 	}
 	k.mu.Lock()
 	for h, n := range k.named {
-		if !k.vault.Has(h) && n.Author == k.self && n.Written != 0 {
+		if !k.vault.Has(h) && n.Author == k.self {
 			problems = append(problems, fmt.Sprintf("this device lacks its own value %s; sync, or import a backup", h))
 		}
 	}

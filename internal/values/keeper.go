@@ -1,7 +1,7 @@
 // Package values keeps a replica's erasable values in step with its rows.
 //
-// The rows decide everything. A census lists the values that they name, and whose write named each (census.go). The Keeper
-// fetches what is named and missing, within each author's quota, and erases what has long been unnamed. Each link to a
+// The rows decide everything. A census finds which values they name, and whose write named each (census.go). The Keeper
+// fetches what is named and missing, within each author's quota (wants.go), and erases what has long been unnamed (sweep.go). Each link to a
 // member has a session, which serves the peer (session.go) and pulls from it (pull.go), at a pace that builds no queue (pace.go).
 //
 // No operation ever waits for a value, and nothing here bears on validity or the state hash.
@@ -35,6 +35,8 @@ const (
 	fileBytes = 8 << 10
 	// getPatience is how long Get waits while nothing of its value arrives.
 	getPatience = 20 * time.Second
+	// linkPatience is how long Get waits with no peer to ask, since a link that has just been made has no session yet.
+	linkPatience = time.Second
 )
 
 var (
@@ -55,8 +57,9 @@ type Settings struct {
 
 // A Host is the replica, as its Keeper sees it.
 type Host interface {
-	// Census lists the values that the rows name. It returns nil if those are as at the last call.
-	Census(context.Context, Depth) (map[value.Handle]Naming, error)
+	// Census looks for some values in the rows, and for those whose handles have been written since its last success. It goes by
+	// known for the author of a write that it has reported before. No two calls overlap.
+	Census(ctx context.Context, asked []value.Handle, known func(value.Handle) (Naming, bool)) (Census, error)
 	// Standing says how well the replica knows a group's rows.
 	Standing(group string) Standing
 	// Peers describes the links to members.
@@ -65,16 +68,22 @@ type Host interface {
 	Generation() uint64
 	// Changed hears that a small value has come or gone.
 	Changed()
+	// IsThrifty reports whether the device is to spare its link or its battery.
+	IsThrifty() bool
 }
 
-// A Depth says what a census must not miss. Each implies those before it.
-type Depth int
-
-const (
-	Additions Depth = iota // A write has put a handle in a row.
-	Removals               // A row has ceased to name a value.
-	Conflicts              // A conflict that names a value has been listed or settled.
-)
+// A Census says which of some values the rows name.
+type Census struct {
+	// Covered has the values that were looked for, and Named those of them that were found.
+	Covered []value.Handle
+	Named   map[value.Handle]Naming
+	// Mentioned has every handle that was ever written, and so all that a row may name.
+	Mentioned []value.Handle
+	// Position is how much of the log the rows show.
+	Position uint32
+	// IsRejudged says that a revocation or the like may have changed any row since the last census.
+	IsRejudged bool
+}
 
 // A Naming says whose write has put a value's handle in a row.
 type Naming struct {
@@ -106,17 +115,16 @@ type Keeper struct {
 	ranBefore time.Duration
 	started   time.Time
 
-	// reviewing is held for the whole of a review, and guards the times of the last save and census. It comes before mu.
-	reviewing          sync.Mutex
-	savedAt, countedAt time.Time
-	// isPulling is set if a part of a large value has come since the last census.
-	isPulling atomic.Bool
-	// isCensusSlow is set if the last census took longer than a client should wait, and isSweeping during a sweep.
-	isCensusSlow, isSweeping atomic.Bool
+	// savedAt is when the countdown was last saved. Only the goroutine that sweeps uses it.
+	savedAt time.Time
+	// sweptAt is the position up to which every value has been looked for, or zero.
+	sweptAt atomic.Uint32
+	// reviewing holds a token for the whole of a review. It comes before mu.
+	reviewing chan struct{}
 	// traffic counts the bytes of values that have been sent or received.
 	traffic atomic.Int64
-	// nudged holds a token if Run should look at the rows and the peers.
-	nudged chan struct{}
+	// nudged holds a token if a review is due, and rejudged if a sweep is.
+	nudged, rejudged chan struct{}
 	// sessions has the session of each link to a member. Only Run replaces it.
 	sessions atomic.Pointer[map[Link]*session]
 
@@ -127,15 +135,20 @@ type Keeper struct {
 	wants map[value.Handle]*want
 	// used has the bytes that each account is charged, for values that are held or wanted.
 	used map[account]int64
-	// overQuota counts the named values that are not sought for that reason.
-	overQuota int
+	// overQuota has the named values that are not sought for that reason.
+	overQuota map[value.Handle]bool
+	// pulled has the large values of which a part has come since the rows were last asked about them.
+	pulled map[value.Handle]bool
 	// readAt is when each cached value was last read in this run.
 	readAt map[value.Handle]time.Time
 	// sent is how far peers have fetched each of the device's own values that is not shared yet.
 	sent map[value.Handle]int
-	// disowned has others' values in groups that the device has left, of which a follower has said that no row names them.
-	disowned  map[value.Handle]bool
-	countdown erasure.Countdown
+	// leftBehind has the values in groups that the device has left, as of the last sweep. Of those, disowned has the ones
+	// that a follower has called unnamed, and keptAt says when one last said that it keeps a value of the device's own.
+	leftBehind []value.Handle
+	disowned   map[value.Handle]bool
+	keptAt     map[value.Handle]time.Time
+	countdown  erasure.Countdown
 }
 
 // A want is a value that the replica is trying to get.
@@ -146,8 +159,11 @@ type want struct {
 	isClaimed bool
 	// waiters are the sessions that came to the value while it was claimed. Each tries it once the claim ends.
 	waiters map[*session]bool
-	// getters counts the calls of Get that wait for the value.
+	// getters counts the calls of Get, and the errands, that wait for the value.
 	getters int
+	// hasErrands is set while peers are being sent for the value, and errand is the one that is under way, or nil.
+	hasErrands bool
+	errand     atomic.Pointer[errand]
 	// received is how much of the body is here.
 	received atomic.Int64
 	// done is closed when the want leaves Keeper.wants.
@@ -161,12 +177,15 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 		return nil, fmt.Errorf("opening the values: %w", err)
 	}
 	k := &Keeper{
-		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(), nudged: make(chan struct{}, 1),
-		wants: map[value.Handle]*want{}, used: map[account]int64{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{}, disowned: map[value.Handle]bool{},
+		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(),
+		reviewing: make(chan struct{}, 1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
+		named: map[value.Handle]Naming{}, wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
+		pulled: map[value.Handle]bool{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{},
+		disowned: map[value.Handle]bool{}, keptAt: map[value.Handle]time.Time{},
 	}
 	k.sessions.Store(new(map[Link]*session))
 	k.loadCountdown()
-	k.plan()
+	k.recount()
 	return k, nil
 }
 
@@ -204,7 +223,6 @@ func (k *Keeper) Put(group string, contents []byte) (value.Handle, error) {
 	defer k.mu.Unlock()
 	k.endWant(w)
 	if err != nil {
-		k.plan()
 		return value.Handle{}, fmt.Errorf("storing a value: %w", err)
 	}
 	return h, nil
@@ -241,7 +259,11 @@ func (k *Keeper) Get(ctx context.Context, h value.Handle) ([]byte, error) {
 	}
 	if w != nil {
 		defer k.endDemand(w)
-		if err := k.await(ctx, w); err != nil {
+		err := k.await(ctx, w, linkPatience)
+		if errors.Is(err, ErrUnreachable) && k.sendErrands(w) {
+			err = k.await(ctx, w, linkPatience)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -260,23 +282,21 @@ func (k *Keeper) naming(h value.Handle) (n Naming, isNamed bool) {
 
 // findNaming fails with ErrUnnamed unless a row names a value. Its caller may have read a row that is newer than the last census.
 func (k *Keeper) findNaming(ctx context.Context, h value.Handle) error {
-	for tries := 0; ; tries++ {
-		if _, isNamed := k.naming(h); isNamed {
-			return nil
-		} else if tries == 2 {
-			return ErrUnnamed
-		}
-		if err := k.review(ctx, tries == 1); err != nil {
-			return err
-		}
+	if _, isNamed := k.naming(h); isNamed {
+		return nil
 	}
+	census, err := k.review(ctx, h)
+	if _, isNamed := census.Named[h]; err == nil && !isNamed {
+		return ErrUnnamed
+	}
+	return err
 }
 
-// await waits for a wanted value for as long as some of it keeps coming, or a peer has yet to answer.
-func (k *Keeper) await(ctx context.Context, w *want) error {
-	const gap, mostIdleLooks = 100 * time.Millisecond, 10 // A link that has just been made has no session yet.
-	received, movedAt := w.received.Load(), time.Now()
-	for idleLooks := 0; idleLooks < mostIdleLooks && time.Since(movedAt) < getPatience; idleLooks++ {
+// await waits for a wanted value for as long as some of it keeps coming. It gives up sooner if it has no peer to ask for a time.
+func (k *Keeper) await(ctx context.Context, w *want, idleTime time.Duration) error {
+	const gap = 100 * time.Millisecond
+	received, movedAt, soughtAt := w.received.Load(), time.Now(), time.Now()
+	for {
 		select {
 		case <-w.done:
 			return nil
@@ -284,14 +304,17 @@ func (k *Keeper) await(ctx context.Context, w *want) error {
 			return ctx.Err()
 		case <-time.After(gap):
 		}
-		if now := w.received.Load(); now != received {
-			received, movedAt = now, time.Now()
+		now := time.Now()
+		if latest := w.received.Load(); latest != received {
+			received, movedAt = latest, now
 		}
 		if k.isSought(w) {
-			idleLooks = 0
+			soughtAt = now
+		}
+		if now.Sub(soughtAt) > idleTime || now.Sub(movedAt) > getPatience {
+			return ErrUnreachable
 		}
 	}
-	return ErrUnreachable
 }
 
 // read is vault.Read, but also notes the use of a cached value, and seeks a value again that turns out to be damaged.
@@ -301,7 +324,7 @@ func (k *Keeper) read(h value.Handle, from, to int) ([]byte, error) {
 	defer k.mu.Unlock()
 	if errors.Is(err, value.ErrMismatch) {
 		k.logger.Error("a value is damaged; fetching it again from peers", "value", h.String())
-		k.plan()
+		k.seekMissing([]value.Handle{h})
 	} else if err == nil && from == h.ManifestBytes() && k.CacheBytes > 0 && !h.IsSmall() {
 		k.readAt[h] = time.Now()
 	}
@@ -317,7 +340,8 @@ func (k *Keeper) Contents(h value.Handle) []byte {
 // Info fails with ErrUnnamed for a value that is neither here nor named.
 func (k *Keeper) Info(ctx context.Context, h value.Handle) (apitype.ValueInfo, error) {
 	size := int64(h.Size)
-	if e, _ := k.vault.Entry(h); e.IsWhole {
+	e, _ := k.vault.Entry(h)
+	if e.IsWhole {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		return apitype.ValueInfo{Size: size, Received: size, Sent: int64(k.sent[h]), Here: true, Shared: e.IsShared}, nil
@@ -327,30 +351,41 @@ func (k *Keeper) Info(ctx context.Context, h value.Handle) (apitype.ValueInfo, e
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	info := apitype.ValueInfo{Size: size, Shared: true}
+	received := int64(e.Stored)
 	if w := k.wants[h]; w != nil {
-		info.Received = max(w.received.Load()-int64(h.ManifestBytes()), 0)
+		received = max(received, w.received.Load())
 	}
-	return info, nil
+	return apitype.ValueInfo{Size: size, Received: max(received-int64(h.ManifestBytes()), 0), Shared: true}, nil
 }
 
-// Status is as of the last census. It takes one first, unless that is known to be slow.
+// Status first takes a census. If that takes too long, it counts each of the device's own values as named.
 func (k *Keeper) Status(ctx context.Context) (s apitype.ValueStatus) {
-	if !k.isCensusSlow.Load() && !k.isSweeping.Load() {
-		_ = k.review(ctx, false) // Run reports a failure.
-	}
-	for h, e := range k.vault.Entries() {
-		if e.IsWhole {
-			s.Held, s.Bytes = s.Held+1, s.Bytes+int64(h.Size)
-			if _, isNamed := k.naming(h); k.isUnshared(e) && (isNamed || k.hasLeft(e.Group)) {
-				s.Unshared++
-			}
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := k.review(ctx)
+	s.Unshared = len(k.listUnshared(err != nil))
+	s.Held, s.Bytes = k.vault.Totals()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.Missing, s.OverQuota, s.Traffic = len(k.wants), k.overQuota, k.traffic.Load()
+	s.Missing, s.OverQuota, s.Traffic = len(k.wants), len(k.overQuota), k.traffic.Load()
 	return s
+}
+
+// listUnshared lists the device's own values that wait for a peer to keep them. Unless all are wanted, it leaves out those that no row names.
+func (k *Keeper) listUnshared(wantsAll bool) (unshared []value.Handle) {
+	hasLeft := map[string]bool{}
+	for h, e := range k.vault.Unshared() {
+		if _, isKnown := hasLeft[e.Group]; !isKnown {
+			hasLeft[e.Group] = k.hasLeft(e.Group)
+		}
+		k.mu.Lock()
+		_, isNamed := k.named[h]
+		if k.isUnshared(e) && (wantsAll || isNamed || hasLeft[e.Group] && !k.disowned[h]) {
+			unshared = append(unshared, h)
+		}
+		k.mu.Unlock()
+	}
+	return unshared
 }
 
 func (k *Keeper) isUnshared(e vault.Entry) bool { return e.Author == k.self && !e.IsShared }

@@ -36,6 +36,8 @@ type network struct {
 	mu    sync.Mutex
 	named map[value.Handle]Naming
 	keys  byte
+	// cacheBytes is the setting of the devices that start from now on.
+	cacheBytes int64
 }
 
 func inNetwork(t *testing.T, test func(*testing.T, *network)) {
@@ -50,6 +52,7 @@ type device struct {
 	stop  func()
 
 	generation atomic.Uint64
+	isThrifty  bool
 }
 
 func (d *device) Standing(string) Standing { return Synced }
@@ -63,10 +66,13 @@ func (d *device) Peers() []Peer {
 
 func (d *device) Generation() uint64 { return d.generation.Load() }
 
-func (d *device) Census(context.Context, Depth) (map[value.Handle]Naming, error) {
+func (d *device) IsThrifty() bool { return d.isThrifty }
+
+func (d *device) Census(context.Context, []value.Handle, func(value.Handle) (Naming, bool)) (Census, error) {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
-	return maps.Clone(d.net.named), nil
+	all := slices.Collect(maps.Keys(d.net.named))
+	return Census{Covered: all, Named: maps.Clone(d.net.named), Position: uint32(len(all) + 1)}, nil
 }
 
 func (n *network) add() *device {
@@ -76,7 +82,7 @@ func (n *network) add() *device {
 
 func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d := &device{net: n, disk: folder}
-	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute}, slog.New(slog.DiscardHandler)))
+	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { d.Run(ctx) })
@@ -306,6 +312,34 @@ func TestAPeerGetsNothingThatComesJustAfterItsRevocation(t *testing.T) {
 			time.Sleep(2 * peersGap)
 		})
 	}
+}
+
+func TestOnePhoneFetchesAPhotoForAnother(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		n.cacheBytes = 64 << 20
+		author, viewer, metered, deadEnd, silent := n.add(), n.add(), n.add(), n.add(), n.add()
+		metered.isThrifty = true
+		between := []*device{metered, n.add(), n.add(), n.add()}
+		for _, d := range between {
+			n.connect(author, d, nil)
+			n.connect(d, viewer, nil)
+		}
+		n.connect(deadEnd, viewer, nil)
+		n.connect(silent, viewer, func(m *message) bool { return m.kind != kindFetched })
+		large := bytes.Repeat(photo, 3) // It takes longer than one Get waits.
+		h := author.name(must(author.Put("north", large)), "north")
+		for began := time.Now(); time.Since(began) < 6*time.Minute && !viewer.vault.Has(h); {
+			viewer.Get(t.Context(), h)
+		}
+		viewer.expectWithin(0, h, large)
+		carriers := slices.DeleteFunc(between, func(d *device) bool { return len(d.vault.Entries()) == 0 })
+		if len(carriers) != 1 || carriers[0] == metered {
+			t.Errorf("%d phones have carried the photo, and the metered one has %v", len(carriers), metered.vault.Entries())
+		}
+		if author.Status(t.Context()).Unshared != 1 {
+			t.Error("the author takes a cache for a second copy")
+		}
+	})
 }
 
 func TestAFullDiskOnlyDelaysAValue(t *testing.T) {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/vault"
@@ -13,6 +16,8 @@ import (
 const (
 	// mostRequests bounds the requests on one link that have no answer yet.
 	mostRequests = 64
+	// mostSaves bounds the values of one link that wait for an fsync. The file system commits them together.
+	mostSaves = 16
 	// answerTime is how long a peer may take over a request before its values are sought elsewhere.
 	answerTime = 8 * time.Second
 	// turnTime is how long one peer may keep a value from others that have yet to be asked.
@@ -100,6 +105,9 @@ type puller struct {
 	sent uint64
 	// pause is how long the next failure stops the puller for, or zero for the least.
 	pause time.Duration
+	// saving has the goroutines that make complete values durable, and saveErr the failure of one, until the puller has paused for it.
+	saving  errgroup.Group
+	saveErr atomic.Pointer[error]
 }
 
 // A transfer is a claim on a value, for as long as it comes from one peer.
@@ -130,6 +138,8 @@ func (p *puller) run(ctx context.Context) {
 	case <-p.opened:
 	case <-ctx.Done():
 	}
+	p.saving.SetLimit(mostSaves)
+	defer p.saving.Wait()
 	defer p.endAll()
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
@@ -145,6 +155,9 @@ func (p *puller) run(ctx context.Context) {
 		}
 		if err == nil && len(p.requests) > 0 && time.Since(p.requests[0].sentAt) > answerTime {
 			err = errSilent
+		}
+		if failure := p.saveErr.Swap(nil); failure != nil {
+			err = *failure
 		}
 		if err != nil {
 			p.keeper.logger.Info("cannot fetch a value; will try again", "peer", p.peer.Load().Key, "error", err)
@@ -195,7 +208,7 @@ func (p *puller) nextTransfer() (*transfer, error) {
 				if err := p.write(t, nil); err != nil {
 					return nil, err
 				}
-				t.asked = t.writer.Offset()
+				t.asked = int(t.received.Load())
 			}
 		}
 		if t != nil {
@@ -254,9 +267,10 @@ func (p *puller) take(r reply) error {
 func (p *puller) shouldYield(t *transfer) bool {
 	p.keeper.mu.Lock()
 	defer p.keeper.mu.Unlock()
+	p.keeper.pulled[t.handle] = true
 	delete(t.waiters, p.session)
 	if len(t.waiters) > 0 && time.Since(t.began) > turnTime {
-		time.AfterFunc(leastRest, func() { p.askFor(t.handle) })
+		time.AfterFunc(offerGap, func() { p.askFor(t.handle) })
 		return true
 	}
 	return !p.keeper.isStillWanted(t.want)
@@ -275,28 +289,36 @@ func (p *puller) write(t *transfer, slice []byte) (err error) {
 	p.keeper.traffic.Add(int64(len(slice)))
 	t.received.Store(int64(t.writer.Offset()))
 	if !t.writer.IsComplete() {
-		p.keeper.isPulling.Store(true)
 		return nil
 	}
-	if err := p.end(t); err != nil {
-		p.askFor(t.handle)
-		return err
-	}
+	t.hasEnded = true
 	p.pause /= 2
-	if !p.peer.Load().Reads.Has(t.label.Group) { // The peer has left the group, and hears no announcements.
-		p.answerOffer(t.handle, t.label.Group)
-	}
+	p.saving.Go(func() error {
+		p.save(t)
+		return nil
+	})
 	return nil
 }
 
-// end gives up a transfer's claim. It fails only if a complete value cannot be made durable.
-func (p *puller) end(t *transfer) (err error) {
+// save makes a complete value durable, and gives up its claim. It is safe on any goroutine.
+func (p *puller) save(t *transfer) {
+	err := t.writer.Close()
+	p.keeper.release(t.want)
+	if err != nil {
+		p.saveErr.Store(&err)
+		p.askFor(t.handle)
+	} else if !p.peer.Load().Reads.Has(t.label.Group) { // The peer has left the group, and hears no announcements.
+		p.answerOffer(t.handle, t.label.Group)
+	}
+}
+
+// end gives up the claim of a transfer that is not complete.
+func (p *puller) end(t *transfer) {
 	if t.writer != nil {
-		err = t.writer.Close()
+		_ = t.writer.Close() // The next transfer verifies whatever the file has.
 	}
 	t.hasEnded = true
 	p.keeper.release(t.want)
-	return err
 }
 
 // endAll ends every transfer, and queues its value again.

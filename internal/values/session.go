@@ -2,6 +2,7 @@ package values
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/vault"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -53,10 +55,14 @@ func (p *Peer) mayRead(group string) bool { return p.Reads.Has(group) || p.MayRe
 type session struct {
 	keeper *Keeper
 	link   Link
-	peer   atomic.Pointer[Peer]
-	end    context.CancelFunc
-	// rechecked is the peer as currentPeer last had it from the host.
-	rechecked atomic.Pointer[Peer]
+	// life lasts until end is called, when the link has ended or its peer is no member.
+	life context.Context
+	end  context.CancelFunc
+	// peer is as the host last described it, and told as it was at the last kindOpen. Only reviewPeers uses told.
+	peer atomic.Pointer[Peer]
+	told Peer
+	// errands counts those that are being run for the peer.
+	errands atomic.Int32
 
 	// replies has the messages of kindData, and inbox the others.
 	inbox   chan message
@@ -78,16 +84,23 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 	var changed []*session
 	for _, p := range k.host.Peers() {
 		s := before[p.Link]
-		if s == nil {
+		isNew := s == nil
+		if isNew {
 			s = &session{
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
 				reminded: make(chan struct{}, 1), opened: make(chan struct{}), queue: newQueue(),
 			}
+			s.life, s.end = context.WithCancel(ctx)
 		}
-		now[p.Link] = s
-		if was := s.peer.Swap(&p); was == nil || !was.Reads.Equal(p.Reads) || !was.MayRead.Equal(p.MayRead) {
+		s.peer.Store(&p)
+		if isNew {
+			running.Go(func() { s.answer(s.life) })
+			running.Go(func() { (&puller{session: s}).run(s.life) })
+		}
+		if isNew || !s.told.Reads.Equal(p.Reads) || !s.told.MayRead.Equal(p.MayRead) {
 			changed = append(changed, s)
 		}
+		now[p.Link], s.told = s, p
 	}
 	k.sessions.Store(&now)
 	for link, s := range before {
@@ -96,33 +109,25 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		}
 	}
 	for _, s := range changed {
-		if s.end == nil {
-			life, end := context.WithCancel(ctx)
-			s.end = end
-			running.Go(func() { s.answer(life) })
-			running.Go(func() { (&puller{session: s}).run(life) })
-		}
 		s.askForAll()
 		s.send(message{kind: kindOpen})
 	}
 }
 
-// currentPeer has the peer's rights as they are now, and not at the last review. It is nil if the peer is no longer a member.
+// currentPeer has the peer's rights as they are now, and not at the last review. A former member has none.
 // Whatever gives away a value or its handle goes by these, since the value may have come after a revocation.
 func (s *session) currentPeer() *Peer {
-	generation := s.keeper.host.Generation()
-	for _, p := range []*Peer{s.peer.Load(), s.rechecked.Load()} {
-		if p != nil && p.Generation == generation {
-			return p
-		}
+	current := Peer{Generation: s.keeper.host.Generation()}
+	if last := s.peer.Load(); last.Generation == current.Generation {
+		return last
 	}
 	for _, p := range s.keeper.host.Peers() {
 		if p.Link == s.link {
-			s.rechecked.Store(&p)
-			return &p
+			current = p
 		}
 	}
-	return nil
+	s.peer.Store(&current)
+	return &current
 }
 
 // Receive takes in a message from a link, and may keep it. It does not block.
@@ -146,6 +151,15 @@ func (k *Keeper) Receive(link Link, encoded []byte) {
 }
 
 func (s *session) send(m message) { s.link.SendValues(m.encode()) }
+
+// announce tells the peer that a value is here.
+func (s *session) announce(h value.Handle, label vault.Label) {
+	m := message{kind: kindHave, handle: h}
+	if s.keeper.isCached(h, label) || !s.peer.Load().Reads.Has(label.Group) && s.keeper.hasLeft(label.Group) {
+		m.number = mayEvict
+	}
+	s.send(m)
+}
 
 // askForAll queues every value that the peer may have.
 func (s *session) askForAll() {
@@ -187,7 +201,7 @@ func (s *session) answer(ctx context.Context) {
 			}
 			if m.kind == kindOpen || len(s.inbox) == 0 && s.hasDropped.Swap(false) {
 				s.askForAll()
-				sleep(ctx, leastRest) // That costs as much as there are wants, so a peer may not cause it often.
+				sleep(ctx, offerGap) // That costs as much as there are wants, so a peer may not cause it often.
 			}
 		case <-s.reminded:
 			if len(offers) == 0 {
@@ -197,7 +211,7 @@ func (s *session) answer(ctx context.Context) {
 			count := min(len(offers), offersAtOnce)
 			for _, h := range offers[:count] {
 				e, _ := s.keeper.vault.Entry(h)
-				if peer := s.currentPeer(); peer != nil && peer.mayRead(e.Group) {
+				if e.IsWhole && h.IsOf(e.Group) && s.currentPeer().mayRead(e.Group) {
 					s.send(message{kind: kindOffer, handle: h, data: []byte(e.Group)})
 				}
 			}
@@ -209,25 +223,24 @@ func (s *session) answer(ctx context.Context) {
 }
 
 // listOffers lists the values that wait for this peer's word: the device's
-// own that no peer is known to have, and those of others in groups that the device has left.
-func (s *session) listOffers() (offers []value.Handle) {
-	k, peer := s.keeper, s.peer.Load()
-	for h, e := range k.vault.Entries() {
-		if !e.IsWhole || !h.IsOf(e.Group) || !peer.mayRead(e.Group) {
-			continue
-		}
-		if k.isUnshared(e) || e.Author != k.self && !peer.Reads.Has(e.Group) && k.hasLeft(e.Group) {
-			offers = append(offers, h)
-		}
-	}
-	return offers
+// own that no peer is known to keep, and those in groups that the device has left.
+func (s *session) listOffers() []value.Handle {
+	k := s.keeper
+	offers := k.listUnshared(false)
+	k.mu.Lock()
+	offers = append(offers, k.leftBehind...)
+	k.mu.Unlock()
+	return slices.DeleteFunc(offers, func(h value.Handle) bool {
+		e, _ := k.vault.Entry(h)
+		return !s.peer.Load().mayRead(e.Group)
+	})
 }
 
 func (s *session) handle(m message) {
 	k, h := s.keeper, m.handle
 	e, _ := k.vault.Entry(h)
 	peer := s.currentPeer()
-	isReadable := e.IsWhole && h.IsOf(e.Group) && peer != nil && peer.mayRead(e.Group)
+	isReadable := e.IsWhole && h.IsOf(e.Group) && peer.mayRead(e.Group)
 	switch m.kind {
 	case kindOpen:
 		select {
@@ -251,7 +264,7 @@ func (s *session) handle(m message) {
 		s.send(message{kind: kindData, number: m.number, data: data})
 	case kindHave:
 		s.askFor(h)
-		if isReadable && k.isUnshared(e) {
+		if isReadable && k.isUnshared(e) && m.number != mayEvict {
 			e.IsShared = true
 			_ = k.vault.Relabel(h, e.Label) // If that is lost, the value is offered again.
 		}
@@ -259,20 +272,36 @@ func (s *session) handle(m message) {
 		s.askFor(h)
 		s.answerOffer(h, string(m.data))
 	case kindSpare, kindUnnamed:
-		if !isReadable || e.Author == k.self || !k.hasLeft(e.Group) {
-			return
+		if isReadable && k.hasLeft(e.Group) {
+			k.hearOfLeft(m, e.Author == k.self, peer)
 		}
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		if k.disowned[h] = true; m.kind == kindSpare {
-			_ = k.remove(h) // If that fails, the value is offered again.
-		}
+	case kindFetch:
+		s.runErrand(h)
+	case kindFetched:
+		s.endErrand(h)
 	case kindAskTime:
 		s.send(message{kind: kindTime, number: uint64(k.now().Running.Milliseconds())})
 	case kindTime:
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.countdown.Hear(peer.Key, time.Duration(m.number)*time.Millisecond)
+	}
+}
+
+// hearOfLeft takes in a peer's word on a value in a group that the device has left, whose rows it no longer sees. Any reader
+// can release another's value. The device's own may be the only copy, so it begins the wait for an erasure only on
+// the word of a peer that may read every group, and ends the wait on anybody's.
+func (k *Keeper) hearOfLeft(m message, isOwn bool, peer *Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch h := m.handle; {
+	case m.kind == kindSpare && isOwn:
+		k.keptAt[h] = time.Now()
+		delete(k.disowned, h)
+	case m.kind == kindSpare:
+		_ = k.remove(h) // If that fails, the value is offered again.
+	case !isOwn || peer.MayRead.Equal(wire.Everything):
+		k.disowned[h] = true
 	}
 }
 
@@ -290,17 +319,19 @@ func (s *session) askFor(h value.Handle) {
 func (s *session) answerOffer(h value.Handle, group string) {
 	k := s.keeper
 	e, _ := k.vault.Entry(h)
-	if peer := s.currentPeer(); e.IsWhole && peer != nil && (peer.mayRead(e.Group) || peer.Key == e.Author) {
-		s.send(message{kind: kindHave, handle: h})
+	peer := s.currentPeer()
+	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
+		s.announce(h, e.Label)
 	}
-	if s.peer.Load().Reads.Has(group) || !h.IsOf(group) {
+	if peer.Reads.Has(group) || !h.IsOf(group) {
 		return
 	}
 	_, isNamed := k.naming(h)
 	isKept := e.IsWhole && !k.isCached(h, e.Label)
-	if standing := k.host.Standing(group); isKept && standing != Left {
+	switch standing := k.host.Standing(group); {
+	case isKept && standing != Left && (isNamed || peer.Key != e.Author):
 		s.send(message{kind: kindSpare, handle: h})
-	} else if !isNamed && standing == Synced {
+	case !isNamed && standing == Synced && k.sweptAt.Load() > 0:
 		s.send(message{kind: kindUnnamed, handle: h})
 	}
 }

@@ -3,6 +3,7 @@ package values
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -24,11 +25,11 @@ func (k *Keeper) isCached(h value.Handle, label vault.Label) bool {
 	return k.CacheBytes > 0 && !h.IsSmall() && label.Author != k.self
 }
 
-// charge counts a value against its accounts. The caller holds k.mu, as for all below that do not take it.
-func (k *Keeper) charge(h value.Handle, label vault.Label) {
+// charge counts a value so many times against its accounts. The caller holds k.mu, as for all below that do not take it.
+func (k *Keeper) charge(h value.Handle, label vault.Label, times int64) {
 	if !k.isCached(h, label) {
-		k.used[account{label.Author, false}] += int64(h.Size) + fileBytes
-		k.used[account{label.Sponsor, true}] += int64(h.Size) + fileBytes
+		k.used[account{label.Author, false}] += times * (int64(h.Size) + fileBytes)
+		k.used[account{label.Sponsor, true}] += times * (int64(h.Size) + fileBytes)
 	}
 }
 
@@ -40,7 +41,7 @@ func (k *Keeper) tryCharge(h value.Handle, label vault.Label) bool {
 	}
 	fits := k.used[account{label.Author, false}]+cost <= k.QuotaBytes && (k.used[account{label.Sponsor, true}]+cost)/quotas <= k.QuotaBytes
 	if fits {
-		k.charge(h, label)
+		k.charge(h, label, 1)
 	}
 	return fits
 }
@@ -49,37 +50,47 @@ func (n Naming) label() vault.Label {
 	return vault.Label{Group: n.Group, Author: n.Author, Sponsor: n.Sponsor, IsShared: true}
 }
 
-// plan works out afresh what each account uses, and which values to seek. A value that
-// no row names counts until it is erased, so a thief gains nothing by replacing its values.
-func (k *Keeper) plan() {
+// recount works out afresh what each account uses, and seeks the values that now fit. A value
+// that no row names counts until it is erased, so a thief gains nothing by replacing its values.
+func (k *Keeper) recount() {
 	clear(k.used)
 	held := k.vault.Entries()
 	for h, e := range held {
-		k.charge(h, e.Label)
+		k.charge(h, e.Label, 1)
 	}
 	for h, w := range k.wants {
-		if _, isNamed := k.named[h]; !isNamed && !w.isClaimed {
-			k.endWant(w)
-		} else if _, isHeld := held[h]; !isHeld {
-			k.charge(h, w.label)
+		if _, isHeld := held[h]; !isHeld {
+			k.charge(h, w.label, 1)
 		}
 	}
+	k.seekMissing(slices.Collect(maps.Keys(k.overQuota)))
+}
+
+// seekMissing seeks those of some values that are named, and that the device should have and lacks. The oldest have the first claim to a quota.
+func (k *Keeper) seekMissing(handles []value.Handle) {
 	var missing []value.Handle
-	for h, n := range k.named {
-		if !held[h].IsWhole && k.wants[h] == nil && n.Written != 0 && !k.isCached(h, n.label()) {
+	for _, h := range handles {
+		delete(k.overQuota, h)
+		if n, isNamed := k.named[h]; isNamed && !k.vault.Has(h) && !k.isCached(h, n.label()) {
 			missing = append(missing, h)
 		}
 	}
 	slices.SortFunc(missing, func(a, b value.Handle) int { return cmp.Compare(k.named[a].Written, k.named[b].Written) })
-	k.overQuota = 0
 	for _, h := range missing {
-		label := k.named[h].label()
-		if _, isCharged := held[h]; isCharged || k.tryCharge(h, label) {
+		switch label := k.named[h].label(); {
+		case k.wants[h] != nil:
+		case k.admit(h, label):
 			k.seek(k.addWant(h, label))
-		} else {
-			k.overQuota++
+		default:
+			k.overQuota[h] = true
 		}
 	}
+}
+
+// admit reports whether a value that is not wanted yet may be fetched, and charges it if need be.
+func (k *Keeper) admit(h value.Handle, label vault.Label) bool {
+	_, isCharged := k.vault.Entry(h)
+	return isCharged || k.isCached(h, label) || k.tryCharge(h, label)
 }
 
 func (k *Keeper) addWant(h value.Handle, label vault.Label) *want {
@@ -88,9 +99,14 @@ func (k *Keeper) addWant(h value.Handle, label vault.Label) *want {
 }
 
 func (k *Keeper) endWant(w *want) {
-	if k.wants[w.handle] == w {
-		delete(k.wants, w.handle)
-		close(w.done)
+	if k.wants[w.handle] != w {
+		return
+	}
+	delete(k.wants, w.handle)
+	delete(k.pulled, w.handle)
+	close(w.done)
+	if _, isHeld := k.vault.Entry(w.handle); !isHeld {
+		k.charge(w.handle, w.label, -1)
 	}
 }
 
@@ -103,7 +119,7 @@ func (k *Keeper) seek(w *want) {
 	}
 }
 
-// isSought reports whether some peer is being asked for a value, or is yet to be.
+// isSought reports whether some peer is being asked for a value, or is yet to be, or has just given it.
 func (k *Keeper) isSought(w *want) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -112,7 +128,7 @@ func (k *Keeper) isSought(w *want) bool {
 			return true
 		}
 	}
-	return w.isClaimed
+	return w.isClaimed || w.errand.Load() != nil || k.wants[w.handle] != w
 }
 
 // demand puts a named value ahead of those that nobody waits for. It returns nil if the value is here.
@@ -127,7 +143,7 @@ func (k *Keeper) demand(h value.Handle) (*want, error) {
 		return nil, nil
 	case !isNamed:
 		return nil, ErrUnnamed
-	case !k.isCached(h, n.label()) && !k.tryCharge(h, n.label()):
+	case !k.admit(h, n.label()):
 		return nil, fmt.Errorf("%w: this device takes no more from %s", ErrQuota, n.Author.Short())
 	default:
 		w = k.addWant(h, n.label())
@@ -173,8 +189,8 @@ func (k *Keeper) release(w *want) {
 		k.host.Changed()
 	}
 	for _, s := range *k.sessions.Load() {
-		if peer := s.currentPeer(); peer != nil && peer.Reads.Has(w.label.Group) {
-			s.send(message{kind: kindHave, handle: w.handle})
+		if s.currentPeer().Reads.Has(w.label.Group) {
+			s.announce(w.handle, w.label)
 		}
 	}
 }
@@ -214,6 +230,7 @@ func (k *Keeper) remove(handles ...value.Handle) error {
 		delete(k.readAt, h)
 		delete(k.sent, h)
 		delete(k.disowned, h)
+		delete(k.keptAt, h)
 		return k.wants[h] != nil && k.wants[h].isClaimed
 	})...)
 }

@@ -218,7 +218,7 @@ func (p *photoRun) timeWrites(ctx context.Context, result *Result) error {
 	}
 	for i, name := range []string{"alone", "with_photos"} {
 		slices.Sort(delays[i])
-		for _, percent := range []int{50, 99} {
+		for _, percent := range []int{50, 90, 99} {
 			result.Set(fmt.Sprintf("%s_p%d_ms", name, percent), 1000*delays[i][len(delays[i])*percent/100].Seconds())
 		}
 	}

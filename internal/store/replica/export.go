@@ -123,6 +123,7 @@ func checkpoints(end Pos) (marks []Pos) {
 
 // An Export is a file that is yet to be written.
 type Export struct {
+	hasEnd bool // the reader is a former member
 	// Statement goes at the head of the file.
 	Statement coverage.Statement
 
@@ -179,7 +180,7 @@ func (e *Export) limitTo(l *ledger.Ledger, except apitype.Holdings) error {
 			schema.ErrForbidden, may.Reason)
 	}
 	e.readable = ledger.Following{Limited: l.Partitioned() && !may.All, Groups: may.Groups}
-	e.lost = map[string]Pos{}
+	e.lost, e.hasEnd = map[string]Pos{}, may.Until != 0
 	maps.Copy(e.lost, may.Lost)
 	if may.Until != 0 {
 		e.last = min(e.last, may.Until)
@@ -194,6 +195,9 @@ func (e *Export) limitTo(l *ledger.Ledger, except apitype.Holdings) error {
 
 // Gives reports whether the file may have all that the log has of a partition.
 func (e *Export) Gives(partition string) bool { return e.mayHave(e.log.Len(), partition) }
+
+// GivesValues reports whether the file's reader may go on reading a partition, as it must to get the erasable values there.
+func (e *Export) GivesValues(partition string) bool { return !e.hasEnd && e.readable.Has(partition) }
 
 // mayHave reports whether the file may have the operation at p.
 func (e *Export) mayHave(p Pos, partition string) bool {

@@ -2,11 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/conflict"
-	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
@@ -16,102 +15,118 @@ import (
 // A Naming says that a row names an erasable value.
 type Naming struct {
 	Group string
-	// Written is the position of the earliest write that has put the handle in such a row.
+	// Written is the position of the write that put the handle in the first such row.
 	Written Pos
 }
 
-// Namings has the values that some rows name.
-type Namings map[value.Handle]Naming
-
-func (n Namings) add(t *schema.Table, key []op.Value, cell op.Value, written Pos) {
-	group, _ := t.PartitionOf(key)
-	if h, isHandle := value.Of(cell); isHandle && h.IsOf(group) {
-		if was, isNamed := n[h]; !isNamed || written != 0 && (was.Written == 0 || written < was.Written) {
-			n[h] = Naming{group, written}
-		}
-	}
+// Mentions is an index of the changes that have written each handle. A row can name a value only if some
+// change has put the handle there, so those are the only rows to look at. The zero Mentions has read none of the log.
+type Mentions struct {
+	// Handles are in the order of their first mentions. The list only grows.
+	Handles []value.Handle
+	changes map[value.Handle][]mention
+	read    Pos
 }
 
-// ShownValues lists the values that the rows which show name. S must come from Flush.
-func (s *Snapshot) ShownValues(ctx context.Context) (_ Namings, err error) {
-	named := Namings{}
-	for _, t := range s.view.Catalog.Tables {
-		if err == nil && value.HasColumn(t) {
-			err = tables.Cells(ctx, s.state, s.log, t.ID, value.IsErasable, func(key []op.Value, cell op.Value, written Pos) {
-				named.add(t, key, cell, written)
-			})
-		}
-	}
-	return named, err
+// A mention is a change, by its operation's position and its place there.
+type mention struct {
+	pos   Pos
+	place int32
 }
 
-// ConflictValues lists the values that settling a listed conflict could show: those of the conflict's write,
-// and for a hidden row those of the row and its descendants. It reads every row. S must come from Flush.
-func (s *Snapshot) ConflictValues(ctx context.Context) (Namings, error) {
-	type hiddenRow struct {
-		table *schema.Table
-		merge.Conflict
+// CatchUp reads the log as far as a snapshot, which may have been released. It returns the handles that it has met, also after a failure.
+func (m *Mentions) CatchUp(ctx context.Context, s *Snapshot) (met []value.Handle, err error) {
+	if m.changes == nil {
+		m.changes = map[value.Handle][]mention{}
 	}
-	var hidden []hiddenRow
-	named, isRestorable := Namings{}, map[merge.RowKey]bool{}
-	for _, t := range s.view.Catalog.Tables {
-		err := tables.Unsettled(ctx, s.state, s.log, t.ID, func(c conflict.Conflict) bool {
-			for _, set := range c.Write.Sets {
-				if n := c.Row.ColumnOf(&c.Write.Change, set); n >= 0 && value.IsErasable(t.Columns[n]) {
-					named.add(t, c.Row.Key, set.Value, c.Write.Pos)
+	note := func(cell op.Value, at mention) {
+		h, isHandle := value.Of(cell)
+		if !isHandle {
+			return
+		}
+		if m.changes[h] == nil {
+			m.Handles = append(m.Handles, h)
+		}
+		m.changes[h] = append(m.changes[h], at)
+		met = append(met, h)
+	}
+	for _, cell := range s.erasableDefaults() {
+		if h, _ := value.Of(cell); !m.Has(h) {
+			note(cell, mention{})
+		}
+	}
+	for p, record := range s.log.Skim(m.read+1, s.Position()) {
+		if ctx.Err() != nil {
+			break
+		}
+		if bytes.Contains(record.Rest, []byte(value.Prefix)) && s.log.Entry(p).Kind.MayHaveRows() {
+			_, changes, err := op.SplitRows(record.Seq, record.Rest)
+			if err != nil {
+				return met, err
+			}
+			for place, change := range changes {
+				for _, cell := range op.ReadValues(nil, change.Key) {
+					note(cell, mention{p, int32(place)})
+				}
+				for set := range change.Sets.All() {
+					note(set.Value, mention{p, int32(place)})
 				}
 			}
-			if c.Kind == conflict.Hidden {
-				isRestorable[merge.KeyOf(t.ID, c.Row.Key)] = true
-			}
-			return true
-		})
-		if err != nil {
-			return nil, err
 		}
+		m.read = p
 	}
-	for _, t := range s.view.Catalog.Tables {
-		if len(isRestorable) == 0 || !t.MayHideRows() {
-			continue
-		}
-		err := tables.Conflicts(ctx, s.state, s.log, t.ID, func(c merge.Conflict) bool {
-			hidden = append(hidden, hiddenRow{t, c})
-			return true
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	for before := -1; before != len(hidden); { // Each pass finds at least one more generation.
-		before = len(hidden)
-		hidden = slices.DeleteFunc(hidden, func(row hiddenRow) bool {
-			name := merge.KeyOf(row.table.ID, row.Key)
-			for _, fk := range row.table.ForeignKeys {
-				parent := merge.KeyOf(fk.Parent, mapped(fk.Columns, func(n int) op.Value { return row.Values[n] }))
-				isRestorable[name] = isRestorable[name] || isRestorable[parent]
-			}
-			for n, column := range row.table.Columns {
-				if isRestorable[name] && value.IsErasable(column) {
-					named.add(row.table, row.Key, row.Values[n], 0)
-				}
-			}
-			return isRestorable[name]
-		})
-	}
-	return named, nil
+	return met, cmp.Or(s.log.Err(), ctx.Err())
 }
 
-// MayNameMore reports whether s may name a value that an earlier snapshot did not. It may be called after Release.
-func (s *Snapshot) MayNameMore(earlier *Snapshot) bool {
-	if s.view.Generation != earlier.view.Generation || !s.view.Following.HasSameGroups(earlier.view.Following) {
-		return true
-	}
-	for _, record := range s.log.Skim(earlier.Position()+1, s.Position()) {
-		if bytes.Contains(record.Rest, []byte(value.Prefix)) {
-			return true
+// Namings says which of some values the rows name, be they shown or listed as conflicts. S must come from Flush.
+func (m *Mentions) Namings(ctx context.Context, s *Snapshot, handles []value.Handle) (map[value.Handle]Naming, error) {
+	named, isDone := map[value.Handle]Naming{}, map[value.Handle]bool{}
+	err := tables.WithCells(ctx, s.state, s.log, func(cells tables.Cells) {
+		for _, h := range handles {
+			names := func(column *schema.Column, cell op.Value) bool {
+				if !value.IsErasable(column) {
+					return false
+				}
+				held, isHandle := value.Of(cell)
+				return isHandle && held == h
+			}
+			for _, at := range m.changes[h] {
+				if isDone[h] || ctx.Err() != nil {
+					break
+				}
+				if group, written := cells.Find(at.pos, int(at.place), names); written != 0 && h.IsOf(group) {
+					named[h], isDone[h] = Naming{group, written}, true
+				}
+			}
+			isDone[h] = true
+		}
+	})
+	for _, cell := range s.erasableDefaults() {
+		if h, isHandle := value.Of(cell); isHandle && named[h].Written == 0 {
+			named[h] = Naming{Written: 1}
 		}
 	}
-	return false
+	return named, cmp.Or(err, ctx.Err())
+}
+
+// erasableDefaults lists what rows show in the erasable columns that were added after them. A handle there counts as the genesis's.
+func (s *Snapshot) erasableDefaults() (cells []op.Value) {
+	for _, t := range s.view.Catalog.Tables {
+		for _, column := range t.Columns {
+			if column.Default.Type() != op.TypeNull && value.IsErasable(column) {
+				cells = append(cells, column.Default)
+			}
+		}
+	}
+	return cells
+}
+
+// Has reports whether some change has written a handle.
+func (m *Mentions) Has(h value.Handle) bool { return m.changes[h] != nil }
+
+// IsJudgedLike reports whether two snapshots have the same verdicts, schema and groups. It may be called after Release.
+func (s *Snapshot) IsJudgedLike(other *Snapshot) bool {
+	return bitmap.Same(s.view.Cancelled, other.view.Cancelled) && s.view.Catalog == other.view.Catalog && s.view.Following.HasSameGroups(other.view.Following)
 }
 
 // SetValueReader says how the SQL function contents reads a small value. The reader gives nil for a value that is not here.

@@ -1,37 +1,84 @@
 package tables
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// Cells visits some columns of each row that a table shows. It gives the position of the write that
-// set the cell, which is 0 for a default. S must come from Flush. It is safe on any goroutine.
-func Cells(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID,
-	isWanted func(*schema.Column) bool, visit func(key []op.Value, cell op.Value, written oplog.Pos),
-) error {
-	return onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		t := f.tableOf(s.Catalog.TableByID(id))
-		var values []op.Value
-		f.scanRows(t, func(key []op.Value, row *merge.Row) {
-			if !row.Shown || f.hides(t, key) {
-				return
+// Cells looks up what has become of the cells that changes wrote.
+type Cells struct{ source *conflictSource }
+
+// WithCells lends work the Cells of a state, which must come from Flush. It is safe on any goroutine.
+func WithCells(ctx context.Context, s *State, log *oplog.Reader, work func(Cells)) error {
+	return onFork(ctx, s, log, func(f *fold, _ *pages.Conn) { work(Cells{newConflictSource(f)}) })
+}
+
+// Find looks for a wanted cell in the row of one change of an operation. The cell counts if it shows, or if settling a
+// listed conflict could show it. Find gives the row's group and the write that set the cell, which is 0 if there is no such cell.
+func (c Cells) Find(p Pos, place int, isWanted func(*schema.Column, op.Value) bool) (group string, written Pos) {
+	s := c.source
+	defer s.trim()
+	t, key := s.rowOfChange(p, place)
+	if t == nil {
+		return "", 0
+	}
+	row, primary := s.rowAt(key), decodeKey(nil, []byte(key))
+	group = t.partitionOf(primary)
+	for n, cell := range t.values(nil, primary, row) {
+		if !row.Exists() || !isWanted(t.Columns[n], cell) {
+			continue
+		}
+		written = row.LastInsert().Pos
+		if t.Columns[n].Cell >= 0 {
+			written = cmp.Or(row.Winner(t.slots[n]).Pos, written)
+		}
+		if row.Shown || c.mayBeRestored(t, key, map[string]bool{}) {
+			return group, cmp.Or(written, p)
+		}
+		break
+	}
+	if !s.isSuspect(key, s.rowAt(key)) {
+		return "", 0
+	}
+	for _, listed := range s.conflictsAt(t, key) {
+		for _, set := range listed.Write.Sets {
+			if n := listed.Row.ColumnOf(&listed.Write.Change, set); n >= 0 && isWanted(t.Columns[n], set.Value) {
+				return group, listed.Write.Pos
 			}
-			values = t.values(values, key, row)
-			for n, column := range t.Columns {
-				switch {
-				case !isWanted(column):
-				case column.Cell < 0:
-					visit(key, values[n], row.LastInsert().Pos)
-				default:
-					visit(key, values[n], row.Winner(t.slots[n]).Pos)
-				}
-			}
-		})
-	})
+		}
+	}
+	return "", 0
+}
+
+// mayBeRestored reports whether a row is hidden, and is listed as a conflict or descends from a hidden row that is.
+func (c Cells) mayBeRestored(t *table, key string, visited map[string]bool) bool {
+	s := c.source
+	row := s.rowAt(key)
+	if visited[key] || row.Shown || !row.Exists() {
+		return false
+	}
+	visited[key] = true
+	values := t.values(nil, decodeKey(nil, []byte(key)), row)
+	parents := map[string]*table{}
+	for _, fk := range t.ForeignKeys {
+		var primary []op.Value
+		for _, n := range fk.Columns {
+			primary = append(primary, values[n])
+		}
+		parent := s.fold.tableOf(s.fold.catalog.TableByID(fk.Parent))
+		parents[string(parent.layout.appendKey(nil, primary))] = parent
+	}
+	for key, parent := range parents {
+		if c.mayBeRestored(parent, key, visited) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.conflictsAt(t, key), func(listed conflict.Conflict) bool { return listed.Kind == conflict.Hidden })
 }

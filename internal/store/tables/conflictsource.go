@@ -147,16 +147,19 @@ func (s *conflictSource) isSuspect(key string, row *merge.Row) (isSuspect bool) 
 
 // rowOf finds the row of a change. The table is nil if there is no such change, or no query shows its row's table and group.
 func (s *conflictSource) rowOf(id conflict.ID) (_ *table, key string) {
+	return s.rowOfChange(s.fold.log.Find(id.Op), id.Place)
+}
+
+func (s *conflictSource) rowOfChange(p Pos, place int) (_ *table, key string) {
 	f := s.fold
-	p := f.log.Find(id.Op)
 	if p == 0 || p > f.position {
 		return nil, ""
 	}
 	o := s.read(p)
-	if o == nil || id.Place >= len(o.rows) {
+	if o == nil || place >= len(o.rows) {
 		return nil, ""
 	}
-	c := s.changeAt(o, id.Place)
+	c := s.changeAt(o, place)
 	current := f.catalog.TableByID(c.Own.ID)
 	if current == nil || current == f.catalog.Names || f.hides(f.tableOf(current), c.Key) {
 		return nil, ""

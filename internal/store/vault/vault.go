@@ -31,19 +31,20 @@ type Label struct {
 	Group string
 	// Author and Sponsor are those whose quotas the value counts against.
 	Author, Sponsor op.Key
-	// IsShared says that a peer is known to have had the value.
+	// IsShared says that a peer has said that it keeps the value.
 	IsShared bool
 }
 
-// A label is stored as the two keys, a flag, the group's length, the padded group and a CRC-32.
+// A label is stored as the two keys, a flag, the group's length, the padded group and a CRC-32. Its length
+// is a multiple of 16, as a manifest's is, so that no block of an encrypted folder's cipher lies in two segments.
 const (
 	groupAt    = 2*len(op.Key{}) + 2
-	checksumAt = groupAt + limit.NameBytes
-	labelBytes = checksumAt + crc32.Size
+	labelBytes = (groupAt + limit.NameBytes + crc32.Size + 15) / 16 * 16
+	checksumAt = labelBytes - crc32.Size
 )
 
 func (l Label) encode() []byte {
-	b := slices.Concat(l.Author[:], l.Sponsor[:], []byte{0, byte(len(l.Group))}, []byte(l.Group), make([]byte, limit.NameBytes-len(l.Group)))
+	b := slices.Concat(l.Author[:], l.Sponsor[:], []byte{0, byte(len(l.Group))}, []byte(l.Group), make([]byte, checksumAt-groupAt-len(l.Group)))
 	if l.IsShared {
 		b[groupAt-2] = 1
 	}
@@ -62,6 +63,8 @@ func decodeLabel(b []byte) Label {
 type Entry struct {
 	Label
 	IsWhole bool
+	// Stored is about how much of the body a part had when it was last closed.
+	Stored int32
 }
 
 // A Vault is safe for concurrent use, if each value has at most one Writer, and is not removed while it has.
@@ -72,11 +75,15 @@ type Vault struct {
 
 	mu      sync.Mutex
 	entries map[value.Handle]Entry
+	// wholeCount and wholeBytes sum up the whole values, and unshared has those of them that are not shared.
+	wholeCount int
+	wholeBytes int64
+	unshared   map[value.Handle]Entry
 }
 
 // Open reads the label of each value in a folder.
 func Open(folder disk.FS) (*Vault, error) {
-	v := &Vault{folder: folder, entries: map[value.Handle]Entry{}}
+	v := &Vault{folder: folder, entries: map[value.Handle]Entry{}, unshared: map[value.Handle]Entry{}}
 	names, err := folder.List()
 	for _, name := range names {
 		text, isPart := strings.CutSuffix(name, partSuffix)
@@ -88,12 +95,15 @@ func Open(folder disk.FS) (*Vault, error) {
 			err = errors.Join(err, folder.Remove(name))
 			continue
 		}
-		label := make([]byte, labelBytes)
+		label, size := make([]byte, labelBytes), int64(0)
 		err = errors.Join(err, v.withFile(h, !isPart, func(f disk.File) error {
 			_, _ = f.ReadAt(label, 0) // What cannot be read fails the checksum.
+			if isPart {
+				size, _ = f.Size()
+			}
 			return nil
 		}))
-		v.entries[h] = Entry{decodeLabel(label), !isPart}
+		v.setEntry(h, Entry{decodeLabel(label), !isPart, int32(max(int(size)-labelBytes, 0))})
 	}
 	return v, errors.Join(err, folder.Sync()) // A process that was killed may have left names that are not durable.
 }
@@ -136,10 +146,42 @@ func (v *Vault) Entries() map[value.Handle]Entry {
 	return maps.Clone(v.entries)
 }
 
+// Unshared is Entries for the whole values that no peer is known to keep.
+func (v *Vault) Unshared() map[value.Handle]Entry {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return maps.Clone(v.unshared)
+}
+
+// Totals counts the whole values, and their bytes.
+func (v *Vault) Totals() (count int, bytes int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.wholeCount, v.wholeBytes
+}
+
 func (v *Vault) setEntry(h value.Handle, e Entry) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.forget(h)
 	v.entries[h] = e
+	if e.IsWhole {
+		v.wholeCount++
+		v.wholeBytes += int64(h.Size)
+	}
+	if e.IsWhole && !e.IsShared {
+		v.unshared[h] = e
+	}
+}
+
+// forget removes an entry. The caller holds v.mu.
+func (v *Vault) forget(h value.Handle) {
+	if v.entries[h].IsWhole {
+		v.wholeCount--
+		v.wholeBytes -= int64(h.Size)
+	}
+	delete(v.entries, h)
+	delete(v.unshared, h)
 }
 
 // Remove deletes some values, durably.
@@ -154,7 +196,7 @@ func (v *Vault) Remove(handles ...value.Handle) (err error) {
 			return err
 		}
 		v.mu.Lock()
-		delete(v.entries, h)
+		v.forget(h)
 		v.mu.Unlock()
 	}
 	return v.folder.Sync()
@@ -163,7 +205,7 @@ func (v *Vault) Remove(handles ...value.Handle) (err error) {
 // Relabel changes a whole value's label. A crash may undo that.
 func (v *Vault) Relabel(h value.Handle, label Label) error {
 	return v.withWhole(h, func(f disk.File) error {
-		v.setEntry(h, Entry{label, true})
+		v.setEntry(h, Entry{Label: label, IsWhole: true})
 		_, err := f.WriteAt(label.encode(), 0)
 		return err
 	})
@@ -310,6 +352,7 @@ func (w *Writer) Write(b []byte) (n int, err error) {
 func (w *Writer) Close() error {
 	v, part, whole := w.vault, fileName(w.handle, false), fileName(w.handle, true)
 	if !w.IsComplete() {
+		v.setEntry(w.handle, Entry{Label: w.label, Stored: int32(w.verified)})
 		return w.file.Close()
 	}
 	if err := w.file.Sync(); err != nil {
@@ -321,6 +364,6 @@ func (w *Writer) Close() error {
 	if err := v.folder.Sync(); err != nil {
 		return errors.Join(err, v.folder.Rename(whole, part))
 	}
-	v.setEntry(w.handle, Entry{w.label, true})
+	v.setEntry(w.handle, Entry{Label: w.label, IsWhole: true})
 	return nil
 }

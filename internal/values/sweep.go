@@ -1,0 +1,179 @@
+package values
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/vault"
+	"tidewatch.example/tidewatch/internal/values/erasure"
+)
+
+const (
+	// There are at least sweepsInWait sweeps in one wait for an erasure, and one each sweepGap if they are cheap.
+	sweepsInWait = 10
+	sweepGap     = time.Minute
+	// A sweep reviews so many values at a time, so that it holds up no other review for long.
+	sweptAtOnce = 4096
+	// saveGap bounds the running time that a crash takes back.
+	saveGap = 10 * time.Minute
+)
+
+func (k *Keeper) keepSweeping(ctx context.Context) {
+	due := time.NewTimer(min(time.Second, k.EraseAfter/sweepsInWait)) // A short command is over by then.
+	for {
+		select {
+		case <-ctx.Done():
+			_ = k.saveCountdown() // What is lost only delays an erasure.
+			return
+		case <-k.rejudged:
+		case <-due.C:
+		}
+		began := time.Now()
+		if err := k.sweep(ctx); err != nil && ctx.Err() == nil {
+			k.logger.Warn("cannot review the values; will try again", "error", err)
+		}
+		rest := min(restFactor*time.Since(began), k.EraseAfter/sweepsInWait)
+		// Sweeps come sooner after a start, since a phone may run for only a few seconds.
+		due.Reset(min(k.EraseAfter/sweepsInWait, max(sweepGap, restFactor*rest), time.Since(k.started)+rest+time.Second))
+		sleep(ctx, rest)
+	}
+}
+
+// sweep looks for every value in the rows, and erases those that have been unnamed for long enough.
+func (k *Keeper) sweep(ctx context.Context) error {
+	// A group's standing is read before the census as well as after, so that it holds for the census.
+	held, standings := k.vault.Entries(), map[string]Standing{}
+	for _, e := range held {
+		if _, isKnown := standings[e.Group]; !isKnown {
+			standings[e.Group] = k.host.Standing(e.Group)
+		}
+	}
+	if err := k.ReviewAll(ctx); err != nil {
+		return err
+	}
+	for group, before := range standings {
+		standings[group] = min(before, k.host.Standing(group))
+	}
+	due, hasChanged, isWaiting := k.countDown(held, standings)
+	err := k.erase(ctx, due)
+	for _, s := range *k.sessions.Load() {
+		s.remind(isWaiting)
+	}
+	if hasChanged || time.Since(k.savedAt) > min(saveGap, k.EraseAfter/sweepsInWait) {
+		err = errors.Join(err, k.saveCountdown())
+	}
+	return err
+}
+
+// ReviewAll looks for every value in the rows, unless the rows are as at the last call.
+func (k *Keeper) ReviewAll(ctx context.Context) error {
+	census, err := k.review(ctx)
+	if err != nil || census.Position == k.sweptAt.Load() {
+		return err
+	}
+	for some := range slices.Chunk(census.Mentioned, sweptAtOnce) {
+		if _, err := k.review(ctx, some...); err != nil {
+			return err
+		}
+	}
+	k.sweptAt.Store(census.Position)
+	return nil
+}
+
+// countDown begins and ends the waits of the held values, and lists those that are due to be erased.
+func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[string]Standing) (due []value.Handle, hasChanged, isWaiting bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.leftBehind = nil
+	unnamed := map[value.Handle]bool{}
+	for h, e := range held {
+		switch n, isNamed := k.named[h]; {
+		case isNamed && e.Author == (op.Key{}) && e.IsWhole:
+			_ = k.vault.Relabel(h, n.label()) // This mends a damaged label.
+		case isNamed:
+		case standings[e.Group] != Left:
+			unnamed[h] = standings[e.Group] >= Whole
+		case time.Since(k.keptAt[h]) > 2*k.EraseAfter/sweepsInWait:
+			k.leftBehind = append(k.leftBehind, h)
+			unnamed[h] = k.disowned[h] || !e.IsWhole // Nobody can be handed a part.
+		}
+	}
+	now := k.now()
+	hasChanged = k.countdown.Update(now, k.EraseAfter, unnamed)
+	due = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool {
+		standing := standings[held[h].Group]
+		return standing == Synced || standing == Left
+	})
+	return due, hasChanged, len(k.countdown.Cohorts) > 0
+}
+
+// erase deletes some values, unless a row has come to name them during the sweep. It then gives out the quotas afresh.
+func (k *Keeper) erase(ctx context.Context, due []value.Handle) error {
+	census, err := k.review(ctx, due...)
+	if err != nil {
+		return err
+	}
+	due = slices.DeleteFunc(due, func(h value.Handle) bool {
+		_, isNamed := census.Named[h]
+		return isNamed
+	})
+	k.mu.Lock()
+	err = k.remove(due...)
+	k.recount()
+	k.mu.Unlock()
+	if len(due) > 0 {
+		k.logger.Info("erased values that no row names", "count", len(due))
+		k.host.Changed()
+	}
+	return err
+}
+
+func (k *Keeper) now() erasure.Moment {
+	return erasure.Moment{Running: k.ranBefore + time.Since(k.started), CalendarMs: time.Now().UnixMilli()}
+}
+
+// countdownFile has a SHA-256, and then the JSON of a savedCountdown.
+const countdownFile = "erasure"
+
+type savedCountdown struct {
+	Settings  Settings
+	Running   time.Duration
+	Countdown erasure.Countdown
+}
+
+// loadCountdown starts every wait afresh if the file is missing or damaged.
+func (k *Keeper) loadCountdown() {
+	var saved savedCountdown
+	b, _ := disk.ReadFile(k.folder, countdownFile)
+	if len(b) > sha256.Size && sha256.Sum256(b[sha256.Size:]) == [sha256.Size]byte(b) && json.Unmarshal(b[sha256.Size:], &saved) == nil {
+		k.ranBefore, k.countdown = saved.Running, saved.Countdown
+	}
+	k.EraseAfter = cmp.Or(k.EraseAfter, saved.Settings.EraseAfter, defaultEraseAfter)
+	k.QuotaBytes = cmp.Or(k.QuotaBytes, saved.Settings.QuotaBytes, defaultQuota)
+	k.CacheBytes = cmp.Or(k.CacheBytes, saved.Settings.CacheBytes)
+}
+
+// saveCountdown leaves the save due if it fails.
+func (k *Keeper) saveCountdown() error {
+	k.savedAt = time.Time{}
+	k.mu.Lock()
+	text, err := json.Marshal(savedCountdown{k.Settings, k.now().Running, k.countdown})
+	k.mu.Unlock()
+	if sum := sha256.Sum256(text); err == nil {
+		err = disk.WriteFile(k.folder, countdownFile, append(sum[:], text...))
+	}
+	if err != nil {
+		return fmt.Errorf("saving which values wait to be erased: %w", err)
+	}
+	k.savedAt = time.Now()
+	return nil
+}
