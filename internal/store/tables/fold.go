@@ -240,7 +240,7 @@ func (f *fold) changeVerdicts(next bitmap.Set, cancelled, revived []Pos) {
 		return
 	}
 	f.settlements.wake(f)
-	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
+	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions)*17/16, f.options.StepChanges))
 	causes := causeCursor{fold: f}
 	f.readEach(positions, func(o *rowsOp) bool {
 		causes.verdictChanged(o.pos)

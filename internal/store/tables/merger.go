@@ -144,18 +144,18 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 }
 
 func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
-	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.ends, Source: e.source, References: e.references}
+	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.extras.ends, Source: e.extras.source, References: e.extras.references}
 	if e.namesLives {
 		change.Lives = e.lives
 	}
 	var links bool
-	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
+	m.items, links = e.binding.appendItems(m.items[:0], &change, e.extras.cause)
 	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
 	o.links = o.links || links
 	o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
-	e.action.do(row, e.write, e.anchors, e.lives, m.items, m)
+	e.action.do(row, e.write, e.extras.anchors, e.lives, m.items, m)
 }
 
 func (m *merger) ID(p Pos) op.ID {

@@ -167,13 +167,14 @@ func (c *rowCache) write(q *writeQueue, n int) {
 		for ; q.left() > 0 && q.rows[q.done].hash <= end; q.done++ {
 			r := q.rows[q.done]
 			if r.dirty { // or else it has been written, or has moved to the young segment
-				entries = append(entries, lsm.Entry{Hash: r.hash, Key: r.in.read(r.key), Value: r.in.read(r.state), Frees: int(r.frees)})
+				entries = append(withRoom(entries, 1), lsm.Entry{Hash: r.hash, Key: r.in.read(r.key), Value: r.in.read(r.state), Frees: int(r.frees)})
 				r.dirty, r.frees = false, 0
 			}
 		}
 		c.db.ok(asDamage(c.tree.Put(entries)))
-		c.entries = recycle(entries)
+		c.entries = entries
 	}
+	c.entries = recycle(c.entries)
 }
 
 // A writeQueue is dirty rows in the order of the tree. It is good until the cache drops a segment.

@@ -40,20 +40,34 @@ func (a action) do(row *merge.Row, write merge.Stamp, anchors []op.Anchor, lives
 type edit struct {
 	binding *binding
 	write   merge.Stamp
+	lives   op.Lives // that it begins or names
 	// These are the change's.
-	verb       op.Verb
 	from, to   uint32 // its sets, in fold.sets
+	verb       op.Verb
 	entry      op.Entry
+	namesLives bool
+
+	action action
+	next   int32   // the row's next edit
+	extras *extras // never nil
+}
+
+// extras are the parts of a change that most changes lack.
+type extras struct {
 	ends       op.Seen
 	cause      merge.Cause // only if the edit is to be recorded
 	source     uint64
 	references []op.Seen
 	anchors    []op.Anchor
-	lives      op.Lives // that it begins or names
-	namesLives bool
+}
 
-	action action
-	next   int32 // the row's next edit
+var noExtras extras
+
+func extrasOf(c *op.RawChange, cause merge.Cause) *extras {
+	if c.Source == 0 && len(c.Ends)+len(cause)+len(c.References)+len(c.Anchors) == 0 {
+		return &noExtras
+	}
+	return &extras{c.Ends, cause, c.Source, c.References, c.Anchors}
 }
 
 // A touch is a row that a step must visit. Edits are numbered from 1.
@@ -70,7 +84,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	if f.db.err != nil {
 		return
 	}
-	f.edits = slices.Grow(f.edits, len(o.rows))
+	f.edits = withRoom(f.edits, len(o.rows))
 	id := func() op.ID { return o.id }
 	for place := range o.rows {
 		c := &o.rows[place]
@@ -84,7 +98,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		b := f.binding(own)
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
 		from := len(f.sets)
-		f.sets = append(f.sets, c.Sets...)
+		f.sets = append(withRoom(f.sets, len(c.Sets)), c.Sets...)
 		t := b.table
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
 		var cause merge.Cause
@@ -94,7 +108,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		}
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
-			entry: c.Entry, ends: c.Ends, cause: cause, source: c.Source, references: c.References, anchors: c.Anchors, action: a,
+			entry: c.Entry, extras: extrasOf(c, cause), action: a,
 			lives: merge.LivesOf(c, place, o.catalog.HasLives(), id), namesLives: c.Lives != "" || c.OwnLife != 0,
 		})
 		n := int32(len(f.edits))
@@ -109,9 +123,17 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 			t.index, t.touched = make(map[string]int, t.usual), slices.Grow(t.touched, t.usual)
 		}
 		key := string(f.buf)
-		t.index[key], t.touched = len(t.touched), append(t.touched, touch{key: key, first: n, last: n})
+		t.index[key], t.touched = len(t.touched), append(withRoom(t.touched, 1), touch{key: key, first: n, last: n})
 	}
 	f.stepBytes += o.bytes
+}
+
+// withRoom is slices.Grow, but doubles a slice that is full. Growing by quarters, as append does, copies each item five times.
+func withRoom[T any](s []T, n int) []T {
+	if n <= cap(s)-len(s) {
+		return s
+	}
+	return append(make([]T, 0, 2*len(s)+n), s...)
 }
 
 func (f *fold) stepFull() bool {
@@ -131,11 +153,11 @@ func (f *fold) settle() {
 }
 
 func (f *fold) settleTouched() {
-	defer f.workers.stop()
 	f.settleClaims()
 	for _, s := range f.strata {
 		f.settleStratum(s)
 	}
+	f.workers.stop()
 	f.writeOutput()
 	f.sets = f.sets[:0]
 	if cap(f.sets) > keptSets {

@@ -2,7 +2,6 @@ package tables
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,7 +20,7 @@ type workerPool struct {
 	index    lsm.Index       // of the states in the snapshot
 	rows     *rowCache
 	workers  []worker
-	outcomes []outcome
+	blocks   *[blocksAhead]block // used in turn
 }
 
 type worker struct {
@@ -29,10 +28,18 @@ type worker struct {
 	*merger
 }
 
+// A block is the rows that a worker takes at a time.
+type block struct {
+	outcomes []outcome
+	done     chan bool // whether the worker has merged them all
+}
+
 const (
 	poolSize  = 5
 	roundRows = 4096 // rows between chances to trim the cache
-	blockRows = 32   // rows that a worker takes at a time
+	blockRows = 32
+	// blocksAhead is how far the workers may get ahead of the fold. So few outcomes stay in the processor's cache.
+	blocksAhead = 24
 )
 
 // ready takes over a reference to the writer's present state. It costs nothing
@@ -72,45 +79,59 @@ func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome
 		p.workers = append(p.workers, worker{})
 	}
 	rows = rows[:min(len(rows), roundRows)]
-	p.outcomes = slices.Grow(p.outcomes[:0], len(rows))[:len(rows)]
-	for i, r := range rows {
-		if f.rows.dropped.mayHave(r.key) {
-			f.rows.get(r.key)
-		}
-		p.outcomes[i].begin(r, &f.rows)
-	}
-	n = p.round(f, t, finish)
-	if n < len(rows) {
+	if n = p.round(f, t, rows, finish); n < len(rows) {
 		p.stop()
 	}
 	return n
 }
 
-func (p *workerPool) round(f *fold, t *table, finish func(*outcome)) (n int) {
-	blocks := slices.Collect(slices.Chunk(p.outcomes, blockRows))
-	done := make([]chan bool, len(blocks))
-	for i := range done {
-		done[i] = make(chan bool, 1)
+func (p *workerPool) round(f *fold, t *table, rows []touch, finish func(*outcome)) (finished int) {
+	if p.blocks == nil {
+		p.blocks = new([blocksAhead]block)
 	}
-	var taken, room atomic.Int64
+	var room atomic.Int64
 	room.Store(int64(f.options.StepBytes))
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	queue := make(chan *block, blocksAhead)
+	defer close(queue)
 	for i := range p.workers {
 		wg.Go(func() {
 			m := &p.workers[i]
-			for b := int(taken.Add(1)) - 1; b < len(blocks); b = int(taken.Add(1)) - 1 {
-				done[b] <- m.join(f, p.snapshot) && m.work(t, blocks[b], p.index, &room)
+			for b := range queue {
+				b.done <- m.join(f, p.snapshot) && m.work(t, b.outcomes, p.index, &room)
 			}
 		})
 	}
-	for b := 0; b < len(blocks) && <-done[b]; b++ {
-		for i := range blocks[b] {
-			finish(&blocks[b][i])
+	for begun := 0; finished < len(rows); {
+		for ; begun < min(len(rows), finished+blocksAhead*blockRows); begun += blockRows {
+			b := &p.blocks[begun/blockRows%blocksAhead]
+			b.begin(rows[begun:min(len(rows), begun+blockRows)], p.rows)
+			queue <- b
 		}
-		n += len(blocks[b])
+		b := &p.blocks[finished/blockRows%blocksAhead]
+		if !<-b.done {
+			break
+		}
+		for i := range b.outcomes {
+			finish(&b.outcomes[i])
+		}
+		finished += len(b.outcomes)
 	}
-	return n
+	return finished
+}
+
+func (b *block) begin(rows []touch, cache *rowCache) {
+	if b.done == nil {
+		b.outcomes, b.done = make([]outcome, blockRows), make(chan bool, 1)
+	}
+	b.outcomes = b.outcomes[:len(rows)]
+	for i, r := range rows {
+		if cache.dropped.mayHave(r.key) {
+			cache.get(r.key)
+		}
+		b.outcomes[i].begin(r, cache)
+	}
 }
 
 func (m *worker) join(f *fold, snapshot *pages.Snapshot) bool {
