@@ -1,7 +1,7 @@
 // Package btree writes rows straight into the B-trees of a SQLite database, in SQLite's
 // [file format]. That spares a statement for each row and, above all, the reading of leaves.
 //
-// An entry is put in place by descending through the interior pages, which are few and cached. If the
+// An entry is put in place by descending through cached guides to the interior pages. If the
 // leaf is known to have room, the change is only noted beside it as an edit, much as in a Bw-tree. Whoever
 // reads that page applies its edits. A leaf is read here only to be split, or to lose an entry.
 //
@@ -142,13 +142,20 @@ func (c *Change) add(t *Tree, row []op.Value, isRemoval bool, freed int) (fits b
 // An Editor changes the trees in a Pager. It is for one goroutine at a time.
 type Editor struct {
 	Pager Pager
+	// GuideBytes is the memory for what the editor remembers of interior pages.
+	GuideBytes int
 
+	guides  guideCache
+	sortKey []byte     // of the entry that is being located
 	fingers [61]finger // Pages share them, which can only spoil a guess.
 
 	// These are scratch space for a split.
 	old   Page
 	cells [][]byte
 }
+
+// Forget must be told of each page that is changed other than by the editor.
+func (e *Editor) Forget(page uint32) { e.guides.remove(page) }
 
 func (e *Editor) fingerOn(page uint32) *finger { return &e.fingers[page%uint32(len(e.fingers))] }
 
@@ -171,14 +178,24 @@ func (e *Editor) Make(c *Change) (isMade bool, err error) {
 // locate finds an entry's path, and changes nothing.
 func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 	k, _ := keyOf(edit[1:], int(edit[0]))
+	e.sortKey = appendSortKey(e.sortKey[:0], &k)
 	for n, depth := en.root, 0; depth < mostLevels; depth++ {
 		en.path[depth].page, en.depth = n, depth
-		if !en.isRemoval && e.Pager.CanDefer(n, en.growth) {
+		g := e.guides.byPage[n]
+		if g != nil {
+			if child, i := g.find(e.sortKey); child != 0 {
+				n, en.path[depth].child = child, int32(i)
+				continue
+			}
+		} else if !en.isRemoval && e.Pager.CanDefer(n, en.growth) {
 			return true, nil
 		}
 		p, err := e.Pager.Read(n)
 		if err != nil {
 			return false, err
+		}
+		if g == nil && p.IsInterior() {
+			e.guides.add(n, p, k.fields, e.GuideBytes)
 		}
 		i, order := e.fingerOn(n).search(p, &k)
 		en.path[depth].child, en.isFound = int32(i), order == 0
@@ -223,7 +240,7 @@ func (e *Editor) edit(en *entry, edit []byte) error {
 		p.remove(i)
 		return nil
 	}
-	if p.IsInterior() {
+	if p.IsInterior() { // The keys and the children stay as the page's guide has them.
 		cell = withChild(p.child(i), cell)
 	}
 	if p.put(i, cell, order == 0) {

@@ -40,6 +40,7 @@ func (e *Editor) allocate() (number uint32, _ *Page, _ error) {
 		number = trunk.long(listedCountAt + pageNumberBytes*int(listed))
 		trunk.setLong(listedCountAt, listed-1)
 	}
+	e.Forget(number) // SQLite frees a page without writing it.
 	return number, e.Pager.Blank(number), nil
 }
 

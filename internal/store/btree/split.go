@@ -15,11 +15,13 @@ func (e *Editor) split(path []step, p *Page, cell []byte) error {
 		if err != nil {
 			return err
 		}
+		e.Forget(path[depth].page)
 		cell = e.divide(p, left, number, int(path[depth].child), cell)
 		if depth == 0 {
 			return e.deepen(p, cell)
 		}
 		parent := path[depth-1]
+		e.Forget(parent.page)
 		if p, err = e.Pager.Write(parent.page); err != nil || p.put(int(parent.child), cell, false) {
 			return err
 		}

@@ -102,8 +102,8 @@ type baseRing struct {
 	patching bool
 }
 
-// noBases is the ring of a reader that makes no patches, and wants nothing cached. It stays empty.
-var noBases = new(baseRing)
+// These are the rings of readers that make no patches, and want nothing cached, or only interior pages. They stay empty.
+var noBases, interiorsOnly = new(baseRing), new(baseRing)
 
 // ringPages covers the leaves that a step reads at the peak rate.
 const ringPages = 192

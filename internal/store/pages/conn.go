@@ -31,11 +31,11 @@ type Conn struct {
 }
 
 type tuning struct {
-	cacheBytes    int   // SQLite's own page cache
-	heapBytes     int64 // all of SQLite's memory
-	spillBytes    int   // written pages kept in memory
-	interiorBytes int   // see interiorCache
-	writer        bool
+	cacheBytes int   // SQLite's own page cache
+	heapBytes  int64 // all of SQLite's memory
+	spillBytes int   // written pages kept in memory
+	guideBytes int   // see btree.Editor
+	writer     bool
 }
 
 var connections atomic.Uint64

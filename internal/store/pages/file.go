@@ -181,7 +181,7 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 	}
 	for done < len(b) {
 		n, at := ofSQLite(uint32((off+int64(done))/Size)), int((off+int64(done))%Size)
-		f.pager.forget(n)
+		f.pager.forget(uint32((off+int64(done))/Size) + 1)
 		buf := f.pending.frames[n].buf
 		if buf == nil {
 			buf = f.slots.frames.get()

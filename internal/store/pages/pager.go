@@ -2,12 +2,10 @@ package pages
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/btree"
 )
@@ -33,78 +31,57 @@ func (c *Conn) Make(change *btree.Change) (isMade bool, err error) {
 
 // A pager is a file as a btree.Pager. It writes to the committed layer.
 type pager struct {
-	file      *file
-	editor    btree.Editor
-	interiors interiorCache
+	file   *file
+	editor btree.Editor
 
-	// leaf is a copy of the last page that was read and is not in interiors, if leafNumber is not noPage.
-	leaf       page
-	leafNumber uint32
+	// last is a copy of the last page that was read, if lastNumber is not noPage.
+	last       page
+	lastNumber uint32
 }
 
 const noPage = ^uint32(0)
 
 func (f *file) editing() *pager {
 	if f.pager == nil {
-		f.pager = &pager{file: f, leafNumber: noPage}
-		f.pager.editor.Pager = f.pager
-		f.pager.interiors = interiorCache{pages: flat.Make[page](f.interiorBytes / Size), places: map[uint32]int32{}}
+		f.pager = &pager{file: f, lastNumber: noPage}
+		f.pager.editor.Pager, f.pager.editor.GuideBytes = f.pager, f.guideBytes
 	}
 	return f.pager
 }
 
-// forget drops the copies of a page that is about to change. The pager may be nil.
-func (p *pager) forget(n uint32) {
-	if p == nil {
-		return
+// forget drops all that is known of a page that something other than the editor is about to change. The pager may be nil.
+func (p *pager) forget(number uint32) {
+	if p != nil {
+		p.editor.Forget(number)
+		p.lastNumber = noPage
 	}
-	p.interiors.remove(n)
-	if p.leafNumber == n {
-		p.leafNumber = noPage
-	}
-}
-
-// copyOf returns a page if the pager has a copy of it, or nil.
-func (p *pager) copyOf(n uint32) *page {
-	if p.leafNumber == n {
-		return &p.leaf
-	}
-	return p.interiors.find(n)
 }
 
 func (p *pager) Read(number uint32) (*page, error) {
 	n := ofSQLite(number - 1)
-	if buf := p.copyOf(n); buf != nil {
-		return buf, nil
-	}
 	if buf := p.file.committed.frames[n].buf; buf != nil {
 		return buf, nil
 	}
-	p.leafNumber = noPage
-	if err := p.file.readPage(&p.leaf, n, noBases); err != nil {
+	p.lastNumber = noPage
+	if err := p.file.readPage(&p.last, n, interiorsOnly); err != nil {
 		return nil, err
 	}
-	if p.leaf.IsInterior() {
-		return p.interiors.add(n, &p.leaf), nil
-	}
-	p.leafNumber = n
-	return &p.leaf, nil
+	p.lastNumber = n
+	return &p.last, nil
 }
 
 func (p *pager) Write(number uint32) (*page, error) {
 	f, n := p.file, ofSQLite(number-1)
 	if buf := f.committed.frames[n].buf; buf != nil {
-		p.forget(n)
 		return buf, nil
 	}
 	buf := f.slots.frames.get()
-	if known := p.copyOf(n); known != nil {
-		*buf = *known
+	if p.lastNumber == n {
+		*buf, p.lastNumber = p.last, noPage
 	} else if err := f.readPage(buf, n, noBases); err != nil {
 		f.slots.frames.put(buf)
 		return nil, err
 	}
-	p.forget(n)
 	// A leaf that takes edits is changed here only if it has had too many, is to be split, or must close a hole.
 	f.committed.set(f.slots, n, frame{content: content{buf: buf}, isRewritten: p.peek(n).room != noEdits})
 	return buf, nil
@@ -114,7 +91,7 @@ func (p *pager) Blank(number uint32) *page {
 	f, n := p.file, ofSQLite(number-1)
 	buf := f.slots.frames.get()
 	clear(buf[:])
-	p.forget(n)
+	p.lastNumber = noPage
 	f.committed.set(f.slots, n, frame{content: content{buf: buf}, isRewritten: true})
 	f.committed.size = max(f.committed.size, int64(number)*Size)
 	f.pending.shape = f.committed.shape
@@ -133,11 +110,7 @@ func (p *pager) peek(n uint32) frame {
 }
 
 func (p *pager) CanDefer(number uint32, growth int) bool {
-	n := ofSQLite(number - 1)
-	if p.interiors.find(n) != nil {
-		return false
-	}
-	fr := p.peek(n)
+	fr := p.peek(ofSQLite(number - 1))
 	return fr.takesEdit(growth)
 }
 
@@ -164,45 +137,9 @@ func (p *pager) Defer(number uint32, edit []byte, growth int) bool {
 		fr.edits = slices.Clip(fr.edits)
 	}
 	fr.edits, fr.growth = append(fr.edits, edit...), fr.growth+int32(growth)
-	p.forget(n)
+	if p.lastNumber == n {
+		p.lastNumber = noPage
+	}
 	f.committed.enter(n, fr)
 	return true
-}
-
-// An interiorCache has the copies of interior pages through which a pager descends. When it is full, it drops one at random.
-type interiorCache struct {
-	pages   flat.Array[page]
-	places  map[uint32]int32 // in pages, by page number
-	numbers []uint32         // the inverse, for as many places as have ever been used
-	free    []int32
-}
-
-func (c *interiorCache) find(n uint32) *page {
-	if at, found := c.places[n]; found {
-		return c.pages.At(int(at))
-	}
-	return nil
-}
-
-func (c *interiorCache) add(n uint32, content *page) *page {
-	switch {
-	case len(c.free) > 0:
-	case len(c.numbers) < c.pages.Len():
-		c.free, c.numbers = append(c.free, int32(len(c.numbers))), append(c.numbers, noPage)
-	default:
-		c.remove(c.numbers[rand.N(len(c.numbers))])
-	}
-	last := len(c.free) - 1
-	at := c.free[last]
-	c.free, c.places[n], c.numbers[at] = c.free[:last], at, n
-	buf := c.pages.At(int(at))
-	*buf = *content
-	return buf
-}
-
-func (c *interiorCache) remove(n uint32) {
-	if at, found := c.places[n]; found {
-		delete(c.places, n)
-		c.free = append(c.free, at)
-	}
 }

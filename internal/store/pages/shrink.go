@@ -12,7 +12,7 @@ func (s *Store) Tidy() error {
 	for _, number := range free {
 		n := ofSQLite(number - 1)
 		if fr := p.peek(n); fr.buf != nil || fr.slot != 0 {
-			p.forget(n)
+			p.forget(number)
 			f.committed.set(s.slots, n, frame{})
 		}
 	}

@@ -98,7 +98,7 @@ func (s *Store) SetWarmBytes(bytes int) { s.warmth.budget = bytes / Size }
 // but the writer may have used the store yet.
 func (s *Store) DivideCaches(parts int) error {
 	s.slots.cache = newCache(limit.PageCacheBytes / parts)
-	s.writer.file.interiorBytes /= parts
+	s.writer.file.guideBytes /= parts
 	s.SetWarmBytes(limit.WarmPageBytes / parts)
 	return s.writer.Exec(fmt.Sprint("PRAGMA cache_size=", limit.WriterCacheBytes/parts/Size))
 }
@@ -244,7 +244,7 @@ func (s *Store) unlink(snap *Snapshot) {
 var (
 	writerTuning = tuning{
 		cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes, spillBytes: limit.WriterSpillBytes,
-		interiorBytes: limit.WriterInteriorBytes, writer: true,
+		guideBytes: limit.WriterGuideBytes, writer: true,
 	}
-	forkTuning = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes, interiorBytes: limit.ConnCacheBytes}
+	forkTuning = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes, guideBytes: limit.ConnCacheBytes}
 )
