@@ -22,6 +22,7 @@ func (c *Conn) AppendBlock(b []byte, id uint32) ([]byte, error) {
 }
 
 // WriteBlock commits a block, which is padded with zeros, whatever becomes of SQLite's transaction.
+// A block never changes, so a writer keeps it in memory only if the disk fails.
 func (c *Conn) WriteBlock(id uint32, block []byte) error {
 	f := c.file
 	if err := f.makeRoom(); err != nil {
@@ -29,7 +30,14 @@ func (c *Conn) WriteBlock(id uint32, block []byte) error {
 	}
 	buf := f.slots.frames.get()
 	clear(buf[copy(buf[:], block):])
-	f.committed.set(f.slots, ofBlock(id), frame{content: content{buf: buf}, isRewritten: true})
+	fr := frame{content: content{buf: buf}, isRewritten: true}
+	if f.writer {
+		if places, err := f.slots.writeWhole([]*page{buf}); err == nil {
+			f.slots.discard(fr)
+			fr = frame{place: places[0]}
+		}
+	}
+	f.committed.set(f.slots, ofBlock(id), fr)
 	return nil
 }
 
