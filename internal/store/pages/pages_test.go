@@ -86,13 +86,33 @@ func churn(rng *rand.Rand) string {
 
 // inUse counts the slots in use, and the references to them.
 func (s *slots) inUse() (n int) {
-	for _, word := range s.used {
-		n += bits.OnesCount64(word)
+	for _, g := range s.groups {
+		n += bits.OnesCount64(g.used)
+		for _, count := range g.references {
+			n += int(count)
+		}
 	}
-	for i := range s.states.Len() {
-		n += int(s.states.Get(i).references)
+	for _, more := range s.moreReferences {
+		n += more
 	}
 	return n
+}
+
+func TestASlotIsFreeOnlyAfterItsLastReference(t *testing.T) {
+	s := &slots{moreReferences: map[uint32]int{}}
+	p := place{slot: s.allocate()}
+	for range 1000 {
+		s.retain(p)
+	}
+	for left := 1001; left > 0; left-- {
+		if s.usedCount != 1 {
+			t.Fatalf("the slot is free with %d references", left)
+		}
+		s.release(p)
+	}
+	if s.inUse() != 0 || len(s.moreReferences) != 0 {
+		t.Error("the slot is still in use")
+	}
 }
 
 // checkNoLeak checks a store that has just saved its latest snapshot, with no

@@ -70,11 +70,11 @@ func (s *slots) extent() (used, length int) {
 func (s *slots) cutTail() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	words := len(s.used)
-	for words > 0 && s.used[words-1] == 0 {
-		words--
+	groups := len(s.groups)
+	for groups > 0 && s.groups[groups-1].used == 0 {
+		groups--
 	}
-	if end := firstSlot + 64*words; s.length > 2*end+spareSlots && s.file.Truncate(int64(end)*Size) == nil {
+	if end := firstSlot + groupSlots*groups; s.length > 2*end+spareSlots && s.file.Truncate(int64(end)*Size) == nil {
 		s.length = end
 	}
 }

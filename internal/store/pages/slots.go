@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -62,28 +62,31 @@ type slots struct {
 	cache  cache
 	frames framePool
 
-	mu        sync.Mutex
-	used      []uint64          // a bit for each slot from firstSlot on
-	states    flat.Array[state] // of the same slots
-	usedCount int               // of the bits that are set in used
-	length    int               // of the file, in slots
-	lowest    int               // no word of used before this one has a free slot
-	syncs     uint32            // how many have been begun
+	mu sync.Mutex
+	// groups has the slots from firstSlot on.
+	groups []slotGroup
+	// moreReferences counts, for a few slots, the references beyond those that a byte can.
+	moreReferences map[uint32]int
+	usedCount      int // of the slots that have references
+	length         int // of the file, in slots
+	lowest         int // no group before this one has a free slot
 
-	// These belong to the caller of sync.
-	synced     uint32 // the number of the last sync that succeeded
-	syncFailed bool
+	syncFailed bool // belongs to the caller of sync
 }
 
-type state struct {
-	references uint32
-	// awaits is the number of the first sync that was begun after the slot was written.
-	// It is 0 if the slot is being written, or was written before the file was opened.
-	awaits uint32
+const groupSlots = 64
+
+// A slotGroup is the state of some adjacent slots. Each of its words has a bit for each.
+type slotGroup struct {
+	references [groupSlots]uint8
+	used       uint64 // they have references
+	written    uint64 // since the last sync began
+	syncing    uint64 // they were written before that, and no sync has succeeded since
 }
 
-func (s *slots) stateOf(slot uint32) *state {
-	return s.states.At(int(slot - firstSlot))
+// groupOf returns a slot's group, and the slot's place there.
+func (s *slots) groupOf(slot uint32) (*slotGroup, uint32) {
+	return &s.groups[(slot-firstSlot)/groupSlots], (slot - firstSlot) % groupSlots
 }
 
 func (s *slots) close() error {
@@ -191,7 +194,8 @@ func (s *slots) writeSlot(buf *page) (uint32, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stateOf(slot).awaits = s.syncs + 1
+	g, i := s.groupOf(slot)
+	g.written |= 1 << i
 	return slot, nil
 }
 
@@ -217,25 +221,30 @@ func (s *slots) sync() error {
 			return err
 		}
 	}
-	s.mu.Lock()
-	s.syncs++
-	number := s.syncs
-	s.mu.Unlock()
+	s.eachGroup(func(g *slotGroup) { g.syncing, g.written = g.syncing|g.written, 0 })
 	err := s.file.Sync()
 	s.syncFailed = err != nil
 	if err == nil {
-		s.synced = number
+		s.eachGroup(func(g *slotGroup) { g.syncing = 0 })
 	}
 	return err
+}
+
+func (s *slots) eachGroup(visit func(*slotGroup)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.groups {
+		visit(&s.groups[i])
+	}
 }
 
 // rewrite writes again the slots that a failed sync may have lost: see disk.File.
 func (s *slots) rewrite() error {
 	var doubtful []place
 	s.mu.Lock()
-	for slot := uint32(firstSlot); int(slot) < firstSlot+64*len(s.used); slot++ {
-		if st := s.stateOf(slot); st.awaits > s.synced {
-			st.references++
+	for slot := uint32(firstSlot); int(slot) < firstSlot+groupSlots*len(s.groups); slot++ {
+		if g, i := s.groupOf(slot); (g.written|g.syncing)&(1<<i) != 0 {
+			s.refer(slot)
 			doubtful = append(doubtful, place{slot: slot})
 		}
 	}
@@ -257,30 +266,47 @@ func (s *slots) rewrite() error {
 func (s *slots) allocate() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.lowest < len(s.used) && ^s.used[s.lowest] == 0 {
+	for s.lowest < len(s.groups) && ^s.groups[s.lowest].used == 0 {
 		s.lowest++
 	}
-	slot := uint32(firstSlot + 64*s.lowest)
-	if s.lowest < len(s.used) {
-		slot += uint32(bits.TrailingZeros64(^s.used[s.lowest]))
+	slot := uint32(firstSlot + groupSlots*s.lowest)
+	if s.lowest < len(s.groups) {
+		slot += uint32(bits.TrailingZeros64(^s.groups[s.lowest].used))
 	}
 	s.refer(slot)
 	return slot
 }
 
 func (s *slots) refer(slot uint32) {
-	i := int(slot - firstSlot)
-	for i/64 >= len(s.used) {
-		s.used = append(s.used, 0)
-		for range 64 {
-			s.states.Append(state{})
-		}
+	for int(slot-firstSlot)/groupSlots >= len(s.groups) {
+		s.groups = append(s.groups, slotGroup{})
 	}
-	if s.stateOf(slot).references == 0 {
-		s.used[i/64] |= 1 << (i % 64)
+	g, i := s.groupOf(slot)
+	switch g.references[i] {
+	case math.MaxUint8:
+		s.moreReferences[slot]++
+		return
+	case 0:
+		g.used |= 1 << i
 		s.usedCount, s.length = s.usedCount+1, max(s.length, int(slot)+1)
 	}
-	s.stateOf(slot).references++
+	g.references[i]++
+}
+
+// unrefer undoes refer.
+func (s *slots) unrefer(slot uint32) {
+	g, i := s.groupOf(slot)
+	if g.references[i] == math.MaxUint8 {
+		if s.moreReferences[slot] > 0 {
+			s.moreReferences[slot]--
+			return
+		}
+		delete(s.moreReferences, slot)
+	}
+	if g.references[i]--; g.references[i] == 0 {
+		g.used, g.written, g.syncing = g.used&^(1<<i), g.written&^(1<<i), g.syncing&^(1<<i)
+		s.usedCount, s.lowest = s.usedCount-1, min(s.lowest, int(slot-firstSlot)/groupSlots)
+	}
 }
 
 // retain adds a reference to each slot of a place.
@@ -300,16 +326,8 @@ func (s *slots) release(places ...place) {
 	defer s.mu.Unlock()
 	for _, p := range places {
 		for _, slot := range p.slots() {
-			if slot == 0 {
-				continue
-			}
-			st := s.stateOf(slot)
-			st.references--
-			if st.references == 0 {
-				i := int(slot - firstSlot)
-				s.used[i/64] &^= 1 << (i % 64)
-				s.usedCount--
-				s.lowest, st.awaits = min(s.lowest, i/64), 0
+			if slot != 0 {
+				s.unrefer(slot)
 			}
 		}
 	}

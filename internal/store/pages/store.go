@@ -74,6 +74,7 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
 	s := &Store{slots: &slots{file: f, cache: newCache(limit.PageCacheBytes)}, patchedBytes: limit.PatchedStoreBytes, durable: durable{dir: fsys}}
+	s.slots.moreReferences = map[uint32]int{}
 	s.slots.frames.pages = flat.Make[page](limit.FramePoolBytes / Size)
 	s.packer.slots = s.slots
 	if err = s.load(); err == nil {
