@@ -10,30 +10,48 @@ import (
 // A search goes depth first, and leaps along each author's chain to just after the operation that it seeks.
 // So a yes takes a few reads however old that operation is. A no reads what is concurrent with it, and is remembered.
 type Ancestry struct {
-	// lacks has, for an operation and a chain, an operation of that chain which is not in its past. Nor then is any that follows that one.
-	lacks map[opAndChain]Pos
+	lacks map[wordAndChain]lack
 }
 
-type opAndChain struct {
-	op    Pos
+// A word is 64 adjacent positions, named by the first. A search may meet millions, and has a bit for each.
+type word Pos
+
+func wordOf(p Pos) (w word, bit uint64) { return word(p &^ 63), 1 << (p % 64) }
+
+type wordAndChain struct {
+	word  word
 	chain Author
 }
 
+// A lack is some operations of a word, and an operation of a chain which is not in their pasts. Nor then is any that follows that one.
+type lack struct {
+	ops    uint64
+	lacked Pos
+}
+
 // rememberedLacks bounds an Ancestry's memory between searches.
-const rememberedLacks = 1 << 18
+const rememberedLacks = 1 << 17
 
 // HasSeen reports whether later is earlier, or descends from it. A failure to read is left in log.Err.
 func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 	sought := log.Entry(earlier)
 	group := log.PartitionOf(sought.Author)
-	visited, hasLeapt := map[Pos]bool{}, map[Author]bool{}
+	visited, hasLeapt := map[word]uint64{}, map[Author]bool{}
+	// spent is the operations of a word that need no visit.
+	spent := func(w word) uint64 {
+		if ops, found := visited[w]; found {
+			return ops
+		}
+		if known := a.lacks[wordAndChain{w, sought.Author}]; known.ops != 0 && log.isOnChain(earlier, known.lacked) {
+			return known.ops
+		}
+		return 0
+	}
 	for stack := []Pos{later}; len(stack) > 0; {
 		p := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		if p < earlier || visited[p] {
-			continue
-		}
-		if lacked := a.lacks[opAndChain{p, sought.Author}]; lacked != 0 && log.isOnChain(earlier, lacked) {
+		w, bit := wordOf(p)
+		if p < earlier || spent(w)&bit != 0 {
 			continue
 		}
 		e := log.Entry(p)
@@ -48,19 +66,29 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		if err != nil {
 			return false
 		}
-		visited[p] = true
-		next := slices.Clone(record.Parents)
+		visited[w] = spent(w) | bit
+		from := len(stack)
 		if !hasLeapt[e.Author] {
-			hasLeapt[e.Author], next = true, append(log.leaps(p, e, earlier), next...)
+			hasLeapt[e.Author], stack = true, append(stack, log.leaps(p, e, earlier)...)
 		}
-		slices.Reverse(next)
-		stack = append(stack, next...)
+		// The parents are ascending, and most share their words.
+		lastWord, lastSpent := w, visited[w]
+		for _, parent := range record.Parents {
+			w, bit := wordOf(parent)
+			if parent >= earlier && w != lastWord {
+				lastWord, lastSpent = w, spent(w)
+			}
+			if parent >= earlier && lastSpent&bit == 0 {
+				stack = append(stack, parent)
+			}
+		}
+		slices.Reverse(stack[from:])
 	}
 	if a.lacks == nil || len(a.lacks) > rememberedLacks {
-		a.lacks = map[opAndChain]Pos{}
+		a.lacks = map[wordAndChain]lack{}
 	}
-	for p := range visited {
-		a.lacks[opAndChain{p, sought.Author}] = earlier
+	for w, ops := range visited {
+		a.lacks[wordAndChain{w, sought.Author}] = lack{ops, earlier}
 	}
 	return false
 }
