@@ -4,7 +4,7 @@ import "time"
 
 // The page store. Like those in quota.go, these limits are local.
 const (
-	PageCacheBytes    = 3 << 20   // pages from the file that are kept for all connections
+	PageCacheBytes    = 2 << 20   // pages from the file that are kept for all connections
 	WarmPageBytes     = 4 << 20   // published pages that stay in memory while they go on changing; half of this in a large database
 	FramePoolBytes    = 3 << 20   // the warm pages, and those that wait to be written, stay outside the collected heap up to this
 	PatchedStoreBytes = 64 << 20  // a smaller database writes its pages whole
@@ -12,7 +12,7 @@ const (
 	PageEditBytes     = 3 << 10   // the edits that may wait in memory for one page
 	CooledPageBytes   = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
 	WriterCacheBytes  = 1 << 20   // SQLite's cache in the writer
-	WriterGuideBytes  = 2 << 20   // what the writer remembers of the interior pages of B-trees
+	WriterGuideBytes  = 4 << 20   // what the writer remembers of the interior pages of B-trees
 	WriterHeapBytes   = 256 << 20 // all of SQLite's memory in the writer
 	WriterSpillBytes  = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
 	ConnCacheBytes    = 2 << 20   // SQLite's cache in any other connection

@@ -113,7 +113,7 @@ func (f *fold) arrive(p Pos) {
 		row := f.own.decode(state)
 		row.NoteArrival(p)
 		f.rows.put(cached, row.Append(nil))
-		f.rows.trim(2 * f.options.CacheBytes)
+		f.rows.trim(f.options.burstBytes())
 		f.addCause(p, op.Int(r.number))
 		f.reconsider(r.key)
 	}

@@ -251,7 +251,7 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 			}
 		}
 		rows = rows[n:]
-		f.rows.trim(2 * f.options.CacheBytes)
+		f.rows.trim(f.options.burstBytes())
 	}
 	return again, wanted
 }

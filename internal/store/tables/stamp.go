@@ -151,7 +151,7 @@ func (f *fold) stateOf(k merge.RowKey) []byte {
 	if l == nil {
 		return nil
 	}
-	if f.rows.young.bytes > 2*f.options.CacheBytes { // Only a step may trim the cache, since that writes.
+	if f.rows.young.bytes > f.options.burstBytes() { // Only a step may trim the cache, since that writes.
 		return f.rows.peek(l.keyOf(k))
 	}
 	_, state := f.rows.get(l.keyOf(k)) // The fold is about to need it too.

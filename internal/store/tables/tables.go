@@ -76,6 +76,9 @@ func (o Options) withDefaults() Options {
 	}
 }
 
+// burstBytes is what each segment of the cache of rows may hold during a large step.
+func (o Options) burstBytes() int { return 3 * o.CacheBytes }
+
 // Tables is a replica's database.
 //
 // An error from any method but a checkpoint's write is lasting: every later call

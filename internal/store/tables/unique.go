@@ -71,7 +71,7 @@ func (f *fold) settleClaims() {
 
 // settleClaim makes the edits of one claim. It does nothing and reports false if the log lacks a row.
 func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
-	defer f.rows.trim(2 * f.options.CacheBytes)
+	defer f.rows.trim(f.options.burstBytes())
 	cached, state := f.rows.get(edits[0].key)
 	claim := f.own.decode(state)
 	before := ownerOf(claim)
