@@ -64,8 +64,7 @@ func TestAKilledBrowserLosesNoAnsweredWrite(t *testing.T) {
 		answered := must(strconv.Atoi(p.Eval(`answered`)))
 		p.kill()
 		p.switchOn()
-		p.expect(strconv.Itoa(answered), `one(%s)`,
-			fmt.Sprintf("SELECT count(*) FROM supplies WHERE item GLOB '%d-*' AND CAST(substr(item, 3) AS INTEGER) < %d", round, answered))
+		p.expect(strconv.Itoa(answered), `one(%s)`, countOfRound(round, answered))
 		l.agreeWith(p)
 	}
 	p.expect(key, `db.status().then((s) => s.key)`)
