@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strconv"
 	"sync"
 	"testing"
@@ -21,7 +22,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/liar"
-	"tidewatch.example/tidewatch/internal/testing/ports"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -105,7 +105,9 @@ func (l *laptop) startLiar(cast func(*op.Signer, *history.History) liar.Actor, p
 	folder := must(disk.Dir(dir))
 	signer, log := must(replica.ReadKey(folder)), must(oplog.Open(folder, oplog.Options{}))
 	h := history.New(must(ledger.Open(log, ticket.DB)), signer.Key(), folder)
-	actor, address := cast(signer, h), ports.Reserve(l.t)
+	actor, free := cast(signer, h), must(net.Listen("tcp", "127.0.0.1:0"))
+	address = free.Addr().String()
+	must(0, free.Close())
 	return address, background(l.t, func(ctx context.Context) {
 		defer log.Close()
 		defer h.Close()

@@ -87,6 +87,9 @@ func TestAFullQuotaRefusesWritesUntilThereIsRoom(t *testing.T) {
 		INSERT INTO supplies SELECT 'north', 'north', 'gym', ?1 || '-' || i, ?1, hex(randomblob(1000)) FROM n`)
 	answered := must(strconv.Atoi(p.Eval(`answered`)))
 
+	p.load()
+	p.expect("1", `one("SELECT count(*) FROM shelters WHERE id = 'gym'")`)
+
 	setQuota(nil)
 	p.await("no error", `codeOf(stock(crypto.randomUUID()))`)
 	p.load()
@@ -141,6 +144,19 @@ func TestABrowserObeysPoliciesAndRevocations(t *testing.T) {
 	thief.await("forbidden", `codeOf(stock(crypto.randomUUID()))`)
 	l.agreeWith(vera)
 	vera.expect("honest", items)
+}
+
+func TestABrowserCannotBeMadeAFounder(t *testing.T) {
+	l := newLaptop(t)
+	p := l.enrol("websocket")
+	keys := []tidewatch.Key{must(tidewatch.ParseKey(p.Eval(`db.status().then((s) => s.key)`)))}
+	_, founding := tidewatch.InitShared(t.TempDir(), "CREATE TABLE t (id INTEGER PRIMARY KEY);", keys, 1)
+	_, adding := l.Do(t.Context(), tidewatch.Action{Founders: &tidewatch.Succession{Add: keys}})
+	for _, err := range []error{founding, adding} {
+		if err == nil || !strings.Contains(err.Error(), "marked as a browser's") {
+			t.Errorf("naming a browser's key as a founder gave %v", err)
+		}
+	}
 }
 
 func TestARunawayQueryIsStopped(t *testing.T) {

@@ -23,11 +23,17 @@ func NewSigner(seed [32]byte) *Signer {
 	return &Signer{private, Key(private[32:])}
 }
 
-// GenerateSigner makes a new key pair.
-func GenerateSigner() *Signer {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return NewSigner(seed)
+// GenerateSigner makes a new key pair, whose key does not have a browser's mark.
+func GenerateSigner() *Signer { return generateSigner(false) }
+
+func generateSigner(hasBrowserMark bool) *Signer {
+	for {
+		var seed [32]byte
+		rand.Read(seed[:])
+		if s := NewSigner(seed); s.key.HasBrowserMark() == hasBrowserMark {
+			return s
+		}
+	}
 }
 
 // Key is the public key.

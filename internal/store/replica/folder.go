@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"runtime"
 	"strings"
 	"time"
 
@@ -61,7 +62,11 @@ func EnsureKey(folder disk.FS) (*op.Signer, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return signer, err
 	}
-	signer = op.GenerateSigner()
+	if runtime.GOOS == "js" {
+		signer = op.GenerateBrowserSigner()
+	} else {
+		signer = op.GenerateSigner()
+	}
 	err = disk.WriteFile(folder, newKeyFile, fmt.Appendln(nil, signer.Key().String()+madeHere))
 	if err == nil {
 		err = disk.WriteFile(folder, keyFile, fmt.Appendf(nil, "%x\n", signer.Seed()))

@@ -191,6 +191,9 @@ func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.I
 	} else if damaged || r.Log.Damage() != nil || r.Log.Len() > 0 {
 		return op.ID{}, fmt.Errorf("%w: the folder already holds a database; found this one in another", ErrBadRequest)
 	}
+	if err := checkNewFounders(g.Founders, signer.Key()); err != nil {
+		return op.ID{}, err
+	}
 	rand.Read(g.Nonce[:])
 	if _, err := r.Author.Write(signer, millis(now), g); err != nil {
 		return op.ID{}, err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,7 +20,7 @@ const successionsFile = "successions.json"
 
 func (r *Replica) planSuccession(s schema.Succession, by actor) (plan, error) {
 	catalog := r.Ledger.Catalog()
-	if err := catalog.CheckSuccession(s); err != nil {
+	if err := cmp.Or(catalog.CheckSuccession(s), checkNewFounders(s.Add, r.box.key)); err != nil {
 		return plan{}, err
 	}
 	var steps, warnings []string
@@ -40,6 +41,17 @@ func (r *Replica) planSuccession(s schema.Succession, by actor) (plan, error) {
 		warnings = append(warnings, "one signature suffices here, so whoever has a retired key can still act as the founders, by pretending not to have heard of this")
 	}
 	return plan{bodies: []op.Body{op.Schema{Text: s.Text()}}, steps: steps, warning: strings.Join(warnings, "; ")}, nil
+}
+
+// checkNewFounders refuses to make a browser a founder.
+func checkNewFounders(keys []op.Key, own op.Key) error {
+	for _, k := range keys {
+		if k.HasBrowserMark() && k != own {
+			return fmt.Errorf("%w: key %s is marked as a browser's, and a browser may erase its key; "+
+				"name a key that tidewatch id makes in a new folder", ErrBadRequest, k.Short())
+		}
+	}
+	return nil
 }
 
 // IsSuccession reports whether an operation changes the founders.
