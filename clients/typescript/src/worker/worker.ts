@@ -2,6 +2,7 @@
 
 import type { Start } from "../replica/messages.js";
 import { takeCalls } from "./calls.js";
+import { instantiate } from "./engine.js";
 import type { Host } from "./host.js";
 import { Tunnel } from "./tunnels.js";
 
@@ -20,7 +21,7 @@ async function run({ replica, wasm, follow, tunnels }: Start): Promise<never> {
     started: (serve) => void takeCalls(replica, serve).catch(reportError),
   } satisfies Host;
   const go = new Go();
-  await go.run(await WebAssembly.instantiate(engine, go.importObject));
+  await go.run(await instantiate(engine, wasm, go.importObject));
   throw new Error("the engine has stopped");
 }
 
