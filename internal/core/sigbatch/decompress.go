@@ -18,8 +18,8 @@ type compressed struct {
 func (c *compressed) set(encoded *[32]byte) {
 	c.y, c.lowBit = *encoded, encoded[31]>>7
 	c.y[31] &= 0x7f
-	fp.Sqr(&c.u, &c.y)
-	fp.Mul(&c.v, &c.u, &curveD)
+	square(&c.u, &c.y)
+	multiply(&c.v, &c.u, &curveD)
 	fp.Sub(&c.u, &c.u, &one)
 	fp.Add(&c.v, &c.v, &one)
 }
@@ -28,8 +28,8 @@ func (c *compressed) set(encoded *[32]byte) {
 // As in ZIP-215, an x of zero goes with either bit.
 func (c *compressed) takeRoot(x *fp.Elt) bool {
 	var product fp.Elt
-	fp.Sqr(&product, x)
-	fp.Mul(&product, &product, &c.v)
+	square(&product, x)
+	multiply(&product, &product, &c.v)
 	if !equal(&product, &c.u) {
 		return false
 	}
@@ -66,16 +66,16 @@ func decompress(points []*compressed) bool {
 	for some := range slices.Chunk(points, mostLanes) {
 		var roots lanes
 		for i, c := range some {
-			fp.Mul(&roots[i], &c.u, &c.v)
+			multiply(&roots[i], &c.u, &c.v)
 		}
 		roots.raise(len(some))
 		for i, c := range some {
 			// If u/v is a square, x² is now either u/v or −u/v.
 			x := &roots[i]
-			if fp.Mul(x, x, &c.u); c.takeRoot(x) {
+			if multiply(x, x, &c.u); c.takeRoot(x) {
 				continue
 			}
-			if fp.Mul(x, x, &rootOfMinusOne); !c.takeRoot(x) {
+			if multiply(x, x, &rootOfMinusOne); !c.takeRoot(x) {
 				return false
 			}
 		}
@@ -92,11 +92,11 @@ func (l *lanes) raise(count int) {
 	extend := func(bits int, factor lanes) {
 		for range bits {
 			for i := range l[:count] {
-				fp.Sqr(&l[i], &l[i])
+				square(&l[i], &l[i])
 			}
 		}
 		for i := range l[:count] {
-			fp.Mul(&l[i], &l[i], &factor[i])
+			multiply(&l[i], &l[i], &factor[i])
 		}
 	}
 	base := *l

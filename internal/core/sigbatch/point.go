@@ -15,7 +15,7 @@ var (
 func quotient(a, b int) (q fp.Elt) {
 	small := func(n int) *fp.Elt { return &fp.Elt{byte(n), byte(n >> 8), byte(n >> 16)} }
 	fp.Inv(&q, small(b))
-	fp.Mul(&q, &q, small(max(a, -a)))
+	multiply(&q, &q, small(max(a, -a)))
 	if a < 0 {
 		fp.Neg(&q, &q)
 	}
@@ -38,9 +38,9 @@ var identity = point{y: one, z: one}
 // point is the decompressed point. Its z is a half, so that its addend needs no scale.
 func (c *compressed) point() point {
 	p := point{z: half}
-	fp.Mul(&p.x, &c.x, &half)
-	fp.Mul(&p.y, &c.y, &half)
-	fp.Mul(&p.t, &p.x, &c.y)
+	multiply(&p.x, &c.x, &half)
+	multiply(&p.y, &c.y, &half)
+	multiply(&p.t, &p.x, &c.y)
 	return p
 }
 
@@ -61,7 +61,7 @@ func (q *addend) set(p *point) {
 	q.sumAndDifference = [2]fp.Elt{p.y, p.x}
 	fp.AddSub(&q.sumAndDifference[0], &q.sumAndDifference[1])
 	fp.Add(&q.twiceZ, &p.z, &p.z)
-	fp.Mul(&q.twiceDT, &p.t, &twiceD)
+	multiply(&q.twiceDT, &p.t, &twiceD)
 	q.isScaled = p.z != half
 }
 
@@ -73,11 +73,11 @@ func (p *point) add(q *addend, s sign) {
 	var e, h fp.Elt
 	fp.AddSub(&p.y, &p.x)
 	if q.isScaled {
-		fp.Mul(&p.z, &p.z, &q.twiceZ)
+		multiply(&p.z, &p.z, &q.twiceZ)
 	}
-	fp.Mul(&p.t, &p.t, &q.twiceDT)
-	fp.Mul(&h, &p.y, &q.sumAndDifference[s&1])
-	fp.Mul(&e, &p.x, &q.sumAndDifference[^s&1])
+	multiply(&p.t, &p.t, &q.twiceDT)
+	multiply(&h, &p.y, &q.sumAndDifference[s&1])
+	multiply(&e, &p.x, &q.sumAndDifference[^s&1])
 	fp.AddSub(&p.z, &p.t)
 	fp.AddSub(&h, &e)
 	pair := [2]*fp.Elt{&p.z, &p.t}
@@ -87,10 +87,10 @@ func (p *point) add(q *addend, s sign) {
 func (p *point) double() {
 	var e, f, g, h fp.Elt
 	fp.Add(&e, &p.x, &p.y)
-	fp.Sqr(&f, &p.z)
-	fp.Sqr(&g, &p.x)
-	fp.Sqr(&h, &p.y)
-	fp.Sqr(&e, &e)
+	square(&f, &p.z)
+	square(&g, &p.x)
+	square(&h, &p.y)
+	square(&e, &e)
 	fp.Add(&f, &f, &f)
 	fp.AddSub(&h, &g)
 	fp.Sub(&f, &f, &g)
@@ -100,10 +100,10 @@ func (p *point) double() {
 
 // setQuotients makes p the point (e/g, h/f). G and f may be p's own z and t.
 func (p *point) setQuotients(e, g, h, f *fp.Elt) {
-	fp.Mul(&p.x, e, f)
-	fp.Mul(&p.y, g, h)
-	fp.Mul(&p.z, f, g)
-	fp.Mul(&p.t, e, h)
+	multiply(&p.x, e, f)
+	multiply(&p.y, g, h)
+	multiply(&p.z, f, g)
+	multiply(&p.t, e, h)
 }
 
 // setOddMultiples fills some addends with p, three times p, five times p, and so on.

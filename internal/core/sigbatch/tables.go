@@ -21,16 +21,16 @@ func newTable(p point) (t table) {
 	product := one
 	for i := range multiples {
 		productsBefore[i] = product
-		fp.Mul(&product, &product, &multiples[i].twiceZ)
+		multiply(&product, &product, &multiples[i].twiceZ)
 	}
 	var inverse, scale fp.Elt
 	fp.Inv(&inverse, &product)
 	for i, multiple := range slices.Backward(multiples[:]) {
-		fp.Mul(&scale, &inverse, &productsBefore[i])
-		fp.Mul(&inverse, &inverse, &multiple.twiceZ)
-		fp.Mul(&t[i].sumAndDifference[0], &multiple.sumAndDifference[0], &scale)
-		fp.Mul(&t[i].sumAndDifference[1], &multiple.sumAndDifference[1], &scale)
-		fp.Mul(&t[i].twiceDT, &multiple.twiceDT, &scale)
+		multiply(&scale, &inverse, &productsBefore[i])
+		multiply(&inverse, &inverse, &multiple.twiceZ)
+		multiply(&t[i].sumAndDifference[0], &multiple.sumAndDifference[0], &scale)
+		multiply(&t[i].sumAndDifference[1], &multiple.sumAndDifference[1], &scale)
+		multiply(&t[i].twiceDT, &multiple.twiceDT, &scale)
 	}
 	return t
 }
