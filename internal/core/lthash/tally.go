@@ -1,6 +1,10 @@
 package lthash
 
-import "sync"
+import (
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/turn"
+)
 
 // A Tally sums changes to a set. If there are very many, other cores do most of the work
 // while the caller goes on. The zero Tally is that of no changes.
@@ -16,7 +20,7 @@ type change struct {
 }
 
 const (
-	blockChanges = 2048 // about two milliseconds' work
+	blockChanges = 2048 / turn.Slowness // about two milliseconds' work
 	blocksAtOnce = 4
 )
 

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/turn"
 )
 
 // A rowHash is the lattice hash of the rows that show, for each partition. It collects
@@ -88,7 +89,7 @@ func (h *rowHash) note(partition string, row lthash.Element, shows bool) {
 
 const (
 	// hashPending bounds the work of asking for the hash, to a few milliseconds.
-	hashPending = 8192
+	hashPending = 8192 / turn.Slowness
 	// hashShare is the fewest changes that repay starting a goroutine.
 	hashShare = 512
 )

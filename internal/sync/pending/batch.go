@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/history"
 )
 
@@ -18,7 +19,7 @@ import (
 
 const (
 	// batchesAhead is how many batches are started before the oldest is offered.
-	batchesAhead = 6
+	batchesAhead = max(6/turn.Slowness, 2)
 	// A batch is full at its share of a call's budget, but not below leastBatchWork.
 	batchesPerBudget, leastBatchWork = 4, 256
 	// mostBatchIDs ends a batch sooner if its operations have many parents.
