@@ -27,7 +27,7 @@ const answerBytes = 64 << 10
 
 // serve answers one Call of the script's.
 func serve(handler http.Handler, call js.Value) {
-	turn.BeginCall()
+	w := &response{call: call, header: http.Header{}, answered: turn.BeginCall()}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		jsval.Await(call.Get("ended"))
@@ -46,7 +46,6 @@ func serve(handler http.Handler, call js.Value) {
 		return
 	}
 	request.ContentLength = int64(call.Get("size").Float())
-	w := &response{call: call, header: http.Header{}}
 	handler.ServeHTTP(w, request)
 	_ = w.send(true) // It fails only if the caller has gone.
 }
@@ -57,6 +56,7 @@ type response struct {
 	header   http.Header
 	hasBegun bool
 	unsent   []byte
+	answered func() // ends the call's right of way
 }
 
 func (w *response) Header() http.Header { return w.header }
@@ -90,6 +90,7 @@ func (w *response) send(isLast bool) error {
 	w.WriteHeader(http.StatusOK)
 	sent := w.call.Call("send", jsval.Bytes(w.unsent), isLast)
 	w.unsent = nil
+	w.answered()
 	_, err := jsval.Await(sent)
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -46,6 +47,7 @@ func (n *Node) saver() {
 			return
 		case <-n.saverDue:
 		}
+		turn.GiveWay()
 		n.saveMu.Lock()
 		var err error
 		if n.writes.len() > 0 && !n.hasDeferred.Load() {

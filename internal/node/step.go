@@ -20,6 +20,7 @@ func (n *Node) loop() {
 			return
 		case <-n.inbox.timer.C:
 		}
+		turn.GiveWay()
 		if holding != nil {
 			holding.Collect(n.inbox.collected)
 		}
@@ -89,7 +90,7 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 			if awaited != nil {
 				awaited.Wait()
 			}
-			turn.Yield()
+			turn.GiveWay()
 			runtime.Gosched()
 		})
 	}

@@ -87,7 +87,7 @@ func (f file) call(method string, args ...any) (js.Value, error) {
 
 func (f file) ReadAt(b []byte, at int64) (n int, _ error) {
 	for part := range slices.Chunk(b, passageBytes) {
-		turn.YieldIfOverdue()
+		turn.Yield()
 		count, err := f.transfer(read, len(part), at+int64(n))
 		if err != nil {
 			return n, err
@@ -102,7 +102,7 @@ func (f file) ReadAt(b []byte, at int64) (n int, _ error) {
 
 func (f file) WriteAt(b []byte, at int64) (n int, _ error) {
 	for part := range slices.Chunk(b, passageBytes) {
-		turn.YieldIfOverdue()
+		turn.Yield()
 		js.CopyBytesToJS(passage, part)
 		count, err := f.transfer(write, len(part), at+int64(n))
 		if err != nil {

@@ -50,7 +50,7 @@ var zeros Sum
 
 // expand sets the vector to the AES-256-CTR key stream of e, from counter zero.
 func (a *Accumulator) expand(e Element) {
-	turn.YieldIfOverdue()
+	turn.Yield()
 	block, _ := aes.NewCipher(e[:]) // fails only on the key's length
 	cipher.NewCTR(block, zeros[:aes.BlockSize]).XORKeyStream(a.vector[:], zeros[:])
 }

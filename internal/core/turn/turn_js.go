@@ -1,6 +1,8 @@
 package turn
 
 import (
+	"context"
+	"slices"
 	"syscall/js"
 	"time"
 )
@@ -9,18 +11,18 @@ import (
 const Slowness = 8
 
 const (
-	// A turn is the time until the next Yield that waits. A call gets a longer one, so that it usually ends within its first.
-	usualTurn = 8 * time.Millisecond
-	callTurn  = 40 * time.Millisecond
-	// overdue is how far a turn is overrun before YieldIfOverdue waits.
-	overdue = 60 * time.Millisecond
+	// turnTime is the time until the next Yield that waits.
+	turnTime = 8 * time.Millisecond
+	// rightOfWay is how long a call holds up other work. A longer one may itself be waiting for that work.
+	rightOfWay = 200 * time.Millisecond
 )
 
 // No lock guards these, since nothing is preempted.
 var (
-	end     time.Time       // of the present turn
-	waiting []chan struct{} // oldest first; one message is on its way to the bell while there are any
-	bell    js.Value        // a message to this port begins the next turn, since a timer would be slowed in a hidden tab
+	end     time.Time         // of the present turn
+	waiting []chan struct{}   // oldest first; one message is on its way to the bell while there are any
+	bell    js.Value          // a message to this port begins the next turn, since a timer would be slowed in a hidden tab
+	calls   []context.Context // each ends with its call's right of way
 )
 
 func init() {
@@ -28,7 +30,7 @@ func init() {
 	bell = channel.Get("port2")
 	channel.Get("port1").Set("onmessage", js.FuncOf(func(js.Value, []js.Value) any {
 		close(waiting[0])
-		waiting, end = waiting[1:], time.Now().Add(usualTurn)
+		waiting, end = waiting[1:], time.Now().Add(turnTime)
 		if len(waiting) > 0 {
 			bell.Call("postMessage", nil)
 		}
@@ -36,17 +38,17 @@ func init() {
 	}))
 }
 
-// BeginCall gives a turn to a call that has just come.
-func BeginCall() { end = time.Now().Add(callTurn) }
+// BeginCall gives a call that has just come a turn, and the right of way until it has answered.
+func BeginCall() (answered func()) {
+	call, answered := context.WithTimeout(context.Background(), rightOfWay)
+	calls = append(slices.DeleteFunc(calls, func(c context.Context) bool { return c.Err() != nil }), call)
+	end = time.Now().Add(turnTime)
+	return answered
+}
 
 // Yield waits for another turn, if this one is over. The Worker hears its messages between turns.
-func Yield() { yieldBeyond(0) }
-
-// YieldIfOverdue is Yield for a caller that a call may be waiting for.
-func YieldIfOverdue() { yieldBeyond(overdue) }
-
-func yieldBeyond(grace time.Duration) {
-	if time.Since(end) < grace {
+func Yield() {
+	if time.Until(end) > 0 {
 		return
 	}
 	next := make(chan struct{})
@@ -55,4 +57,12 @@ func yieldBeyond(grace time.Duration) {
 		bell.Call("postMessage", nil)
 	}
 	<-next
+}
+
+// GiveWay waits for the calls that have come so far. It waits for no later one, so calls cannot starve its caller.
+func GiveWay() {
+	Yield()
+	for _, call := range slices.Clone(calls) {
+		<-call.Done()
+	}
 }
