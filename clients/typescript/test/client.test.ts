@@ -433,5 +433,6 @@ test("a photo reaches another replica, and is never served as a page", async (t)
   const { headers } = await fetch(`${b.url}/v1/values/${handle}`, { method: "HEAD", headers: { Authorization: `Bearer ${b.token}` } });
   assert.deepEqual(["Content-Type", "Content-Disposition", "X-Content-Type-Options"].map((name) => headers.get(name)), ["application/octet-stream", "attachment", "nosniff"]);
   assert.equal((await failureOf(a.db.putValue(new Uint8Array((32 << 20) + 1)))).code, "too_large");
+  assert.equal((await failureOf(a.db.putValue({ name: "Ana" } as never))).code, "bad_request");
   assert.equal((await failureOf(a.db.evictValue(handle))).code, "constraint");
 });
