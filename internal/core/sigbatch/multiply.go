@@ -29,116 +29,38 @@ func square(z, x *fp.Elt) {
 	}
 }
 
-// multiplyLimbs needs a little-endian machine. In WebAssembly, encoding/binary would move a byte at a time.
+// limbsOf needs a little-endian machine. In WebAssembly, encoding/binary would move a byte at a time.
+func limbsOf(x *fp.Elt) *[8]uint32 { return (*[8]uint32)(unsafe.Pointer(x)) }
+
+// multiplyLimbs is long multiplication. It has no loop, and addRow is inlined, so the sum stays in registers.
 func multiplyLimbs(z, x, y *fp.Elt) {
-	const m = 1<<32 - 1
-	a, b, out := (*[8]uint32)(unsafe.Pointer(x)), (*[8]uint32)(unsafe.Pointer(y)), (*[8]uint32)(unsafe.Pointer(z))
-	var low [8]uint64
-	var c0, c1, c2, c3, c4, c5, c6, c7 uint64
-	_, _ = a[0], b[0]
-	{
-		f := uint64(a[0])
-		t := f*uint64(b[0]) + c0
-		low[0], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
+	const mask = 1<<32 - 1
+	a, b, product := limbsOf(x), limbsOf(y), limbsOf(z)
+	var h0, h1, h2, h3, h4, h5, h6, h7 uint64 // the high limbs of the sum so far
+	// addRow adds factor·y to those, and shifts the lowest out. A product plus two limbs just fits in t.
+	addRow := func(factor uint64) (lowest uint64) {
+		t := factor*uint64(b[0]) + h0
+		lowest, t = t&mask, factor*uint64(b[1])+h1+t>>32
+		h0, t = t&mask, factor*uint64(b[2])+h2+t>>32
+		h1, t = t&mask, factor*uint64(b[3])+h3+t>>32
+		h2, t = t&mask, factor*uint64(b[4])+h4+t>>32
+		h3, t = t&mask, factor*uint64(b[5])+h5+t>>32
+		h4, t = t&mask, factor*uint64(b[6])+h6+t>>32
+		h5, t = t&mask, factor*uint64(b[7])+h7+t>>32
+		h6, h7 = t&mask, t>>32
+		return lowest
 	}
-	{
-		f := uint64(a[1])
-		t := f*uint64(b[0]) + c0
-		low[1], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	{
-		f := uint64(a[2])
-		t := f*uint64(b[0]) + c0
-		low[2], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	{
-		f := uint64(a[3])
-		t := f*uint64(b[0]) + c0
-		low[3], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	{
-		f := uint64(a[4])
-		t := f*uint64(b[0]) + c0
-		low[4], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	{
-		f := uint64(a[5])
-		t := f*uint64(b[0]) + c0
-		low[5], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	{
-		f := uint64(a[6])
-		t := f*uint64(b[0]) + c0
-		low[6], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	{
-		f := uint64(a[7])
-		t := f*uint64(b[0]) + c0
-		low[7], t = t&m, f*uint64(b[1])+c1+t>>32
-		c0, t = t&m, f*uint64(b[2])+c2+t>>32
-		c1, t = t&m, f*uint64(b[3])+c3+t>>32
-		c2, t = t&m, f*uint64(b[4])+c4+t>>32
-		c3, t = t&m, f*uint64(b[5])+c5+t>>32
-		c4, t = t&m, f*uint64(b[6])+c6+t>>32
-		c5, t = t&m, f*uint64(b[7])+c7+t>>32
-		c6, c7 = t&m, t>>32
-	}
-	top := low[7] + 38*c7
-	t := low[0] + 38*c0 + 19*(top>>31)
-	out[0], t = uint32(t), low[1]+38*c1+t>>32
-	out[1], t = uint32(t), low[2]+38*c2+t>>32
-	out[2], t = uint32(t), low[3]+38*c3+t>>32
-	out[3], t = uint32(t), low[4]+38*c4+t>>32
-	out[4], t = uint32(t), low[5]+38*c5+t>>32
-	out[5], t = uint32(t), low[6]+38*c6+t>>32
-	out[6], out[7] = uint32(t), uint32(top%(1<<31)+t>>32)
+	l0, l1, l2, l3 := addRow(uint64(a[0])), addRow(uint64(a[1])), addRow(uint64(a[2])), addRow(uint64(a[3]))
+	l4, l5, l6, l7 := addRow(uint64(a[4])), addRow(uint64(a[5])), addRow(uint64(a[6])), addRow(uint64(a[7]))
+
+	// In the field 2²⁵⁶ is 38, and 2²⁵⁵ is 19. The top limb is reduced first, so that it has room for the last carry.
+	top := l7 + 38*h7
+	t := l0 + 38*h0 + 19*(top>>31)
+	product[0], t = uint32(t), l1+38*h1+t>>32
+	product[1], t = uint32(t), l2+38*h2+t>>32
+	product[2], t = uint32(t), l3+38*h3+t>>32
+	product[3], t = uint32(t), l4+38*h4+t>>32
+	product[4], t = uint32(t), l5+38*h5+t>>32
+	product[5], t = uint32(t), l6+38*h6+t>>32
+	product[6], product[7] = uint32(t), uint32(top%(1<<31)+t>>32)
 }
