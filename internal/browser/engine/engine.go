@@ -2,7 +2,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/browser/engine/reshape"
@@ -19,7 +17,7 @@ import (
 const moduleFile = "tidewatch.wasm"
 
 // pieceBytes bounds a function's size. Smaller pieces take less memory to optimize, and more time to pass between.
-var pieceBytes = cmp.Or(func() int { n, _ := strconv.Atoi(os.Getenv("PIECE")); return n }(), 16<<10)
+const pieceBytes = 8 << 10
 
 // Build puts tidewatch.wasm in a folder, with a file of its data, and the wasm_exec.js that belongs to the same release of Go.
 // It needs the command go, and must run within this module.
@@ -60,8 +58,7 @@ func reshapeIn(dir string) error {
 	if err != nil {
 		return err
 	}
-	if pieceBytes < 0 {
-	} else if err := module.RewriteCode(pieceBytes); err != nil {
+	if err := module.RewriteCode(pieceBytes); err != nil {
 		return err
 	}
 	dataFile, data, err := module.TakeData()
