@@ -39,6 +39,9 @@ func TestTheAppIsInstalledJoinsByALinkAndStartsOffline(t *testing.T) {
 	for _, problem := range must(chromedp.Call(phone.Context(), page.GetInstallabilityErrors, cdp.Empty{})).InstallabilityErrors {
 		t.Errorf("the app cannot be installed: %s", problem.ErrorID)
 	}
+	if cookies := phone.Eval(`document.cookie`); cookies != "" {
+		t.Errorf("the site's host would be sent %s", cookies)
+	}
 
 	site.Close()
 	phone.Open(site.URL).Press("Up to date")
@@ -75,14 +78,21 @@ func TestABrowserJoinsTheExamplesTownAndTradesAPhoto(t *testing.T) {
 	you.Enter("Your name", "Tom Reyes")
 	you.Press("Join")
 	report(you, "4 arrived", "136", "Use the side door")
-	you.Eval(`new OffscreenCanvas(8, 8).getContext("2d").canvas.convertToBlob().then((picture) => {
-		const chooser = document.querySelector("dialog input[type=file]"), chosen = new DataTransfer();
-		chosen.items.add(new File([picture], "photo.png"));
-		chooser.files = chosen.files;
-		chooser.dispatchEvent(new Event("change", { bubbles: true }));
-	})`)
+	you.Press("Close")
+	you.Press("Up to date")
+	you.Press("Work offline")
+	you.See("Offline")
+	you.Press("Riverside School")
+	takePhoto(you)
+	you.See("Only on this phone")
+	you.Open(you.Eval(`location.href`)).Press("Riverside School") // The Worker is stopped without warning.
 	you.See("Tom Reyes", "Sent")
+
 	sam := pickUp(b, town+"sam", "light")
 	sam.Press("Riverside School")
 	sam.See("136 of 180", "Use the side door", "Tom Reyes")
+	showPhotos(sam, 1)
+	takePhoto(sam)
+	showPhotos(you.Front(), 2)
+	you.Picture("field-browser-photos")
 }

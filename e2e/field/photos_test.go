@@ -23,6 +23,14 @@ func takePhoto(phone *browser.Tab) {
 	})()`)
 }
 
+// showPhotos fetches a photo, and waits until so many are drawn.
+func showPhotos(phone *browser.Tab, count int) {
+	phone.Press("Show photo")
+	phone.Until("the photo is drawn", func() bool {
+		return phone.Eval(`document.querySelectorAll(".photo canvas[width='1600']:not([hidden])").length === %s`, count) == "true"
+	})
+}
+
 func TestAPhotoTakenOfflineReachesAnotherPhone(t *testing.T) {
 	b := browser.New(t)
 	town := start(t, "field").URL
@@ -44,10 +52,7 @@ func TestAPhotoTakenOfflineReachesAnotherPhone(t *testing.T) {
 	vera.Picture("field-task-photo")
 
 	sam.Front().Press("Riverside School")
-	sam.Press("Show photo")
-	sam.Until("the photo is drawn", func() bool {
-		return sam.Eval(`document.querySelector(".photo canvas:not([hidden])")?.width === 1600`) == "true"
-	})
+	showPhotos(sam, 1)
 
 	vera.Front().Press("Shelters")
 	vera.Press("Riverside School")

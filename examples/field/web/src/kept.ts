@@ -7,14 +7,21 @@ import type { Status } from "tidewatch/index";
 
 const lifetimeSeconds = 400 * 24 * 60 * 60; // the most that browsers allow
 
-const cookieName = (name: string, { db, key }: Status) => `field.${name}.${db.slice(0, 12)}.${key.slice(0, 12)}`;
+let isPrivate = false;
+
+/** Uses localStorage from now on. A published site has one origin, and its host must not be sent what is kept. */
+export const keepWithoutCookies = () => void (isPrivate = true);
+
+const fullName = (name: string, { db, key }: Status) => `field.${name}.${db.slice(0, 12)}.${key.slice(0, 12)}`;
 
 export function keep(name: string, device: Status, text: string) {
-  document.cookie = `${cookieName(name, device)}=${encodeURIComponent(text)}; max-age=${lifetimeSeconds}; path=/; samesite=strict`;
+  if (isPrivate) return localStorage.setItem(fullName(name, device), text);
+  document.cookie = `${fullName(name, device)}=${encodeURIComponent(text)}; max-age=${lifetimeSeconds}; path=/; samesite=strict`;
 }
 
 export function kept(name: string, device: Status): string | undefined {
-  const prefix = `${cookieName(name, device)}=`;
+  if (isPrivate) return localStorage.getItem(fullName(name, device)) ?? undefined;
+  const prefix = `${fullName(name, device)}=`;
   const cookie = document.cookie.split("; ").find((pair) => pair.startsWith(prefix));
   try {
     return cookie && decodeURIComponent(cookie.slice(prefix.length));

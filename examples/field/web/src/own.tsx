@@ -4,6 +4,7 @@ import { type ReactNode, useEffect, useState } from "react";
 import { TidewatchProvider, useTidewatch } from "tidewatch/react";
 import { Replica, TidewatchError } from "tidewatch/replica";
 
+import { keepWithoutCookies } from "./kept";
 import { Confirm, Form } from "./parts";
 
 /** Whether this site has the engine. An app that a replica serves does not. */
@@ -20,6 +21,7 @@ async function keepFiles() {
 }
 
 export async function startReplica(retryForMs: number): Promise<Replica> {
+  keepWithoutCookies();
   await keepFiles().catch(() => {}); // Storage says so.
   return new Replica({ retryForMs });
 }
@@ -111,6 +113,11 @@ export function useEvictable(): boolean {
   return isEvictable;
 }
 
+function startAfresh() {
+  localStorage.clear();
+  location.reload();
+}
+
 /** Says how safe the browser's copy is, and offers to erase it. `atRisk` is what only this phone has. */
 export function Storage({ atRisk }: { atRisk?: string }) {
   const replica = useOwnReplica(), isEvictable = useEvictable();
@@ -120,7 +127,7 @@ export function Storage({ atRisk }: { atRisk?: string }) {
       {isEvictable && <p className="banner warn">This browser may erase the app's data, with any unsent changes. To prevent that, add the app to your home screen.</p>}
       {isEvictable && offer && <button className="primary" onClick={() => offer?.prompt()}>Add to home screen</button>}
       {!navigator.serviceWorker?.controller && <p className="banner warn">The app is not saved on this phone, so it needs the internet to start.</p>}
-      <Confirm question="Erase this phone's data?" action="Erase it" onConfirm={() => replica.erase().then(() => location.reload())}
+      <Confirm question="Erase this phone's data?" action="Erase it" onConfirm={() => replica.erase().then(startAfresh)}
         warning={`${atRisk ? `You will lose ${atRisk}. ` : ""}You will need a new invitation to use the app again.`}>
         Erase, and join again
       </Confirm>
