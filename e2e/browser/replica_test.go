@@ -129,6 +129,19 @@ func TestTabsShareOneReplicaAndTakeItOver(t *testing.T) {
 	l.agreeWith(third)
 }
 
+func TestAPauseOutlastsTheWorker(t *testing.T) {
+	const network = `db.status().then((s) => [s.paused, s.metered])`
+	l := newLaptop(t)
+	first := l.enrol("websocket")
+	first.Eval(`db.setPaused(true).then(() => db.setConditions({ metered: true }))`)
+	second := first.secondTab()
+	second.expect("true,true", network)
+	first.Eval(`db.close()`)
+	second.expect("true,true", network)
+	second.Eval(`stock("offline").then(() => db.setPaused(false))`)
+	l.agreeWith(second)
+}
+
 func TestABrowserObeysPoliciesAndRevocations(t *testing.T) {
 	l := newLaptop(t)
 	vera, thief := l.enrol("webtransport"), l.enrol("websocket")

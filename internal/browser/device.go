@@ -40,6 +40,7 @@ var (
 type device struct {
 	store   volume.Store
 	options tidewatch.Options
+	network js.Value // the script's Network, as the tabs told it to an earlier Worker
 
 	mu       sync.Mutex    // held while the replica opens or closes, and during its first join
 	db       *tidewatch.DB // nil unless it is open
@@ -48,7 +49,7 @@ type device struct {
 }
 
 func newDevice(host js.Value) *device {
-	d := &device{store: opfs.Folder{Handle: host.Get("folder")}}
+	d := &device{store: opfs.Folder{Handle: host.Get("folder")}, network: host.Get("network")}
 	d.options.Logger = slog.New(slog.NewTextHandler(console{}, nil))
 	d.options.Values.CacheBytes = valueCacheBytes
 	for i := range host.Get("follow").Length() {
@@ -132,10 +133,12 @@ func (d *device) openJoined() error {
 func (d *device) open(database tidewatch.ID) (err error) {
 	options := d.options
 	options.DB = database
-	if d.db, err = tidewatch.Open(dir, options); err == nil {
-		d.api = api.New(d.db, api.Config{Token: token, Logger: options.Logger})
+	options.Offline = d.network.Get("paused").Truthy() && hasJoined()
+	if d.db, err = tidewatch.Open(dir, options); err != nil {
+		return err
 	}
-	return err
+	d.api = api.New(d.db, api.Config{Token: token, Logger: options.Logger})
+	return errors.Join(d.db.SetMetered(d.network.Get("metered").Truthy()), d.db.SetBatteryLow(d.network.Get("battery_low").Truthy()))
 }
 
 // joinFirst opens the database that a call's ticket names, and then lets the API spend the ticket. It needs d.mu.

@@ -6,7 +6,7 @@ import { Caller } from "./replica/caller.js";
 import { Keeper } from "./replica/keeper.js";
 import type { TunnelKind } from "./replica/messages.js";
 import { type Connection, Transport } from "./transport.js";
-import type { CallOptions, Enrolment } from "./types.js";
+import type { CallOptions, Conditions, Enrolment } from "./types.js";
 
 export * from "./index.js";
 
@@ -42,7 +42,7 @@ export class Replica extends Tidewatch {
     super(connection);
     this.#transport = new Transport(connection);
     this.#caller = caller;
-    this.#keeper = new Keeper(new URL("worker.js", folder), { replica, wasm: new URL("tidewatch.wasm", folder).href, follow, tunnels });
+    this.#keeper = new Keeper(new URL("worker.js", folder), { replica, wasm: new URL("tidewatch.wasm", folder).href, follow, tunnels, network: {} });
   }
 
   /** Says whether this browser has joined a database, and has not lost it since. */
@@ -64,6 +64,16 @@ export class Replica extends Tidewatch {
     return this.#transport.call({ method: "POST", path: "/v1/join", body: { ticket, ...options }, signal });
   }
 
+  override async setPaused(paused: boolean, options?: CallOptions): Promise<void> {
+    await super.setPaused(paused, options);
+    this.#keeper.remember({ paused });
+  }
+
+  override async setConditions(conditions: Conditions, options?: CallOptions): Promise<void> {
+    await super.setConditions(conditions, options);
+    this.#keeper.remember(conditions);
+  }
+
   /**
    * Asks the browser not to evict the site's storage, and says whether it has agreed. If it has not, tell
    * the user: the key, and the writes that `status().unacknowledged` counts, could be lost.
@@ -74,6 +84,7 @@ export class Replica extends Tidewatch {
 
   /** Deletes the key and the database, with any writes that no peer has. The browser can then join as a new device. */
   erase(): Promise<void> {
+    this.#keeper.remember({ paused: false });
     return this.#command("/erase");
   }
 

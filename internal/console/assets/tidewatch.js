@@ -585,6 +585,9 @@ var Tidewatch = class {
    * handle to write into a column of the type `ERASABLE TEXT`, once the bytes are on the replica's disk.
    */
   async putValue(contents, { group, signal } = {}) {
+    if (!(typeof contents === "string" || contents instanceof Blob || ArrayBuffer.isView(contents))) {
+      throw new TidewatchError("bad_request", "a value must be a Blob, a string or a Uint8Array; use JSON.stringify for an object");
+    }
     const file = new Blob([contents]);
     if (file.size > maxValueBytes) throw new TidewatchError("too_large", "a value may have 32 MiB");
     return (await this.#transport.call({ method: "POST", path: "/v1/values", query: { group }, signal }, file)).handle;

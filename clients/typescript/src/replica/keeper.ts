@@ -1,7 +1,7 @@
 // Keeps one Worker running among all the tabs that have a replica open.
 
 import { backOff, sleep } from "../transport.js";
-import type { News, Start } from "./messages.js";
+import { listen, type Network, type News, type Start } from "./messages.js";
 
 const pingMs = 1000;
 
@@ -15,11 +15,16 @@ export class Keeper {
   /** Whether this tab runs the Worker now. */
   isRunning = false;
   readonly #closed = new AbortController();
+  readonly #news: BroadcastChannel;
   #duty?: AbortController;
   /** Doubles after each stop, so that a slow device still finishes work of its own that cannot be interrupted. */
   #patiencePings = firstPatiencePings;
 
   constructor(readonly script: URL, readonly start: Start) {
+    this.#news = listen<News>(start.replica, (news) => {
+      if (news.kind === "network") Object.assign(start.network, news.change);
+      if (news.kind === "hello" && this.isRunning) this.remember(start.network);
+    });
     // A frozen tab's Worker is frozen too, so the tab leaves the replica to the others meanwhile.
     const { signal } = this.#closed;
     for (const event of ["freeze", "pagehide"]) addEventListener(event, () => this.#duty?.abort(), { capture: true, signal });
@@ -68,14 +73,19 @@ export class Keeper {
     stop();
   }
 
+  /** Has every open tab start later Workers with a change that the present one has made. */
+  remember(change: Network) {
+    Object.assign(this.start.network, change);
+    this.#announce({ kind: "network", change });
+  }
+
   #announce(news: News) {
-    const channel = new BroadcastChannel(this.start.replica);
-    channel.postMessage(news);
-    channel.close();
+    if (!this.#closed.signal.aborted) this.#news.postMessage(news);
   }
 
   close() {
     this.#closed.abort();
     this.#duty?.abort();
+    this.#news.close();
   }
 }

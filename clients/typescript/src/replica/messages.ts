@@ -3,6 +3,8 @@
 // Each tab and each run of the Worker has a random name. That names a BroadcastChannel on which it
 // listens, and a Web Lock that it holds, so that others learn of its end by getting the lock.
 
+import type { Conditions } from "../types.js";
+
 /** What the tab that starts the Worker tells it. After that the tab sends pings, and the Worker returns them. */
 export interface Start {
   /** The name of the replica's folder, of its channel for {@link News}, and of the lock of the tab that runs it. */
@@ -10,13 +12,18 @@ export interface Start {
   wasm: string;
   follow: string[];
   tunnels: TunnelKind[];
+  network: Network;
 }
+
+/** What the tabs have told the replica about its network. They tell each new Worker too, since a Worker stops whenever its tab is frozen. */
+export type Network = Conditions & { paused?: boolean };
 
 export type TunnelKind = "websocket" | "webtransport";
 
 export type News =
   | { kind: "hello" } // from a new tab, to which the Worker answers that it is running
   | { kind: "running"; run: string }
+  | { kind: "network"; change: Network }
   | { kind: "stuck" } // the Worker is about to be stopped, since it does not answer
   | { kind: "failed"; reason: string };
 

@@ -1,5 +1,6 @@
 // What the Worker's script offers the engine. Go's side is in internal/browser.
 
+import type { Network } from "../replica/messages.js";
 import type { Call } from "./calls.js";
 import type { Tunnel } from "./tunnels.js";
 
@@ -14,6 +15,7 @@ export interface Host {
   read: Transfer;
   write: Transfer;
   follow: string[];
+  network: Network;
   dial(address: string, certificateHashes: BufferSource[]): Tunnel;
   /** The engine calls this once, with the function that answers a call. */
   started(serve: (call: Call) => void): void;

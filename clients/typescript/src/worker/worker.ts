@@ -6,7 +6,7 @@ import { instantiate } from "./engine.js";
 import type { Host } from "./host.js";
 import { Tunnel } from "./tunnels.js";
 
-async function run({ replica, wasm, follow, tunnels }: Start): Promise<never> {
+async function run({ replica, wasm, follow, tunnels, network }: Start): Promise<never> {
   const [folder, engine] = await Promise.all([
     navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(replica, { create: true })),
     WebAssembly.compileStreaming(fetch(wasm)), // Only this way does the browser keep the optimized code for the next start.
@@ -17,6 +17,7 @@ async function run({ replica, wasm, follow, tunnels }: Start): Promise<never> {
     read: (file, array, bytes, at) => file.read(array.subarray(0, bytes), { at }),
     write: (file, array, bytes, at) => file.write(array.subarray(0, bytes), { at }),
     follow,
+    network,
     dial: (address, certificateHashes) => new Tunnel(tunnels, address, certificateHashes),
     started: (serve) => void takeCalls(replica, serve).catch(reportError),
   } satisfies Host;
