@@ -56,13 +56,15 @@ func BenchmarkJoin(b *testing.B) {
 			l.t = b
 			p := l.newPhone(map[string]any{"tunnels": []string{tunnel}, "retryForMs": 0})
 			p.Eval(joinScript, l.ticket(flood.GroupName(*group)), json.Number(strconv.Itoa(past.LenFollowing(*group))))
-			for p.Eval(`new Promise((resolve) => setTimeout(() => resolve(window.figures), 200))`) == "undefined" {
+			var privateMB float64 // The kernel keeps no peak of this, so it is sampled.
+			for p.Eval(`new Promise((resolve) => setTimeout(() => resolve(window.figures), 50))`) == "undefined" {
+				privateMB = max(privateMB, p.memoryMB("RssAnon"))
 			}
 			var figures map[string]float64
 			if outcome := p.Eval(`figures`); json.Unmarshal([]byte(outcome), &figures) != nil {
 				b.Fatal(outcome)
 			}
-			figures["peak-MB"] = p.peakMB()
+			figures["peak-MB"], figures["private-MB"] = p.peakMB(), privateMB
 			l.agreeWith(p)
 
 			delete(p.options, "retryForMs")
@@ -89,10 +91,13 @@ func (p *phone) firstRowsMs() float64 {
 }
 
 // peakMB is the most resident memory that any of the browser's renderers has had.
-func (p *phone) peakMB() (most float64) {
+func (p *phone) peakMB() float64 { return p.memoryMB("VmHWM") }
+
+// memoryMB is the greatest of the renderers' figures with a name in /proc.
+func (p *phone) memoryMB(name string) (most float64) {
 	for _, process := range p.processes() {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.ID))
-		if found := regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(status); found != nil && process.Type == "renderer" {
+		if found := regexp.MustCompile(name + `:\s+(\d+)`).FindSubmatch(status); found != nil && process.Type == "renderer" {
 			most = max(most, must(strconv.ParseFloat(string(found[1]), 64))/1024)
 		}
 	}

@@ -1,6 +1,7 @@
 package field_test
 
 import (
+	"strconv"
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
@@ -27,7 +28,7 @@ func takePhoto(phone *browser.Tab) {
 func showPhotos(phone *browser.Tab, count int) {
 	phone.Press("Show photo")
 	phone.Until("the photo is drawn", func() bool {
-		return phone.Eval(`document.querySelectorAll(".photo canvas[width='1600']:not([hidden])").length === %s`, count) == "true"
+		return phone.Eval(`document.querySelectorAll(".photo canvas[width='1600']:not([hidden])").length`) == strconv.Itoa(count)
 	})
 }
 

@@ -34,6 +34,7 @@ const runner = `
 	const go = new Go(), code = new WebAssembly.Module(read("reshaped.wasm")), instance = new WebAssembly.Instance(code, go.importObject);
 	const { file, from, to } = JSON.parse(Buffer.from(WebAssembly.Module.customSections(code, "data")[0]));
 	new Uint8Array(instance.exports.mem.buffer).set(read(file).subarray(from, to));
+	go.exit = process.exit;
 	go.run(instance);`
 
 // At the least size every segment is a piece of its own, in the runtime too.
