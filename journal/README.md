@@ -115,6 +115,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-full-disk.md](a-full-disk.md): what a replica says while it cannot save, and addresses across a long cut
 - [author-and-enrol.md](author-and-enrol.md): authoring leaves the ledger, and tickets leave the node
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them
+- [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
 - [the-floor.md](the-floor.md): the floor: a replica records what it lacks
 - [roll-call.md](roll-call.md): one roll call in place of the rounds and the doubt
 - [stories-of-real-nodes.md](stories-of-real-nodes.md): a seeded search of faults and lies over real nodes
