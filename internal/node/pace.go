@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // A pacer chooses the time between steps.
@@ -18,8 +19,8 @@ type pacer struct {
 	took  time.Duration // how long that step took, with its waits
 	// givenWay is how long the step in progress has waited for local writes.
 	givenWay time.Duration
-	// strainEnds is when the replica will have kept up for long enough. See isStrained.
-	strainEnds time.Time
+	// The replica counts as busy, and as behind, until these times.
+	busyEnds, behindEnds time.Time
 }
 
 const (
@@ -33,7 +34,7 @@ const (
 	// savesLead is how much sooner saves are spaced out, as a share. An operation waits for a
 	// step at every hop, and for a save only once.
 	savesLead = 0.1
-	// strainMemory is how long the replica must have kept up for a strain to end.
+	// strainMemory is how long a strain outlasts its signs, which it may itself remove.
 	strainMemory = 5 * time.Second
 )
 
@@ -67,13 +68,22 @@ func stretch(share float64, least, most time.Duration) time.Duration {
 // A process that is seldom run finds little work in each step, so that is the only sign.
 func (p *pacer) isStarved() bool { return p.share > starvedShare }
 
-// isStrained reports whether the replica should do without its less useful links, which is so while it is
-// behind for want of processor time. One that is only busy keeps them, since their readers count on its pushes.
-func (p *pacer) isStrained(now time.Time, behind bool) bool {
+// strain says what the replica should do without. Its readers count on its pushes, so it
+// is busy only once longer steps can do no more.
+func (p *pacer) strain(now time.Time, behind bool) engine.Strain {
 	if behind {
-		p.strainEnds = now.Add(strainMemory)
+		p.behindEnds = now.Add(strainMemory)
 	}
-	return now.Before(p.strainEnds)
+	if p.share > crowdedShare {
+		p.busyEnds = now.Add(strainMemory)
+	}
+	switch {
+	case now.Before(p.behindEnds):
+		return engine.Behind
+	case now.Before(p.busyEnds):
+		return engine.Short
+	}
+	return engine.Easy
 }
 
 // writeInterval is the interval before a step that has a local write to send. Such a step

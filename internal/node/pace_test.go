@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 func TestStepsLengthenWhileTheProcessorIsShort(t *testing.T) {
@@ -45,20 +46,21 @@ func TestAStarvedReplicaAllowsItsWritesLonger(t *testing.T) {
 	}
 }
 
-func TestOnlyAReplicaThatIsBehindIsStrained(t *testing.T) {
+func TestAStrainFollowsTheShareAndTheLag(t *testing.T) {
 	var p pacer
 	now := time.Unix(1, 0)
 	for _, phase := range []struct {
-		share        float64
-		behind, want bool
+		share  float64
+		behind bool
+		want   engine.Strain
 	}{
-		{0.4, false, false}, {0.7, false, false}, {0.1, true, true}, {0.7, false, false},
+		{0.4, false, engine.Easy}, {0.7, false, engine.Short}, {0.1, true, engine.Behind}, {0.7, false, engine.Short}, {0.5, false, engine.Easy},
 	} {
 		p.share = phase.share
-		var strained bool
+		var strained engine.Strain
 		for range 2 * strainMemory / time.Second {
 			now = now.Add(time.Second)
-			strained = p.isStrained(now, phase.behind)
+			strained = p.strain(now, phase.behind)
 		}
 		if strained != phase.want {
 			t.Errorf("after %+v, strained is %v", phase, strained)

@@ -59,7 +59,7 @@ func (n *Node) step() *transport.Mesh {
 	cadence := n.engine.Cadence()
 	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
 	n.load.noteStep(now, more || n.pacer.isStarved())
-	n.engine.SetStrained(n.pacer.isStrained(now, more && n.history.Lag(now) > 0))
+	n.engine.SetStrain(n.pacer.strain(now, more && n.history.Lag(now) > 0))
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())
 	due = earlier(due, n.saveWhenDue(now))

@@ -15,10 +15,6 @@ import (
 // unless the peer goes on pulling. A peer that later runs short of sources opens the list again,
 // and then has some hundreds of entries in which to show that it needs it.
 
-// SetStrained says whether the device's processor is short. Each list that is read or sent costs
-// about a hundredth of all that a replica does, so it then reads only the best.
-func (e *Engine) SetStrained(strained bool) { e.strained = strained }
-
 // chokeLists decides which lists are read in this step.
 func (e *Engine) chokeLists(now time.Time) {
 	for _, l := range e.links {
@@ -26,7 +22,7 @@ func (e *Engine) chokeLists(now time.Time) {
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
 		l.list.Partial = l.partial || l.isProbing() || seeksMore
 	}
-	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Strained: e.strained})
+	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Short: e.isShort(), Strained: e.strain == Behind})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() || l.source.Backfilling() })
 	e.pool.Congested = e.uplink.Full(now)
 	if anyChoked {

@@ -163,7 +163,7 @@ func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
 	net := syncnet.New(t, simnet.FieldPath)
 	hub, dependents, peers := net.Add(), add(net, 3), add(net, 32)
 	linked, writers := peers[:24], peers[24:]
-	hub.Engine.SetStrained(true)
+	hub.Engine.SetStrain(engine.Behind)
 	net.Link(hub, append(dependents, linked...)...)
 	mesh(net, peers, 6)
 	net.Poisson(500, net.Now().Add(2*length), func() { writers[net.Rand.IntN(len(writers))].Write() })
@@ -177,6 +177,30 @@ func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
 	net.Run(4 * time.Second)
 	atMost(t, "p99 to the dependents", p99(took.in), 1500*time.Millisecond)
 	atMost(t, "p99 from them", p99(took.out), time.Second)
+}
+
+func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndRelaysOnlyToItsDependents(t *testing.T) {
+	t.Parallel()
+	const length, rate = 5 * time.Second, 500
+	const ops = rate * int(length/time.Second)
+	net := syncnet.New(t, simnet.FieldPath)
+	busy, dependent, peers := net.Add(), net.Add(), add(net, 24)
+	linked, writers := peers[:16], peers[16:]
+	busy.Engine.SetStrain(engine.Short)
+	net.Link(busy, dependent)
+	net.Link(busy, linked...)
+	mesh(net, peers, 6)
+	net.Poisson(rate, net.Now().Add(2*length), func() { writers[net.Rand.IntN(len(writers))].Write() })
+	net.Run(length)
+
+	pushed, duplicates := busy.Metric("pushed"), busy.Metric("duplicates")
+	var took []time.Duration
+	timeWrites(net, 50, length, writers, append([]*replica{busy, dependent}, linked...), &took)
+	net.Run(length + 2*time.Second)
+	atMost(t, "pushes", busy.Metric("pushed")-pushed, ops*3/2)
+	atMost(t, "second copies", busy.Metric("duplicates")-duplicates, 2*ops)
+	atMost(t, "choked lists", busy.Metric("choked_links"), 0)
+	atMost(t, "p99", p99(took), time.Second)
 }
 
 // setBack is what time.Now would have given if the device's clock had been set back by that many

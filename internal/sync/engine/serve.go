@@ -179,7 +179,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	case l.crowdedOutAt.IsZero():
 		l.crowdedOutAt = now
 	}
-	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
 		return
 	}
@@ -220,10 +220,19 @@ func (l *link) batchDue(now time.Time, leaf bool) time.Time {
 	switch {
 	case leaf || l.feed.Pressing() || l.feed.CanScan():
 		return now
-	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= limit.ListBatch:
+	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= l.entriesPerFrame(now):
 		return now
 	}
 	return l.out.sentAt.Add(l.listDelay(now))
+}
+
+// entriesPerFrame is how many entries are worth a frame of their own. They fill a packet if this replica
+// is too busy for more, or if the reader gets its operations elsewhere.
+func (l *link) entriesPerFrame(now time.Time) int {
+	if l.isNeglected() || !l.feed.HasStripe() && now.Sub(l.pulledAt) >= limit.PullMemory {
+		return limit.LazyListBatch
+	}
+	return limit.ListBatch
 }
 
 // listDelay is how long a link must have been silent for a few entries to get a frame of their own. Under

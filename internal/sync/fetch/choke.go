@@ -53,6 +53,8 @@ type Line struct {
 	Congested bool
 	// Thrifty is set if it has no room for second copies of operations.
 	Thrifty bool
+	// Short is set if its processor has time for only a few.
+	Short bool
 	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog. Once
 	// writes slow down it reads them all again, so no peer's operations are kept out for long.
 	Narrow bool

@@ -1,0 +1,28 @@
+package engine
+
+import "tidewatch.example/tidewatch/internal/core/limit"
+
+// A Strain says how short a replica is of processor time. Relaying and second copies are a fifth of what
+// a replica does at the peak, and most of its packets. They buy others a little time, which is
+// no use if it puts this replica seconds behind. See journal/a-slow-replica.md.
+type Strain uint8
+
+const (
+	// Easy is the zero Strain.
+	Easy Strain = iota
+	// Short is for a replica that only just keeps up. It asks a few links for two copies, pushes only
+	// its own writes, and lists seldom. Its readers soon move their stripes to other links.
+	Short
+	// Behind is Short, for one that also reads only its best lists (choke.go).
+	Behind
+)
+
+// SetStrain says how short the device's processor is.
+func (e *Engine) SetStrain(strain Strain) { e.strain = strain }
+
+// isShort reports whether the replica spares its processor. Under light traffic there is nothing to spare.
+func (e *Engine) isShort() bool { return e.strain >= Short && e.traffic.rate > limit.LeafBusyRate }
+
+// isNeglected reports whether a replica that is short leaves it to others to relay to the peer. It does
+// not if the peer depends on it, or follows only a few groups.
+func (l *link) isNeglected() bool { return l.engine.isShort() && !l.partial && !l.feed.InDemand() }
