@@ -227,9 +227,10 @@ func (l *link) batchDue(now time.Time, leaf bool) time.Time {
 }
 
 // entriesPerFrame is how many entries are worth a frame of their own. They fill a packet if this replica
-// is too busy for more, or if the reader gets its operations elsewhere.
+// has no time for more, or if neither end gets its operations from the other.
 func (l *link) entriesPerFrame(now time.Time) int {
-	if l.isNeglected() || !l.feed.HasStripe() && now.Sub(l.pulledAt) >= limit.PullMemory {
+	isUsed := l.feed.HasStripe() || now.Sub(l.pulledAt) < limit.PullMemory || l.list.Unanswered(now) > 0
+	if l.isNeglected() || !isUsed {
 		return limit.LazyListBatch
 	}
 	return limit.ListBatch
