@@ -22,13 +22,24 @@ func (e *Engine) chokeLists(now time.Time) {
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
 		l.list.Partial = l.partial || l.isProbing() || seeksMore
 	}
-	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Short: e.isShort(), Strained: e.strain == Behind})
+	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() || l.source.Backfilling() })
 	e.pool.Congested = e.uplink.Full(now)
 	if anyChoked {
 		e.wakeBy(now.Add(limit.ListDelay))
 	}
 	e.wakeDormantList(now)
+}
+
+// areMostQueued reports whether two thirds of the links have a standing queue. A processor that is short makes it seem so.
+func (e *Engine) areMostQueued(now time.Time) bool {
+	queued := 0
+	for _, l := range e.links {
+		if l.share.Queued(now) {
+			queued++
+		}
+	}
+	return 3*queued > 2*len(e.links) && !e.isShort()
 }
 
 // dormant reports whether the peer is told of nothing new. It has been told of all that we had before.

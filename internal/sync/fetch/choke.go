@@ -55,6 +55,8 @@ type Line struct {
 	Thrifty bool
 	// Short is set if its processor has time for only a few.
 	Short bool
+	// Queued is set if most of its links each have a standing queue, as where TCP takes every loss for congestion.
+	Queued bool
 	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog. Once
 	// writes slow down it reads them all again, so no peer's operations are kept out for long.
 	Narrow bool
