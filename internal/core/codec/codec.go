@@ -69,10 +69,18 @@ func (r *Reader) Take(n int) []byte {
 func (r *Reader) Fill(dst []byte) { copy(dst, r.Take(len(dst))) }
 
 // Uint64 reads eight little-endian bytes.
-func (r *Reader) Uint64() uint64 {
-	var b [8]byte
-	r.Fill(b[:])
-	return binary.LittleEndian.Uint64(b[:])
+func (r *Reader) Uint64() uint64 { return r.LittleEndian(8) }
+
+// LittleEndian reads a number of up to eight bytes.
+func (r *Reader) LittleEndian(size int) uint64 {
+	if len(r.buf) < 8 {
+		var padded [8]byte
+		r.Fill(padded[:size])
+		return binary.LittleEndian.Uint64(padded[:])
+	}
+	word := binary.LittleEndian.Uint64(r.buf)
+	r.buf = r.buf[size:]
+	return word & (1<<(8*uint(size)) - 1)
 }
 
 // Uvarint reads an LEB128 number in its shortest form.

@@ -1,6 +1,7 @@
 package op
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -28,31 +29,49 @@ func AppendSorted(dst, ids []ID) []ID {
 
 // sortByTwoBytes fills sorted with ids, in the order of their first two bytes.
 func sortByTwoBytes(sorted, ids []ID) {
-	// For each value of a byte, these count the ids that have it, and then give the next such id's place.
-	var first, second [256]uint32
+	var first, second tally
 	for i := range ids {
-		first[ids[i][0]]++
-		second[ids[i][1]]++
+		first.take(ids[i][0])
+		second.take(ids[i][1])
 	}
-	var firstSum, secondSum uint32
-	for b := range 256 {
-		first[b], firstSum = firstSum, firstSum+first[b]
-		second[b], secondSum = secondSum, secondSum+second[b]
-	}
+	first.accumulate()
+	second.accumulate()
 	var bySecond [limit.Parents]uint16
 	for i := range ids {
-		bySecond[takePlace(&second[ids[i][1]])] = uint16(i)
+		bySecond[second.take(ids[i][1])%limit.Parents] = uint16(i)
 	}
 	for _, i := range bySecond[:len(ids)] {
-		id := ids[i]
-		sorted[takePlace(&first[ids[i][0]])] = id
+		// Go would copy an array through the stack, or by a call, since the two might overlap.
+		from, to := halves(&ids[i]), halves(&sorted[first.take(ids[i][0])])
+		*to.low = *from.low
+		*to.high = *from.high
 	}
 }
 
-func takePlace(next *uint32) uint32 {
-	place := *next
-	*next = place + 1
-	return place
+type idHalves struct{ low, high *[16]byte }
+
+func halves(id *ID) idHalves { return idHalves{(*[16]byte)(id[:]), (*[16]byte)(id[16:])} }
+
+// A tally has 16 bits for each value of a byte. They count the ids that have it, and then give the next such id's place.
+type tally [2 * 256]byte
+
+func (t *tally) take(b byte) (count uint16) {
+	counter := (*[2]byte)(t[2*int(b):][:2])
+	count = binary.LittleEndian.Uint16(counter[:])
+	binary.LittleEndian.PutUint16(counter[:], count+1)
+	return count
+}
+
+// accumulate replaces each count by the sum of those before it, four at a time.
+func (t *tally) accumulate() {
+	var sum uint64
+	for at := 0; at <= len(t)-8; at += 8 {
+		four := (*[8]byte)(t[at : at+8 : at+8])
+		counts := binary.LittleEndian.Uint64(four[:])
+		sums := (counts + sum) * 0x0001_0001_0001_0001
+		binary.LittleEndian.PutUint64(four[:], sums-counts)
+		sum = sums >> 48
+	}
 }
 
 // insertionSort reports whether it could sort ids in about so many swaps.

@@ -1,6 +1,8 @@
 package op
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,5 +24,20 @@ func TestAppendSorted(t *testing.T) {
 				t.Errorf("%d ids that share %d bytes were changed in place", n, sharedBytes)
 			}
 		}
+	}
+}
+
+func BenchmarkAppendSorted(b *testing.B) {
+	ids := make([]ID, 4096)
+	for i := range ids {
+		ids[i] = sha256.Sum256([]byte{byte(i), byte(i >> 8)})
+	}
+	for _, count := range []int{12, 138, 390} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			var sorted []ID
+			for i := 0; b.Loop(); i++ {
+				sorted = AppendSorted(sorted[:0], ids[i*401%3000:][:count])
+			}
+		})
 	}
 }

@@ -155,6 +155,9 @@ func (l *Log) Top(a Author) uint32 { return l.chains.top(a).seq }
 
 // At is the earliest of the author's operations with that seq, or 0.
 func (l *Log) At(a Author, seq uint32) Pos {
+	if top := l.chains.top(a); seq == top.seq {
+		return top.pos
+	}
 	c := l.chains.get(a)
 	if seq > c.top.seq {
 		return 0

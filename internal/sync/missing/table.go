@@ -39,10 +39,9 @@ type Op struct {
 	From Link
 	// Queued counts the copies that have come and have not been looked at.
 	Queued uint16
-	// These, with prefix, are its name in the Table. They are zero if it was listed by its id.
-	length uint8
-	seq    uint32
-	prefix wire.Tag
+	// key is its name in the Table, or zero if it was listed by its id.
+	key
+	next *Op // see nameIndex
 
 	// Index is set from Held on.
 	Index dag.Index
@@ -66,14 +65,6 @@ type Copy struct {
 	// ID is set when the copy is built, which may be on another goroutine. It stays zero if the copy is malformed.
 	ID op.ID
 }
-
-// A key is a name without an id. A liar can have thousands of Ops made, so these are kept small.
-type key struct {
-	prefix      wire.Tag
-	seq, length uint32
-}
-
-func keyOf(name wire.Name) key { return key{name.Prefix, name.Seq, uint32(name.Length)} }
 
 // Parked is the links that have sent a copy which waits for a parent.
 func (o *Op) Parked() Links {
@@ -109,29 +100,27 @@ type Table struct {
 	// Held has the names of the operations that were admitted or found last.
 	Held names.Cache
 
-	byName map[key]*Op
+	byName nameIndex
 	byID   map[op.ID]*Op
 	// named counts the Ops in byName by the length of their prefix, which is nearly always the same.
 	named [wire.MaxPrefix + 1]int
-	// removed counts the Ops that have left byName since it was made.
-	removed int
 }
 
 // NewTable makes an empty table.
 func NewTable() *Table {
 	const recentNames = 4096 // two seconds' worth at the peak rate
-	return &Table{Held: names.NewCache(recentNames), byName: map[key]*Op{}, byID: map[op.ID]*Op{}}
+	return &Table{Held: names.NewCache(recentNames), byID: map[op.ID]*Op{}}
 }
 
 // Len is about how many Ops there are.
-func (t *Table) Len() int { return len(t.byName) + len(t.byID) }
+func (t *Table) Len() int { return t.byName.count + len(t.byID) }
 
 // Find returns the Op with that name, or nil.
 func (t *Table) Find(name wire.Name) *Op {
 	if name.ID != nil {
 		return t.byID[*name.ID]
 	}
-	return t.byName[keyOf(name)]
+	return t.byName.find(keyOf(name))
 }
 
 // FindID returns the Op that was listed by that id or is Aside with it, or nil.
@@ -144,8 +133,8 @@ func (t *Table) Add(name wire.Name) *Op {
 		t.byID[o.ID] = o
 		return o
 	}
-	o := &Op{prefix: name.Prefix, seq: name.Seq, length: name.Length}
-	t.byName[keyOf(name)] = o
+	o := &Op{key: keyOf(name)}
+	t.byName.add(o)
 	t.named[name.Length]++
 	return o
 }
@@ -191,7 +180,7 @@ func (t *Table) Hold(o *Op, i dag.Index) {
 
 // MayHaveAlias reports whether any Op is listed in another way than o, which may be nil.
 func (t *Table) MayHaveAlias(o *Op) bool {
-	return o == nil || len(t.byID) > 0 || t.named[o.length] != len(t.byName)
+	return o == nil || len(t.byID) > 0 || t.named[o.length] != t.byName.count
 }
 
 // Aliases yields the Ops that are Lacking or Aside and stand for the operation with that id. Links may
@@ -206,7 +195,7 @@ func (t *Table) Aliases(id op.ID, tag wire.Tag, seq uint32, shortest uint8) iter
 			if t.named[length] == 0 {
 				continue
 			}
-			o := t.byName[key{tag.Prefix(length), seq, uint32(length)}]
+			o := t.byName.find(key{tag.Prefix(length), seq, length})
 			if o != nil && o.Stage == Lacking && !yield(o) {
 				return
 			}
@@ -215,14 +204,8 @@ func (t *Table) Aliases(id op.ID, tag wire.Tag, seq uint32, shortest uint8) iter
 }
 
 func (t *Table) remove(o *Op) {
-	if name := (key{o.prefix, o.seq, uint32(o.length)}); t.byName[name] == o {
-		delete(t.byName, name)
+	if t.byName.remove(o) {
 		t.named[o.length]--
-		t.removed++
-	}
-	// A map keeps its room, which a long download makes megabytes.
-	if worthFreeing := 4096; len(t.byName) == 0 && t.removed >= worthFreeing {
-		t.byName, t.removed = map[key]*Op{}, 0
 	}
 	if t.byID[o.ID] == o {
 		delete(t.byID, o.ID)

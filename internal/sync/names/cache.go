@@ -15,58 +15,58 @@ import (
 // lines of memory. A name may mean something else to another link, but a cached answer is no more
 // of a guess than View.Find's.
 type Cache struct {
+	// Each Put has a number, from 1, and uses the slot at that number modulo the length. Numbers may wrap around.
 	slots  flat.Array[slot] // as many as a power of two
-	newest []uint16         // for each hash, the slot that was last given a name with it
+	newest []uint32         // for each hash, the number of the last Put that had it
+	puts   uint32           // since the cache last grew
 	most   int
-	puts   int // since it last grew
 }
 
 type slot struct {
 	prefix  wire.Tag
-	seq     uint32
-	length  uint8
-	earlier uint16 // the slot before this one with the same hash, which may have been used again since
 	index   dag.Index
 	id      op.ID
-	_       [8]byte // makes 64
+	seq     uint32
+	earlier uint32 // the number of the Put before this one with the same hash
+	length  uint8
 }
 
-// longestChain is how many slots a lookup tries.
-const longestChain = 4
+const (
+	// longestChain is how many slots a lookup tries.
+	longestChain = 4
+	// With so many hashes for each slot, most lookups of a name that is not cached read no slot.
+	hashesPerSlot = 4
+)
 
-// NewCache makes a cache that grows with use, up to that power of two, which is at most 65,536.
+// NewCache makes a cache that grows with use, up to that power of two.
 func NewCache(most int) Cache { return cacheOf(16, most) }
 
 func cacheOf(length, most int) Cache {
-	return Cache{slots: flat.Make[slot](length), newest: make([]uint16, length), most: most}
+	return Cache{slots: flat.Make[slot](length), newest: make([]uint32, hashesPerSlot*length), most: most}
 }
 
-func (c *Cache) newestLike(name *wire.Name) *uint16 {
+func (c *Cache) newestLike(name *wire.Name) *uint32 {
 	const golden = 0x9e3779b97f4a7c15
 	hash := (uint64(name.Prefix>>32) + uint64(name.Seq)<<32) * golden
 	return &c.newest[int(hash>>40)&(len(c.newest)-1)]
 }
 
+func (c *Cache) slot(put uint32) *slot { return c.slots.At(int(put) & (c.slots.Len() - 1)) }
+
 func (c *Cache) find(name *wire.Name) *slot {
 	if name.ID != nil {
 		return nil
 	}
-	at := *c.newestLike(name)
-	for range longestChain {
-		s := c.slots.At(int(at))
+	put := *c.newestLike(name)
+	for tried := 0; tried < longestChain && c.puts-put < uint32(c.slots.Len()); tried++ {
+		s := c.slot(put)
 		if s.prefix == name.Prefix && s.seq == name.Seq && s.length == name.Length {
 			return s
 		}
-		if c.age(s.earlier) <= c.age(at) {
-			break
-		}
-		at = s.earlier
+		put = s.earlier
 	}
 	return nil
 }
-
-// age counts the slots that have been filled since this one was.
-func (c *Cache) age(at uint16) int { return (c.puts - 1 - int(at)) & (len(c.newest) - 1) }
 
 // Get returns an operation's index and its id, which is valid until the next Put. The index is
 // zero if the name is not cached.
@@ -82,13 +82,13 @@ func (c *Cache) Put(name *wire.Name, i dag.Index, id *op.ID) {
 	if name.ID != nil {
 		return
 	}
-	if length := c.slots.Len(); c.puts == length && length < c.most {
+	if length := c.slots.Len(); int(c.puts) == length && length < c.most {
 		*c = cacheOf(min(4*length, c.most), c.most)
 	}
-	at, newest := c.puts&(c.slots.Len()-1), c.newestLike(name)
-	c.slots.Set(at, slot{prefix: name.Prefix, seq: name.Seq, length: name.Length, earlier: *newest, index: i, id: *id})
-	*newest = uint16(at)
 	c.puts++
+	newest := c.newestLike(name)
+	*c.slot(c.puts) = slot{prefix: name.Prefix, seq: name.Seq, length: name.Length, earlier: *newest, index: i, id: *id}
+	*newest = c.puts
 }
 
 // Forget is for a name that has proved to mean something else to some link.

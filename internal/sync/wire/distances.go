@@ -34,15 +34,42 @@ func appendDistances(b []byte, set Distances) []byte {
 		}
 		next = word.First + 64
 
-		var packed uint64
-		mask, count := nonzeroBytes(word.Bits), 0
-		for left := mask; left != 0; left, count = left&(left-1), count+1 {
-			packed |= word.Bits >> (8 * bits.TrailingZeros8(left) & 63) & 0xff << (8 * count & 63)
-		}
+		mask := nonzeroBytes(word.Bits)
+		low, high := &spreads[mask%16], &spreads[mask/16]
+		packed := low.pack(word.Bits) | high.pack(word.Bits>>32)<<(8*low.count&63)
 		b = littleEndian.AppendUint64(append(b, mask), packed)
-		b = b[:len(b)-8+count]
+		b = b[:len(b)-8+low.count+high.count]
 	}
 	return b
+}
+
+// A spread moves the bytes that half of a mask names between their places in half a word and their packed
+// places. A loop over the bytes would end at a branch that the processor cannot predict.
+type spread struct {
+	moved [4]uint32 // the bytes of the half word that lie 0, 1, 2 and 3 places above their packed places
+	count int
+}
+
+var spreads = func() (all [16]spread) {
+	for mask := range all {
+		for place := range 4 {
+			if s := &all[mask]; mask>>place&1 != 0 {
+				s.moved[place-s.count] |= 0xff << (8 * place)
+				s.count++
+			}
+		}
+	}
+	return all
+}()
+
+func (s *spread) pack(word uint64) uint64 {
+	x := uint32(word)
+	return uint64(x&s.moved[0] | x&s.moved[1]>>8 | x&s.moved[2]>>16 | x&s.moved[3]>>24)
+}
+
+func (s *spread) unpack(packed uint64) uint64 {
+	x := uint32(packed)
+	return uint64(x&s.moved[0] | x<<8&s.moved[1] | x<<16&s.moved[2] | x<<24&s.moved[3])
 }
 
 // nonzeroBytes has bit n set if byte n of a word is not zero.
@@ -63,11 +90,9 @@ func readDistances(r *codec.Reader, spare Distances, most int) Distances {
 			next += 64 * r.AtMost(MaxDistance/64, "the number of skipped words")
 			mask = r.Byte()
 		}
-		var word uint64
-		for _, b := range r.Take(bits.OnesCount8(mask)) {
-			word |= uint64(b) << (8 * bits.TrailingZeros8(mask) & 63)
-			mask &= mask - 1
-		}
+		low, high := &spreads[mask%16], &spreads[mask/16]
+		packed := r.LittleEndian(low.count + high.count)
+		word := low.unpack(packed) | high.unpack(packed>>(8*low.count&63))<<32
 		most -= bits.OnesCount64(word)
 		if word == 0 || most < 0 {
 			r.Failf("a word of near parents is zero, or they are too many")
