@@ -94,6 +94,7 @@ var baseTable = newTable(base)
 // Verify reports whether every signature is good, and empties the Batch.
 func (b *Batch) Verify() bool {
 	defer b.reset()
+	b.sum.reserve(len(b.signatures), len(b.signers)+1)
 	if b.isSpoilt || !b.findPoints() {
 		return false
 	}

@@ -37,6 +37,12 @@ type multiples struct {
 
 func (s *sum) reset() { *s = sum{addends: s.addends[:0], steps: s.steps[:0]} }
 
+// reserve makes room for so many signatures and keys at once, since growing by steps would leave five times as much garbage.
+func (s *sum) reserve(signatures, keys int) {
+	s.addends = slices.Grow(s.addends, signatures+keys*len(table{}))
+	s.steps = slices.Grow(s.steps, signatures*weightDigits+keys*len(s.lists)/pointWidth)
+}
+
 // extend adds so many addends, which the caller must set, and gives the place of the first.
 func (s *sum) extend(count int) (first uint32, added []addend) {
 	place := len(s.addends)

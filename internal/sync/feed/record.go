@@ -102,3 +102,15 @@ func (f *Feed) addFar(r *wire.Record, stored *dag.Record, parent dag.Index) {
 		*r.PrevID = history.ID(parent)
 	}
 }
+
+// appendHint appends the hint for an entry's record, if the reader wants it. Only a new operation's is worth working out.
+func (f *Feed) appendHint(frame []byte, entry uint64, record []byte) []byte {
+	if !f.wanted.Hints {
+		return frame
+	}
+	i := f.told.indexOf(entry)
+	if f.source.isNew(i) {
+		return wire.AppendHint(frame, f.source.Hints.Find(i, record))
+	}
+	return wire.AppendHint(frame, f.source.Hints.Get(i, record))
+}

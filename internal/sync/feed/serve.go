@@ -93,9 +93,7 @@ func (f *Feed) appendForm(frame []byte, next pull) ([]byte, error) {
 	if err != nil {
 		return frame, err
 	}
-	if f.wanted.Hints {
-		frame = wire.AppendHint(frame, f.source.Hints.Get(f.told.indexOf(next.First), record))
-	}
+	frame = f.appendHint(frame, next.First, record)
 	return (&wire.Answer{Record: record}).Append(f.appendCatalog(frame, catalog)), nil
 }
 

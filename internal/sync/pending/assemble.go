@@ -90,7 +90,7 @@ func (p *Pool) findParents(a *arrival) {
 	if a.record != nil || a.parents != nil {
 		return
 	}
-	a.parentage = p.newParentage(1 + len(a.form.Parents))
+	a.parentage = p.spares.newParentage(1 + len(a.form.Parents))
 	for _, id := range a.form.Parents {
 		if i := p.History.Find(id); i != 0 {
 			a.parents = append(a.parents, i)
@@ -108,7 +108,7 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		p.release(a)
 		return false
 	}
-	a.parentage = p.newParentage(1 + len(r.Far) + r.Near.Count())
+	a.parentage = p.spares.newParentage(1 + len(r.Far) + r.Near.Count())
 	found := search{arrival: a, pool: p, end: p.History.Len()}
 	if a.Seq == 1 {
 		found.author, found.partition, found.tag = r.Author, r.Partition, wire.TagOf(r.Author, r.Partition)

@@ -2,10 +2,8 @@ package pending
 
 import (
 	"slices"
-	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
 	"tidewatch.example/tidewatch/internal/core/turn"
@@ -28,32 +26,25 @@ const (
 
 // A batch is arrivals whose signatures are checked together.
 type batch struct {
-	// arrivals are those that have yet to be offered. The pipeline owns them from start until it is done.
+	// The pipeline owns the arrivals from start until it is done.
 	arrivals []*arrival
+	offered  int // how many of them have been
 	work     int
-	// ids has the memory of the arrivals' heldIDs. In a backlog that is a room from idRooms.
-	ids  []op.ID
-	room *idRoom
+	// ids has the memory of the arrivals' heldIDs.
+	ids []op.ID
 	// job is set once the batch is started, and until its results have been taken.
 	job *pipeline.Batch
 }
 
-// An idRoom holds the ids of any batch.
-type idRoom [mostBatchIDs + limit.Parents]op.ID
-
-var idRooms = sync.Pool{New: func() any { return new(idRoom) }}
-
-// giveBackRoom is for a batch whose arrivals have all been built.
-func (b *batch) giveBackRoom() {
-	if b.room != nil {
-		idRooms.Put(b.room)
-	}
-	b.ids, b.room = nil, nil
+// empty keeps the batch's memory.
+func (b *batch) empty() {
+	clear(b.arrivals)
+	*b = batch{arrivals: b.arrivals[:0], ids: b.ids[:0]}
 }
 
 // gather adds an assembled arrival to the open batch, and starts that if it is full.
 func (p *Pool) gather(a *arrival) {
-	b := &p.open
+	b := p.open
 	b.arrivals = append(b.arrivals, a)
 	b.work += 1 + a.bulk()
 	if b.work >= max(p.budget/batchesPerBudget, leastBatchWork) || len(b.ids) >= mostBatchIDs {
@@ -63,9 +54,11 @@ func (p *Pool) gather(a *arrival) {
 
 // start hands the open batch to the pipeline.
 func (p *Pool) start() {
-	b, arrivals := new(p.open), p.open.arrivals
-	p.open = batch{arrivals: make([]*arrival, 0, len(arrivals)), room: idRooms.Get().(*idRoom)}
-	p.open.ids = p.open.room[:0]
+	b, arrivals := p.open, p.open.arrivals
+	p.spares.backlogAt = p.calledAt
+	if p.open = p.spares.batches.take(); p.open == nil {
+		p.open = &batch{arrivals: make([]*arrival, 0, cap(arrivals)), ids: make([]op.ID, 0, cap(b.ids))}
+	}
 	b.job = p.Pipeline.Start(func() []*op.Op {
 		var builder builder
 		return builder.unverified(arrivals)
@@ -102,8 +95,7 @@ func (p *Pool) closeOpen(now time.Time) {
 		}
 		p.offerFirst(now, a)
 	}
-	clear(arrivals)
-	p.open.arrivals, p.open.work = arrivals[:0], 0
+	p.open.empty()
 }
 
 // takeResults gives each arrival the verdict on its signatures. The results are for builder.unverified.
@@ -124,20 +116,18 @@ func (p *Pool) offerOldest(now time.Time, most int) (work int) {
 		_, results := b.job.Wait()
 		p.takeResults(b.arrivals, results)
 		b.job = nil
-		b.giveBackRoom()
 	}
-	for count := 0; work < most && len(b.arrivals) > 0; b.arrivals, count = b.arrivals[1:], count+1 {
+	for count := 0; work < most && b.offered < len(b.arrivals); b.offered, count = b.offered+1, count+1 {
 		if count%history.WarmedOps == 0 {
-			p.warm(b.arrivals)
+			p.warm(b.arrivals[b.offered:])
 		}
-		work += 1 + b.arrivals[0].bulk()
-		p.offerFirst(now, b.arrivals[0])
+		work += 1 + b.arrivals[b.offered].bulk()
+		p.offerFirst(now, b.arrivals[b.offered])
 	}
-	if len(b.arrivals) == 0 {
+	if b.offered == len(b.arrivals) {
 		p.started = slices.Delete(p.started, 0, 1)
-	}
-	if len(p.started)+len(p.open.arrivals) == 0 {
-		p.open.giveBackRoom()
+		b.empty()
+		p.spares.batches.put(b, batchesAhead)
 	}
 	return work
 }

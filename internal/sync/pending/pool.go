@@ -91,7 +91,7 @@ type Pool struct {
 	first, climber int
 
 	// open is the batch that is being gathered, and started has those in the pipeline, oldest first.
-	open    batch
+	open    *batch
 	started []*batch
 	// oldestIsDue is set by fill if the oldest started batch is the next thing to be offered.
 	oldestIsDue bool
@@ -99,12 +99,11 @@ type Pool struct {
 	db *op.ID
 
 	// The rest is scratch space.
-	record        wire.Record
-	builder       builder
-	spareParents  spares[parentage]
-	spareArrivals spares[*arrival]
-	warmedChains  [history.WarmedOps]uint32
-	warmed        [history.WarmedOps]*op.Op
+	record       wire.Record
+	builder      builder
+	spares       spares
+	warmedChains [history.WarmedOps]uint32
+	warmed       [history.WarmedOps]*op.Op
 }
 
 // An arrival is one link's copy of an operation.
@@ -161,7 +160,7 @@ type parentage struct {
 func NewPool(config Config) *Pool {
 	return &Pool{
 		Config: config, batch: limit.AdmitBatch / 4, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
-		db:         new(op.ID),
+		db: new(op.ID), open: new(batch),
 		farParents: names.NewCache(2048),
 		aside:      aside{copies: map[*missing.Op]*arrival{}},
 	}
@@ -179,6 +178,9 @@ func (a *arrival) bulk() int {
 // whether more could be admitted at once.
 func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.pace(now)
+	if len(p.started)+len(p.open.arrivals) == 0 && p.spares.review(now) {
+		p.open = new(batch)
+	}
 	p.reviewAside(now)
 	p.expireAside(now)
 	p.work, p.budget = 0, min(p.batch, most)
@@ -332,56 +334,24 @@ func (p *Pool) stopWaiting(a *arrival) {
 	a.parent = nil
 }
 
-// These bound the arrivals and the parentages that are kept for use again, and the parents that those have room for.
-const mostSpares, mostSpareParents = 512, 96 << 10
-
 // release gives back the memory of an arrival that is finished with. The next to come may take its place.
 func (p *Pool) release(a *arrival) {
 	a.source.list.Hold(-a.bytes)
 	a.source.arrivals--
 	p.disassemble(a)
 	a.record, a.form, a.verified = nil, nil, op.Verified{}
-	p.spareArrivals.put(a, mostSpares)
+	p.spares.arrivals.put(a, p.spares.most())
 }
 
 // disassemble takes an arrival back to the state in which it came.
 func (p *Pool) disassemble(a *arrival) {
 	if a.parents != nil {
-		clear(a.unheld)
-		clear(a.assumed)
-		p.spareParents.put(parentage{a.parents[:0], a.unheld[:0], a.assumed[:0]}, min(mostSpares, mostSpareParents/(1+cap(a.parents))))
+		p.spares.putParentage(a.parentage)
 	}
 	a.copy, a.parentage, a.walk = nil, parentage{}, nil
 	if a.record != nil {
 		a.form, a.verified = nil, op.Verified{}
 	}
-}
-
-// newParentage is empty, and has room for so many parents that are held.
-func (p *Pool) newParentage(count int) parentage {
-	spare := p.spareParents.take()
-	if cap(spare.parents) < count {
-		spare.parents = make([]dag.Index, 0, count+count/4)
-	}
-	return spare
-}
-
-// spares keeps a few things for use again. Garbage costs a microsecond a kilobyte.
-type spares[T any] []T
-
-func (s *spares[T]) put(spare T, most int) {
-	if len(*s) < most {
-		*s = append(*s, spare)
-	}
-}
-
-// take returns the zero T if there is no spare.
-func (s *spares[T]) take() (spare T) {
-	if last := len(*s) - 1; last >= 0 {
-		spare = (*s)[last]
-		*s = slices.Delete(*s, last, last+1)
-	}
-	return spare
 }
 
 // Len is the number of operations that are in memory and not admitted.
@@ -397,7 +367,7 @@ func (p *Pool) Len() int {
 func (p *Pool) Ready() int {
 	count := len(p.later) + len(p.open.arrivals)
 	for _, b := range p.started {
-		count += len(b.arrivals)
+		count += len(b.arrivals) - b.offered
 	}
 	for _, s := range p.sources {
 		count += s.queue.len()

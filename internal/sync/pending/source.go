@@ -177,7 +177,7 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 }
 
 func (s *Source) take(come arrival, size int) {
-	a := s.pool.spareArrivals.take()
+	a := s.pool.spares.arrivals.take()
 	if a == nil {
 		a = new(arrival)
 	}
