@@ -245,15 +245,11 @@ func (r *run) absorbedBy(newer Pos) bool {
 // sortedKeys returns the keys of the positions past after, for a run that starts past base.
 func (r *Reader) sortedKeys(after, base Pos) ([]idKey, error) {
 	keys := make([]idKey, 0, r.len-after)
-	for p := after + 1; p <= r.len; {
-		number, place := locate(p)
-		b, err := r.block(number)
-		if err != nil {
-			return nil, err
-		}
-		for ; place < blockEntries && p <= r.len; place, p = place+1, p+1 {
-			keys = append(keys, idKey(prefixOf(&b.entries[place].ID))<<32|idKey(p-base))
-		}
+	for p, e := range r.Entries(after+1, r.len) {
+		keys = append(keys, idKey(prefixOf(&e.ID))<<32|idKey(p-base))
+	}
+	if len(keys) < int(r.len-after) {
+		return nil, r.Err()
 	}
 	slices.Sort(keys)
 	return keys, nil

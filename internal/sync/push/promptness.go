@@ -7,7 +7,7 @@ import "time"
 type Promptness struct {
 	prompt bool // in the last period
 	// These describe the period that is being counted.
-	began            time.Time
+	ends             time.Time
 	expected, listed int
 }
 
@@ -16,11 +16,11 @@ const leastExpected = 4
 
 // Expect counts an operation that has just been admitted, which the link may have listed already.
 func (d *Promptness) Expect(now time.Time, listed bool) {
-	if d.expected >= leastExpected && now.Sub(d.began) >= time.Second {
+	if d.expected >= leastExpected && !now.Before(d.ends) {
 		*d = Promptness{prompt: 2*d.listed >= d.expected}
 	}
 	if d.expected == 0 {
-		d.began = now
+		d.ends = now.Add(time.Second)
 	}
 	d.expected++
 	if listed {
