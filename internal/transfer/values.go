@@ -152,8 +152,10 @@ func integerOf(word, decimalMark string) (op.Value, error) {
 
 func numberOf(word, decimalMark string) (op.Value, error) {
 	word = withPoint(word, decimalMark)
-	if n, err := strconv.ParseInt(word, 10, 64); err == nil {
-		return op.Int(n), nil
+	if !strings.Contains(word, ".") { // A failure would allocate its error.
+		if n, err := strconv.ParseInt(word, 10, 64); err == nil {
+			return op.Int(n), nil
+		}
 	}
 	f, isNumber := decimalOf(word)
 	if !isNumber {

@@ -13,7 +13,7 @@ type RowKey struct {
 
 // KeyOf names the row with a primary key.
 func KeyOf(table schema.TableID, key []op.Value) RowKey {
-	var b []byte
+	b := make([]byte, 0, 128) // on the stack
 	for _, v := range key {
 		b = op.AppendValue(b, v)
 	}

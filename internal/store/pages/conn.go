@@ -120,6 +120,7 @@ func (c *Conn) Detach() {
 	}
 	c.file.reset(nil)
 	c.file.isConfidential = false
+	c.file.halter.forget()
 }
 
 // KeepOffDisk keeps the connection's temporary files in memory until Detach, so that what it sorts leaves no trace.
@@ -168,6 +169,7 @@ func (c *Conn) Close() error {
 		err = c.Conn.Close()
 	}
 	c.file.reset(nil)
+	c.file.halter.forget()
 	c.total.Close()
 	vfs.Unregister(c.vfs)
 	return err

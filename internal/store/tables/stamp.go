@@ -58,6 +58,9 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)
 	}
 	keep := func(id op.ID, depth uint32) {
+		if len(t.stamped) == 0 {
+			t.stamped = s.stamped // which spares a large transaction a second map
+		}
 		for k, row := range s.stamped {
 			row.depth, row.insertDepth = min(row.depth, depth), min(row.insertDepth, depth)
 			if row.ownLife != 0 {
@@ -75,7 +78,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
 // Advance does so too, as it is given all that were.
 func (t *Tables) Forget() {
-	clear(t.stamped)
+	t.stamped = nil
 	clear(t.stampedUnderRules1)
 	t.rowIDs = nil
 }
@@ -118,7 +121,9 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 }
 
 func (s *stamper) stampAll() op.Rows {
-	s.tx.Edits = append(s.ties(), s.tx.Edits...)
+	if ties := s.ties(); len(ties) > 0 {
+		s.tx.Edits = append(ties, s.tx.Edits...)
+	}
 	rows := make(op.Rows, len(s.tx.Edits))
 	for i, e := range s.tx.Edits {
 		rows[i] = s.stamp(i, e)

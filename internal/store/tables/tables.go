@@ -197,7 +197,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	if o.AlwaysPatch {
 		store.AlwaysPatch()
 	}
-	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[merge.RowKey]stagedRow{}, stampedUnderRules1: causes.Staged{}, keptRowIDs: new(rowIDBatch)}
+	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stampedUnderRules1: causes.Staged{}, keptRowIDs: new(rowIDBatch)}
 	t.beginCheckpoint()
 	f := t.fold
 	if err := f.load(log); err != nil {
