@@ -131,12 +131,14 @@ func (job *csvImport) tryRows(ctx context.Context, trial *replica.Trial, rows []
 }
 
 func (job *csvImport) tryTogether(ctx context.Context, trial *replica.Trial, rows []row) (replica.Footprint, error) {
-	writes := make([][]sandbox.Statement, len(rows))
+	writes, statements := make([][]sandbox.Statement, len(rows)), make([]sandbox.Statement, 0, len(rows))
 	for i, r := range rows {
 		if r.err != nil {
 			return replica.Footprint{}, r.err
 		}
-		writes[i] = job.sheet.statements(r, job.Update)
+		from := len(statements)
+		statements = job.sheet.appendStatements(statements, r, job.Update)
+		writes[i] = statements[from:]
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 	defer cancel()
@@ -192,8 +194,9 @@ func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
 	statements := make([]sandbox.Statement, 0, len(rows))
 	counts := make([]int, len(rows)) // of each row's statements
 	for i, r := range rows {
-		own := job.sheet.statements(r, job.Update)
-		statements, counts[i] = append(statements, own...), len(own)
+		from := len(statements)
+		statements = job.sheet.appendStatements(statements, r, job.Update)
+		counts[i] = len(statements) - from
 	}
 	saved, err := job.replica.Execute(ctx, statements, nil, "")
 	if half := len(rows) / 2; half > 0 && errors.Is(err, op.ErrTooLarge) {

@@ -39,7 +39,6 @@ type recordReader struct {
 	separator string
 	fieldEnds string // the separator and lineEnd
 	lineEnd   string // LF, which may follow CRs, or else a lone CR
-	width     int    // how many fields the last record had
 	lines     int    // how many have been read
 }
 
@@ -79,9 +78,9 @@ func (r *recordReader) until(characters string) string {
 	return r.take(n)
 }
 
-// next reads a record. After an error, it goes on at the next line.
-func (r *recordReader) next() record {
-	next := record{line: r.lines + 1, fields: make([]field, 0, r.width)}
+// next reads a record, into the memory of some spare fields. After an error, it goes on at the next line.
+func (r *recordReader) next(spare []field) record {
+	next := record{line: r.lines + 1, fields: spare[:0]}
 	for {
 		f, err := r.field()
 		if err != nil {
@@ -92,7 +91,6 @@ func (r *recordReader) next() record {
 		next.fields = append(next.fields, f)
 		if !r.skip(r.separator) {
 			r.skip(r.lineEnd)
-			r.width = len(next.fields)
 			return next
 		}
 	}

@@ -23,8 +23,8 @@ type rowShape struct {
 	mayExist bool
 }
 
-// statements gives the SQL that saves a row. To update, that sets the row if it exists and differs, and otherwise inserts it.
-func (s *sheet) statements(r row, update bool) []sandbox.Statement {
+// appendStatements appends the SQL that saves a row. To update, that sets the row if it exists and differs, and otherwise inserts it.
+func (s *sheet) appendStatements(statements []sandbox.Statement, r row, update bool) []sandbox.Statement {
 	shape := rowShape{mayExist: update && r.keyIn(s.table.Key) != ""}
 	for _, number := range r.unset {
 		shape.unset += strconv.Itoa(number) + " "
@@ -37,14 +37,23 @@ func (s *sheet) statements(r row, update bool) []sandbox.Statement {
 		forms = s.formsFor(r.unset, shape.mayExist)
 		s.forms[shape] = forms
 	}
-	statements := make([]sandbox.Statement, len(forms))
-	for i, f := range forms {
-		statements[i] = sandbox.Statement{SQL: f.sql, Params: make([]op.Value, len(f.params))}
-		for place, number := range f.params {
-			statements[i].Params[place] = r.values[number]
-		}
+	for _, f := range forms {
+		statements = append(statements, sandbox.Statement{SQL: f.sql, Params: f.paramsFrom(r.values)})
 	}
 	return statements
+}
+
+// paramsFrom picks the parameters out of a row's values. It shares those that are already in their places.
+func (f form) paramsFrom(values []op.Value) []op.Value {
+	inPlace := 0
+	for inPlace < len(f.params) && f.params[inPlace] == inPlace {
+		inPlace++
+	}
+	params := slices.Grow(values[:inPlace:inPlace], len(f.params)-inPlace)
+	for _, number := range f.params[inPlace:] {
+		params = append(params, values[number])
+	}
+	return params
 }
 
 func (s *sheet) formsFor(unset []int, mayExist bool) (forms []form) {

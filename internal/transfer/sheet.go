@@ -56,7 +56,7 @@ func readSheet(file []byte, table *schema.Table) (*sheet, error) {
 	for _, separator := range separators {
 		var above []record
 		for r := newRecordReader(text, separator); !r.atEnd() && len(above) < titleLines; {
-			next := r.next()
+			next := r.next(nil)
 			if next.isBlank() {
 				continue
 			}
@@ -164,10 +164,12 @@ func (s *sheet) survey() {
 }
 
 // records yields the body's records, each with the share of the file that has been read. It leaves out those that are no rows.
+// A record is good until the next.
 func (s *sheet) records(note func(line int, why string)) iter.Seq2[record, float64] {
 	return func(yield func(record, float64) bool) {
+		var next record
 		for r := s.body; !r.atEnd(); {
-			switch next := r.next(); {
+			switch next = r.next(next.fields); {
 			case next.isBlank() && !s.isEmptyRow(next):
 			case s.repeatsHeader(next):
 				note(next.line, "skipped, since it repeats the line that names the columns")

@@ -140,6 +140,9 @@ func (rows Rows) appendTo(b []byte, _ []ID) []byte {
 	numbers := causeNumbers{}
 	b = codec.AppendInt(b, len(rows))
 	for _, c := range rows {
+		if isNearlyFull := cap(b)-len(b) < len(b)/8; isNearlyFull {
+			b = slices.Grow(b, len(b)) // Append would grow a large operation by quarters.
+		}
 		b = c.appendOpening(b, numbers)
 		b = codec.AppendInt(b, len(c.Key))
 		for _, v := range c.Key {
