@@ -181,7 +181,7 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 	e.sortKey = appendSortKey(e.sortKey[:0], &k)
 	for n, depth := en.root, 0; depth < mostLevels; depth++ {
 		en.path[depth].page, en.depth = n, depth
-		g := e.guides.byPage[n]
+		g := e.guides.get(n)
 		if g != nil {
 			if child, i := g.find(e.sortKey); child != 0 {
 				n, en.path[depth].child = child, int32(i)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+
+	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 // A guide is what a descent needs of an interior page, in about a fifth of its bytes. The interior pages of a table
@@ -94,19 +96,47 @@ func (g guide) find(sortKey []byte) (child uint32, i int) {
 	return binary.BigEndian.Uint32(g), i
 }
 
-// A guideCache has the guides of the pages that an Editor has passed. When it is full, it drops some at random.
+// A guideCache has the guides of the pages that an Editor has passed. When it is full, it drops the oldest.
 type guideCache struct {
-	byPage map[uint32]guide
-	bytes  int
+	// bytes has the guides end to end, each after its page's number and its own length. Some have been removed.
+	bytes   flat.Array[byte]
+	removed int               // how many of the bytes those take
+	byPage  map[uint32]extent // in bytes
 
 	draft, sortKey, previous []byte // scratch space
 }
 
-// guideOverhead is what a guide takes in the map.
-const guideOverhead = 48
+type extent struct{ from, to uint32 }
+
+const guideHeadBytes = pageNumberBytes + 4
+
+// get returns a page's guide, or nil. It is good until the next add.
+func (c *guideCache) get(number uint32) guide {
+	if at, found := c.byPage[number]; found {
+		return c.bytes.Items()[at.from+guideHeadBytes : at.to]
+	}
+	return nil
+}
 
 // add makes the guide of a page that has none, in a tree with so many key fields.
 func (c *guideCache) add(number uint32, p *Page, fields, mostBytes int) {
+	const leastRemoved = 16 << 10
+	switch {
+	case c.byPage == nil:
+		c.byPage = map[uint32]extent{}
+	case c.bytes.Len() > mostBytes || c.removed > leastRemoved+c.bytes.Len()/16:
+		c.compact(mostBytes * 7 / 8)
+	}
+	g, from := c.draftOf(p, fields), c.bytes.Len()
+	c.bytes.Extend(from + guideHeadBytes + len(g))
+	stored := c.bytes.Items()[from:]
+	binary.BigEndian.PutUint32(stored, number)
+	binary.BigEndian.PutUint32(stored[pageNumberBytes:], uint32(len(g)))
+	copy(stored[guideHeadBytes:], g)
+	c.byPage[number] = extent{uint32(from), uint32(c.bytes.Len())}
+}
+
+func (c *guideCache) draftOf(p *Page, fields int) guide {
 	g, previous, most := c.draft[:0], c.previous[:0], math.MaxUint8
 	for i := range p.count() {
 		cell := p[p.offset(i):]
@@ -119,23 +149,29 @@ func (c *guideCache) add(number uint32, p *Page, fields, mostBytes int) {
 		c.sortKey, previous, most = previous, next, mostNewBytes
 	}
 	c.draft, c.previous = binary.BigEndian.AppendUint32(g, p.long(lastChildAt)), previous
-
-	if c.byPage == nil {
-		c.byPage = map[uint32]guide{}
-	}
-	for other := range c.byPage {
-		if c.bytes <= mostBytes {
-			break
-		}
-		c.remove(other)
-	}
-	g = bytes.Clone(c.draft)
-	c.byPage[number], c.bytes = g, c.bytes+cap(g)+guideOverhead
+	return c.draft
 }
 
 func (c *guideCache) remove(number uint32) {
-	if g, found := c.byPage[number]; found {
-		c.bytes -= cap(g) + guideOverhead
-		delete(c.byPage, number)
+	at := c.byPage[number]
+	c.removed += int(at.to - at.from)
+	delete(c.byPage, number)
+}
+
+// compact closes the gaps, and drops the oldest guides until at most so many bytes are left.
+func (c *guideCache) compact(mostBytes int) {
+	all, kept := c.bytes.Items(), extent{}
+	for at := (extent{}); int(at.to) < len(all); {
+		number, length := binary.BigEndian.Uint32(all[at.to:]), binary.BigEndian.Uint32(all[at.to+pageNumberBytes:])
+		switch at = (extent{at.to, at.to + guideHeadBytes + length}); {
+		case c.byPage[number] != at:
+		case len(all)-c.removed > mostBytes:
+			c.remove(number)
+		default:
+			kept = extent{kept.to, kept.to + uint32(copy(all[kept.to:], all[at.from:at.to]))}
+			c.byPage[number] = kept
+		}
 	}
+	c.bytes.Truncate(int(kept.to))
+	c.removed = 0
 }

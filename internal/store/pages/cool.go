@@ -38,15 +38,15 @@ func (w *warmth) note(p pin, was *version, versions *table) bool {
 	return warm
 }
 
-// takeCooled appends the warm versions that have not changed for longest, if there are
-// too many. The latest snapshot pins them.
-func (w *warmth) takeCooled(cold []pin, versions *table) []pin {
+// takeCooled appends the warm versions that have stopped changing by an epoch, and those that have not
+// changed for longest if there are too many. The latest snapshot pins them.
+func (w *warmth) takeCooled(cold []pin, epoch uint64, versions *table) []pin {
 	excess := versions.buffered - len(cold) - w.most
 	gone := func(p pin) bool {
 		v := versions.newest(p.page)
 		return v.epoch != p.epoch || v.content == 0
 	}
-	for ; excess > 0 && len(w.queue) > 0; w.queue = w.queue[1:] {
+	for ; len(w.queue) > 0 && (excess > 0 || w.queue[0].epoch+w.span() < epoch); w.queue = w.queue[1:] {
 		if !gone(w.queue[0]) {
 			cold = append(cold, w.queue[0])
 			excess--
@@ -105,7 +105,7 @@ func (s *Store) cool(cold []pin) {
 	defer s.evicting.Unlock()
 	s.mu.RLock()
 	s.warmth.tidy(&s.versions)
-	cold = s.warmth.takeCooled(cold, &s.versions)
+	cold = s.warmth.takeCooled(cold, s.latest.epoch, &s.versions)
 	cold = s.warmth.takeEdited(cold, &s.versions)
 	s.mu.RUnlock()
 	if len(cold) <= limit.CooledPageBytes/Size {
