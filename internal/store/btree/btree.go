@@ -3,7 +3,7 @@
 //
 // An entry is put in place by descending through cached guides to the interior pages. If the
 // leaf is known to have room, the change is only noted beside it as an edit, much as in a Bw-tree. Whoever
-// reads that page applies its edits. A leaf is read here only to be split, or to lose an entry.
+// reads that page applies its edits. A leaf is read here only if it may be full, or may lose its last entry.
 //
 // The package knows ascending keys in the collation BINARY, and records that fit their page. It declines a
 // change that needs overflow pages or frees a page, and the caller then gives that change to SQLite.
@@ -14,6 +14,7 @@ package btree
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -30,15 +31,18 @@ type Pager interface {
 	Write(n uint32) (*Page, error)
 	// Blank is Write for a page whose content does not matter. The database grows to hold it.
 	Blank(n uint32) *Page
-	// CanDefer reports, without reading the page, whether it is a leaf that takes one more edit
-	// and has room for so many more bytes. See Page.Room.
-	CanDefer(n uint32, growth int) bool
+	// CanDefer reports, without reading the page, whether it is a leaf that takes one more edit,
+	// and has the slack that the edit uses.
+	CanDefer(n uint32, uses Slack) bool
 	// Defer is CanDefer, and if it reports true has kept a copy of an edit for Page.Apply.
-	Defer(n uint32, edit []byte, growth int) bool
+	Defer(n uint32, edit []byte, uses Slack) bool
 }
 
+// Slack is what a leaf can give up without being split or freed: its free bytes, and all of its cells but one.
+type Slack struct{ Bytes, Cells int32 }
+
 // MostKeyFields is the most that a Tree may have.
-const MostKeyFields = 255
+const MostKeyFields = removalBit - 1
 
 // A Tree describes a table or one of its indexes.
 type Tree struct {
@@ -61,19 +65,23 @@ func (t *Tree) cellBytes(record int, row []op.Value) int {
 	return max(size, shortestCell)
 }
 
-// appendEdit appends the edit that puts a row in a leaf, unless its record is too long.
-func (t *Tree) appendEdit(b []byte, row []op.Value) (_ []byte, fits bool) {
-	record, header := measureRecord(t.Fields, row)
+// appendEdit appends the edit that puts a row in a leaf or removes it, unless its record is too long.
+func (t *Tree) appendEdit(b []byte, row []op.Value, isRemoval bool) (_ []byte, fits bool) {
+	fields, head := t.Fields, byte(t.KeyFields)
+	if isRemoval {
+		fields, head = fields[:t.KeyFields], head|removalBit
+	}
+	record, header := measureRecord(fields, row)
 	if record > mostLocalInIndex {
 		return b, false
 	}
-	b = append(b, byte(t.KeyFields))
+	b = append(b, head)
 	end := len(b) + t.cellBytes(record, row)
 	b = appendVarint(b, uint64(record))
 	if t.KeyFields == 0 {
 		b = appendVarint(b, uint64(row[t.RowID].Int()))
 	}
-	b = appendRecord(b, header, t.Fields, row)
+	b = appendRecord(b, header, fields, row)
 	return append(b, make([]byte, end-len(b))...), true
 }
 
@@ -92,7 +100,7 @@ type entry struct {
 	root      uint32
 	from, to  int // its edit, in Change.edits
 	isRemoval bool
-	growth    int // the most bytes that its leaf loses to it
+	uses      Slack // the most that its leaf loses to it
 
 	// The Editor fills these in. The path goes from the root to the page that has the entry, or is to have it.
 	path    [mostLevels]step
@@ -133,9 +141,12 @@ func (c *Change) Set(trees []Tree, before, after []op.Value) bool {
 // add takes the fewest bytes that the entry frees, by replacing another.
 func (c *Change) add(t *Tree, row []op.Value, isRemoval bool, freed int) (fits bool) {
 	from := len(c.edits)
-	c.edits, fits = t.appendEdit(c.edits, row)
-	cell := len(c.edits) - from - 1
-	c.entries = append(c.entries, entry{root: t.Root, from: from, to: len(c.edits), isRemoval: isRemoval, growth: cell + offsetBytes - freed})
+	c.edits, fits = t.appendEdit(c.edits, row, isRemoval)
+	uses := Slack{Cells: 1}
+	if cell := len(c.edits) - from - 1; !isRemoval {
+		uses = Slack{Bytes: int32(cell + offsetBytes - freed)}
+	}
+	c.entries = append(c.entries, entry{root: t.Root, from: from, to: len(c.edits), isRemoval: isRemoval, uses: uses})
 	return fits
 }
 
@@ -157,6 +168,11 @@ type Editor struct {
 // Forget must be told of each page that is changed other than by the editor.
 func (e *Editor) Forget(page uint32) { e.guides.remove(page) }
 
+// Learn copies what another editor remembers. Their pagers must have the same pages.
+func (e *Editor) Learn(from *Editor) {
+	e.guides = guideCache{bytes: from.guides.bytes.Clone(), removed: from.guides.removed, byPage: maps.Clone(from.guides.byPage)}
+}
+
 func (e *Editor) fingerOn(page uint32) *finger { return &e.fingers[page%uint32(len(e.fingers))] }
 
 // Make makes a change in all its trees, or declines and makes it in none. After an error it may be half made.
@@ -177,7 +193,7 @@ func (e *Editor) Make(c *Change) (isMade bool, err error) {
 
 // locate finds an entry's path, and changes nothing.
 func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
-	k, _ := keyOf(edit[1:], int(edit[0]))
+	k, _ := keyOf(edit)
 	e.sortKey = appendSortKey(e.sortKey[:0], &k)
 	for n, depth := en.root, 0; depth < mostLevels; depth++ {
 		en.path[depth].page, en.depth = n, depth
@@ -187,7 +203,7 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 				n, en.path[depth].child = child, int32(i)
 				continue
 			}
-		} else if !en.isRemoval && e.Pager.CanDefer(n, en.growth) {
+		} else if e.Pager.CanDefer(n, en.uses) {
 			return true, nil
 		}
 		p, err := e.Pager.Read(n)
@@ -204,7 +220,7 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 			return false, nil
 		case order == 0 && p[0] != tableInterior && en.isRemoval:
 			// Among records that overflow, the search for a put that follows could come out undecided.
-			_, isPlainLeaf := p.Room()
+			_, isPlainLeaf := p.Slack()
 			return isPlainLeaf && (p.count() > 1 || depth == 0), nil
 		case order == 0 && p[0] != tableInterior:
 			_, _, _, overflows := parseCell(p[0], p.cell(i))
@@ -220,7 +236,7 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 // edit puts or removes an entry that has been located.
 func (e *Editor) edit(en *entry, edit []byte) error {
 	last := &en.path[en.depth]
-	if !en.isRemoval && e.Pager.Defer(last.page, edit, en.growth) {
+	if e.Pager.Defer(last.page, edit, en.uses) {
 		return nil
 	}
 	p, err := e.Pager.Write(last.page)
@@ -228,7 +244,7 @@ func (e *Editor) edit(en *entry, edit []byte) error {
 		return err
 	}
 	cell := edit[1:]
-	k, _ := keyOf(cell, int(edit[0]))
+	k, _ := keyOf(edit)
 	i, order := e.fingerOn(last.page).search(p, &k)
 	if order == undecided { // The page has records that overflow, so locate has searched it, and no removal has changed it.
 		i, order = int(last.child), 1
@@ -237,7 +253,9 @@ func (e *Editor) edit(en *entry, edit []byte) error {
 		}
 	}
 	if en.isRemoval {
-		p.remove(i)
+		if order == 0 {
+			p.remove(i)
+		}
 		return nil
 	}
 	if p.IsInterior() { // The keys and the children stay as the page's guide has them.

@@ -21,8 +21,8 @@ func TestSortKeysThatDifferOrderTheirRecords(t *testing.T) {
 	rng, told := rand.New(rand.NewPCG(1, 1)), 0
 	draw := func(first op.Value) (row []op.Value, k key, sortKey []byte) {
 		row = []op.Value{first, values[rng.IntN(len(values))]}
-		edit, _ := tree.appendEdit(nil, row)
-		k, _ = keyOf(edit[1:], tree.KeyFields)
+		edit, _ := tree.appendEdit(nil, row, false)
+		k, _ = keyOf(edit)
 		return row, k, appendSortKey(nil, &k)
 	}
 	pairs := 20 * len(values) * len(values)

@@ -112,13 +112,18 @@ type key struct {
 	rowID  int64
 }
 
-// keyOf reads the key of a leaf's cell, and the size of that cell.
-func keyOf(cell []byte, fields int) (_ key, size int) {
-	kind := byte(indexLeaf)
+// removalBit marks an edit that removes an entry. Its cell has only the fields of the key.
+//
+//	edit = one byte with this bit and the number of fields in the tree's key  cell of a leaf
+const removalBit = 0x80
+
+// keyOf reads the key of the edit that some bytes begin with, and the size of its cell.
+func keyOf(edit []byte) (_ key, size int) {
+	kind, fields := byte(indexLeaf), int(edit[0]&^removalBit)
 	if fields == 0 {
 		kind = tableLeaf
 	}
-	rowID, record, size, _ := parseCell(kind, cell)
+	rowID, record, size, _ := parseCell(kind, edit[1:])
 	return key{fields, record, rowID}, size
 }
 
@@ -247,37 +252,39 @@ func (p *Page) put(i int, cell []byte, replaces bool) bool {
 	return true
 }
 
-// Room is how many bytes a leaf has free. It reports false if edits of the page may not be deferred: it is no leaf,
+// Slack is a leaf's. It reports false if edits of the page may not be deferred: it is no leaf,
 // or has a record that overflows. It takes any bytes, since a page may be of no tree at all.
-func (p *Page) Room() (room int, takesEdits bool) {
+func (p *Page) Slack() (_ Slack, takesEdits bool) {
 	isLeaf := p[0] == indexLeaf || p[0] == tableLeaf
 	if !isLeaf || p.gap() < 0 || p.short(contentAt) > PageSize {
-		return 0, false
+		return Slack{}, false
 	}
 	for i := range p.count() {
 		at := min(p.offset(i), PageSize-2)
 		if p[at] >= 0x80 && (p[at+1] >= 0x80 || int(p[at]&0x7f)<<7|int(p[at+1]) > mostLocalInIndex) {
-			return 0, false
+			return Slack{}, false
 		}
 	}
-	room = p.gap() + int(p[fragmentsAt])
+	room := p.gap() + int(p[fragmentsAt])
 	// A hole begins with the offset of the next, which is greater, and then has its own size.
 	for last, at := 0, p.short(firstHoleAt); last < at && at <= PageSize-2*offsetBytes; last, at = at, p.short(at) {
 		room += p.short(at + offsetBytes)
 	}
-	return room, true
+	return Slack{int32(room), int32(max(p.count()-1, 0))}, true
 }
 
 // Apply makes edits that were deferred, which lie end to end.
-//
-//	edit = the number of fields in the tree's key (one byte)  cell
 func (p *Page) Apply(edits []byte) error {
 	var f finger
 	for len(edits) > 0 {
-		k, size := keyOf(edits[1:], int(edits[0]))
+		k, size := keyOf(edits)
 		i, order := f.search(p, &k)
-		if order == undecided || !p.put(i, edits[1:1+size], order == 0) {
+		isRemoval := edits[0]&removalBit != 0
+		if order == undecided || !isRemoval && !p.put(i, edits[1:1+size], order == 0) {
 			return ErrMalformed
+		}
+		if isRemoval && order == 0 {
+			p.remove(i)
 		}
 		edits = edits[1+size:]
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // Branch opens a connection with the writer's room, attached to a published
-// snapshot. It may work on any goroutine while the writer goes on, and then either
+// snapshot. Branch belongs to the writer's goroutine. The connection may work on any goroutine while the writer goes on, and then either
 // be closed or take the writer's place.
 func (s *Store) Branch(snap *Snapshot) (*Conn, error) {
 	c, err := s.connect(writerTuning)
@@ -16,6 +16,9 @@ func (s *Store) Branch(snap *Snapshot) (*Conn, error) {
 	if err := c.Attach(snap); err != nil {
 		_ = c.Close()
 		return nil, err
+	}
+	if w := s.writer.file; w.base == snap && len(w.committed.frames) == 0 {
+		c.file.editing().editor.Learn(&w.editing().editor)
 	}
 	return c, nil
 }

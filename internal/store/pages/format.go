@@ -81,7 +81,7 @@ func putPlaces(b []byte, places []place) {
 		b = binary.LittleEndian.AppendUint32(b, p.slot)
 		b = binary.LittleEndian.AppendUint32(b, p.sum)
 		b = binary.LittleEndian.AppendUint32(b, p.patchSlot)
-		b = binary.LittleEndian.AppendUint16(b, p.patchBytes)
+		b = binary.LittleEndian.AppendUint16(b, p.counts)
 		b = append(b, p.patchOffset, byte(p.room))
 	}
 }
@@ -89,7 +89,7 @@ func putPlaces(b []byte, places []place) {
 func appendPlaces(places []place, b []byte) []place {
 	for ; len(b) >= placeBytes; b = b[placeBytes:] {
 		p := place{slot: binary.LittleEndian.Uint32(b), sum: binary.LittleEndian.Uint32(b[4:])}
-		p.patchSlot, p.patchBytes = binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint16(b[12:])
+		p.patchSlot, p.counts = binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint16(b[12:])
 		p.patchOffset, p.room = b[14], room(b[15])
 		places = append(places, p)
 	}

@@ -55,7 +55,7 @@ func (p *packer) write(bases *baseRing) (_ []place, err error) {
 
 // add makes a patch for a frame, or else writes its page whole.
 func (p *packer) add(fr frame, bases *baseRing, to *place) (err error) {
-	if fr.buf == nil && int(fr.patchBytes)+len(fr.edits) <= limit.PagePatchBytes {
+	if fr.buf == nil && fr.patchBytes()+len(fr.edits) <= limit.PagePatchBytes {
 		return p.extend(fr, to)
 	}
 	if fr.buf == nil {
@@ -80,7 +80,8 @@ func (p *packer) extend(fr frame, to *place) (err error) {
 	}
 	added := len(p.bytes)
 	p.bytes = appendEdits(p.bytes, fr.edits)
-	*to = place{slot: fr.slot, sum: crc32.Update(fr.sum, castagnoli, p.bytes[added:]), room: roomFor(fr.room.bytes() - int(fr.growth))}
+	*to = place{slot: fr.slot, sum: crc32.Update(fr.sum, castagnoli, p.bytes[added:])}
+	to.setSlack(fr.slackLeft())
 	p.slots.retain(*to)
 	p.patches = append(p.patches, packed{from, len(p.bytes) - from, to})
 	return nil
@@ -142,7 +143,8 @@ func (p *packer) writeBlock(patches []packed) (rest []packed, err error) {
 	offset := 0
 	for _, some := range chosen {
 		for _, patch := range some {
-			patch.place.patchSlot, patch.place.patchBytes, patch.place.patchOffset = slot, uint16(patch.size), uint8(offset/grain)
+			patch.place.patchSlot, patch.place.patchOffset = slot, uint8(offset/grain)
+			patch.place.counts |= uint16(patch.size)
 			p.slots.retain(place{slot: slot})
 			offset += patch.footprint()
 		}

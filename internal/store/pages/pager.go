@@ -82,7 +82,7 @@ func (p *pager) Write(number uint32) (*page, error) {
 		f.slots.frames.put(buf)
 		return nil, err
 	}
-	// A leaf that takes edits is changed here only if it has had too many, is to be split, or must close a hole.
+	// A leaf that takes edits is changed here only if it has had too many, or is short of slack.
 	f.committed.set(f.slots, n, frame{content: content{buf: buf}, isRewritten: p.peek(n).room != noEdits})
 	return buf, nil
 }
@@ -109,16 +109,22 @@ func (p *pager) peek(n uint32) frame {
 	return p.file.base.frameOf(n)
 }
 
-func (p *pager) CanDefer(number uint32, growth int) bool {
+func (p *pager) CanDefer(number uint32, uses btree.Slack) bool {
 	fr := p.peek(ofSQLite(number - 1))
-	return fr.takesEdit(growth)
+	return fr.takesEdit(uses)
 }
 
-func (fr *frame) takesEdit(growth int) bool {
-	return fr.room != noEdits && len(fr.edits) < limit.PageEditBytes && int(fr.growth)+growth <= fr.room.bytes()
+func (fr *frame) takesEdit(uses btree.Slack) bool {
+	left := fr.slackLeft()
+	return fr.room != noEdits && len(fr.edits) < limit.PageEditBytes && uses.Bytes <= left.Bytes && uses.Cells <= left.Cells
 }
 
-func (p *pager) Defer(number uint32, edit []byte, growth int) bool {
+// slackLeft is the least that a leaf has, once its edits are applied.
+func (fr *frame) slackLeft() btree.Slack {
+	return btree.Slack{Bytes: int32(fr.room.bytes()) - fr.used.Bytes, Cells: int32(fr.spareCells()) - fr.used.Cells}
+}
+
+func (p *pager) Defer(number uint32, edit []byte, uses btree.Slack) bool {
 	f, n := p.file, ofSQLite(number-1)
 	fr, isOwn := f.committed.frames[n]
 	if !isOwn {
@@ -127,7 +133,7 @@ func (p *pager) Defer(number uint32, edit []byte, growth int) bool {
 		defer f.base.store.mu.RUnlock()
 		fr = f.base.frameOf(n)
 	}
-	if !fr.takesEdit(growth) {
+	if !fr.takesEdit(uses) {
 		return false
 	}
 	if !isOwn {
@@ -136,7 +142,9 @@ func (p *pager) Defer(number uint32, edit []byte, growth int) bool {
 	if !isOwn && !f.publishes {
 		fr.edits = slices.Clip(fr.edits)
 	}
-	fr.edits, fr.growth = append(fr.edits, edit...), fr.growth+int32(growth)
+	fr.edits = append(fr.edits, edit...)
+	fr.used.Bytes += uses.Bytes
+	fr.used.Cells += uses.Cells
 	if p.lastNumber == n {
 		p.lastNumber = noPage
 	}

@@ -208,12 +208,14 @@ func TestEditedTreesAreThoseThatSQLiteMakes(t *testing.T) {
 	}
 }
 
-// scatteredUpdates saves a table of many leaves, and then updates one row in each of 50 of those.
+// scatteredUpdates saves a table of many leaves, and then updates one row and deletes one in each of 50 of those.
 func scatteredUpdates(t *testing.T, fs *disktest.FS) (s *Store, reads int) {
 	s = open(t, fs)
 	e := newEditedTable(t, s, rand.New(rand.NewPCG(1, 6)), true, 0)
 	commit(t, s, `WITH RECURSIVE n(k) AS (SELECT 1 UNION ALL SELECT k+1 FROM n WHERE k < 2000)
 		INSERT INTO t SELECT k, zeroblob(200), NULL, 100 FROM n`).Release()
+	commit(t, s, `DROP INDEX i`).Release()
+	e.trees = e.trees[:1]
 	save(t, s)
 	fs.SetHook(func(call disktest.Call) error {
 		if call.Kind == disktest.Read {
@@ -226,19 +228,21 @@ func scatteredUpdates(t *testing.T, fs *disktest.FS) (s *Store, reads int) {
 		before := []op.Value{op.Int(1 + 40*k), op.Blob(make([]byte, 200)), {}, op.Int(100)}
 		after := append(before[:3:3], op.Int(101))
 		e.make(before, after, `UPDATE t SET c = ?4 WHERE k = ?1`, after)
+		before[0] = op.Int(3 + 40*k)
+		e.make(before, nil, `DELETE FROM t WHERE k = ?`, before[:1])
 		s.Publish().Release()
 	}
 	save(t, s)
 	return s, reads
 }
 
-func TestAnUpdateIsSavedWithoutReadingItsLeaf(t *testing.T) {
+func TestAChangeIsSavedWithoutReadingItsLeaf(t *testing.T) {
 	fs := disktest.New()
 	if _, reads := scatteredUpdates(t, fs); reads > 1 {
 		t.Errorf("%d reads, want only that of the root", reads)
 	}
 	s := open(t, fs.Crash(nil))
-	if got := ask(t, connect(t, s), s.Publish(), `SELECT count(*) FROM t WHERE c = 101`); got != "50" {
+	if got := ask(t, connect(t, s), s.Publish(), `SELECT sum(c = 101) || ' of ' || count(*) FROM t`); got != "50 of 1950" {
 		t.Errorf("%s rows were updated", got)
 	}
 }
@@ -252,7 +256,7 @@ func TestDamageToAnEditedLeafIsCaught(t *testing.T) {
 		}
 		offset := int64(at.slot) * Size
 		if isInPatch {
-			offset = int64(at.patchSlot)*Size + int64(at.patchOffset)*grain + int64(at.patchBytes) - 1
+			offset = int64(at.patchSlot)*Size + int64(at.patchOffset)*grain + int64(at.patchBytes()) - 1
 		}
 		_, err := s.slots.file.WriteAt([]byte{77}, offset)
 		must(t, err)

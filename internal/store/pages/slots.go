@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/btree"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -22,10 +25,26 @@ type place struct {
 
 	// These are zero if there is no patch.
 	patchSlot   uint32
-	patchBytes  uint16
 	patchOffset uint8 // in grains
 
 	room room
+	// counts has the patch's length in its low bits, and above those how many cells a leaf can lose at the least.
+	counts uint16
+}
+
+const (
+	patchLengthBits = 11
+	mostSpareCells  = 1<<(16-patchLengthBits) - 1
+	// The longest patch, with the head of its last edits, must fit those bits.
+	_ = uint(1<<patchLengthBits - limit.PagePatchBytes - binary.MaxVarintLen32)
+)
+
+func (p place) patchBytes() int { return int(p.counts % (1 << patchLengthBits)) }
+func (p place) spareCells() int { return int(p.counts >> patchLengthBits) }
+
+// setSlack is for the place of a leaf that takes edits, before it is given a patch.
+func (p *place) setSlack(s btree.Slack) {
+	p.room, p.counts = room(min(1+s.Bytes/grain, math.MaxUint8)), uint16(min(s.Cells, mostSpareCells))<<patchLengthBits
 }
 
 // grain is the unit in which one byte can measure a page.
@@ -36,15 +55,13 @@ type room uint8
 
 const noEdits room = 0
 
-func roomFor(bytes int) room { return room(min(1+bytes/grain, 255)) }
-
 func (r room) bytes() int { return (int(r) - 1) * grain }
 
 // placeOf begins the place of a page that is about to be written.
 func placeOf(buf *page) place {
 	p := place{sum: crc32.Checksum(buf[:], castagnoli)}
-	if bytes, takesEdits := buf.Room(); takesEdits {
-		p.room = roomFor(bytes)
+	if slack, takesEdits := buf.Slack(); takesEdits {
+		p.setSlack(slack)
 	}
 	return p
 }
@@ -169,7 +186,7 @@ func (s *slots) appendPatch(b []byte, p place) ([]byte, error) {
 		return b, nil
 	}
 	from := len(b)
-	b = slices.Grow(b, int(p.patchBytes))[:from+int(p.patchBytes)]
+	b = slices.Grow(b, p.patchBytes())[:from+p.patchBytes()]
 	return b, s.readAt(b[from:], p.patchSlot, int(p.patchOffset)*grain)
 }
 

@@ -26,8 +26,8 @@ type content struct {
 	buf *page
 	// edits are to be applied to the page at the frame's place: see btree.Page.Apply. A page's versions
 	// share their bytes, so only the store's writer may append to them in place, and only to the newest.
-	edits  []byte
-	growth int32 // the most bytes of the page's room that they take
+	edits []byte
+	used  btree.Slack // the most that they take of the page's
 }
 
 // editBytes is about how much memory the edits take.
