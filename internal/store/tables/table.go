@@ -50,7 +50,9 @@ func (l *layout) appendKey(b []byte, key []op.Value) []byte {
 	return b
 }
 
-func (l *layout) keyOf(k merge.RowKey) string { return string(l.appendKey(make([]byte, 0, keyPrefix), nil)) + k.Key }
+func (l *layout) keyOf(k merge.RowKey) string {
+	return string(l.appendKey(make([]byte, 0, keyPrefix), nil)) + k.Key
+}
 
 const keyPrefix = 2
 
