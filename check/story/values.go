@@ -14,29 +14,32 @@ import (
 	"tidewatch.example/tidewatch/check/replica"
 )
 
-// Values lists the stories of erasable values and encrypted folders. Many wait for an erasure, so they are not among All.
+// Values lists the stories of erasable values and encrypted folders. Many wait for an erasure, so only a few are among All.
 var Values = slices.Concat([]Story{
 	{"under load: values amid kills, restores, drops, full disks and liars", []int{169, 170, 171, 173, 175, 176, 178, 179, 181}, valuesUnderLoad},
 	{"a photo taken offline crosses a hub that is killed", []int{169, 171, 172, 175}, photoOverTwoHops},
 	{"a phone fetches a photo for another", []int{171}, photoByWayOfAPhone},
 	{"mistakes with values are refused", []int{180}, mistakesWithValues},
 	{"contents() puts nothing into the log", []int{172, 178}, contentsStayOutOfTheLog},
-	{"a liar gets no value of another group", []int{173}, valuesOfAnotherGroup},
 	{"liars only delay a value", []int{170, 171}, liarsAndAValue},
 	{"a quota holds a thief's values back, and nobody else's", []int{174}, valueQuota},
-	{"a value that status calls shared outlasts its author", []int{175}, sharedValue},
 	{"a device that leaves a group hands its values over", []int{176}, leavingWithValues},
 	{"two devices that leave a group keep its only values", []int{176}, bothLeaveWithValues},
-	{"an author that has left a group erases its values there", []int{178}, erasureAfterLeaving},
 	{"a liar cannot make an author that has left give up a value", []int{175, 176}, liarAfterLeaving},
 	{"a backup has the values, and verify finds a damaged one", []int{177}, backupOfValues},
 	{"an erasure reaches every file, and comes no sooner than it may", []int{178, 179}, erasure},
 	{"an erasure reaches a part of a value, and a dropped column", []int{26, 178}, erasureOfLeftovers},
-	{"a handle keeps its value only in an erasable column of its own group", []int{173, 178, 179}, handlesInOtherColumns},
 	{"a revocation and a conflict keep values", []int{179}, valuesOfUndoneDeletes},
 	{"a restored or damaged replica erases nothing that a row names", []int{179}, noErasureWhileRowsLack},
 	{"a full disk refuses a value, and loses none", []int{26, 169, 171}, valuesOnAFullDisk},
-}, encryptionStories)
+}, shortValueStories, encryptionStories)
+
+var shortValueStories = []Story{
+	{"a liar gets no value of another group", []int{173}, valuesOfAnotherGroup},
+	{"a value that status calls shared outlasts its author", []int{175}, sharedValue},
+	{"an author that has left a group erases its values there", []int{178}, erasureAfterLeaving},
+	{"a handle keeps its value only in an erasable column of its own group", []int{173, 178, 179}, handlesInOtherColumns},
+}
 
 // eraseAfter is the wait of the devices that are started with soon.
 const eraseAfter = 4 * time.Second
@@ -290,6 +293,12 @@ func sharedValue(s *stage) {
 	time.Sleep(time.Second)
 	isShared := taker.status().text("values", "unshared") == "0"
 	require(!isShared || viewer.fileWith(photo.mark) != "", "the author's status calls a photo shared, of which it has the only copy")
+	request := object{}
+	s.eventually(func() {
+		answer := taker.call("POST /v1/sync", request)
+		request["since"] = answer["since"]
+		require(answer.text("done") == "false" && answer.text("unshared") == "1", "with the only copy of a photo, a sync gives %v", answer)
+	})
 	taker.link(hub)
 	taker.awaitValues("unshared", "0")
 	taker.wipe()

@@ -97,6 +97,9 @@ func (k *Keeper) review(ctx context.Context, asked ...value.Handle) (Census, err
 	maps.Copy(k.named, census.Named)
 	for _, h := range census.Covered {
 		if _, isNamed := census.Named[h]; isNamed {
+			if k.countdown.End(h) {
+				k.hasEndedWait = true
+			}
 			continue
 		}
 		delete(k.named, h)

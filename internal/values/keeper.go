@@ -149,6 +149,8 @@ type Keeper struct {
 	disowned   map[value.Handle]bool
 	keptAt     map[value.Handle]time.Time
 	countdown  erasure.Countdown
+	// hasEndedWait is set if a review has changed the countdown since the last sweep.
+	hasEndedWait bool
 }
 
 // A want is a value that the replica is trying to get.

@@ -32,10 +32,11 @@ func must[T any](v T, err error) T {
 
 // A network has the rows, which all its devices see at once.
 type network struct {
-	t     *testing.T
-	mu    sync.Mutex
-	named map[value.Handle]Naming
-	keys  byte
+	t       *testing.T
+	mu      sync.Mutex
+	named   map[value.Handle]Naming
+	deleted []value.Handle
+	keys    byte
 	// cacheBytes is the setting of the devices that start from now on.
 	cacheBytes int64
 }
@@ -71,7 +72,7 @@ func (d *device) IsThrifty() bool { return d.isThrifty }
 func (d *device) Census(context.Context, []value.Handle, func(value.Handle) (Naming, bool)) (Census, error) {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
-	all := slices.Collect(maps.Keys(d.net.named))
+	all := slices.AppendSeq(slices.Clone(d.net.deleted), maps.Keys(d.net.named))
 	return Census{Covered: all, Named: maps.Clone(d.net.named), Position: uint32(len(all) + 1)}, nil
 }
 
@@ -291,7 +292,7 @@ func TestAPeerGetsNothingThatComesJustAfterItsRevocation(t *testing.T) {
 		inNetwork(t, func(t *testing.T, n *network) {
 			hub, revoked := n.add(), n.add()
 			toRevoked := n.connect(hub, revoked, func(m *message) bool {
-				if m.kind == kindHave || m.kind == kindOffer || m.kind == kindData && len(m.data) > 0 {
+				if m.handle != (value.Handle{}) || m.kind == kindData && len(m.data) > 0 {
 					t.Errorf("the hub has sent %+v", m)
 				}
 				return m.kind == kindOpen
@@ -309,6 +310,10 @@ func TestAPeerGetsNothingThatComesJustAfterItsRevocation(t *testing.T) {
 			(*hub.sessions.Load())[toRevoked].remind(false)
 			get := message{kind: kindGet, length: own.BodyBytes(), handle: own}
 			hub.Receive(toRevoked, get.encode())
+			if !staysMember {
+				hub.Status(t.Context())
+				hub.Receive(toRevoked, message{kind: kindOffer, handle: own, data: []byte("north")}.encode())
+			}
 			time.Sleep(2 * peersGap)
 		})
 	}
@@ -354,6 +359,26 @@ func TestAFullDiskOnlyDelaysAValue(t *testing.T) {
 		}
 		hub.disk.SetLimit(0)
 		hub.expectWithin(2*time.Minute, h, photo)
+	})
+}
+
+func TestARowThatLastsASecondBeginsTheWaitAfresh(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		phone := n.add()
+		h := must(phone.Put("north", photo))
+		time.Sleep(15*time.Minute + 30*time.Second)
+		phone.name(h, "north")
+		time.Sleep(1500 * time.Millisecond)
+		n.mu.Lock()
+		delete(n.named, h)
+		n.deleted = append(n.deleted, h)
+		n.mu.Unlock()
+		if time.Sleep(19 * time.Minute); !phone.vault.Has(h) {
+			t.Error("the value is erased early")
+		}
+		if time.Sleep(4 * time.Minute); phone.vault.Has(h) {
+			t.Error("the value is not erased")
+		}
 	})
 }
 

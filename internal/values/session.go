@@ -323,7 +323,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
 		s.announce(h, e.Label)
 	}
-	if peer.Reads.Has(group) || !h.IsOf(group) {
+	if isMember := peer.Link != nil; !isMember || peer.Reads.Has(group) || !h.IsOf(group) {
 		return
 	}
 	_, isNamed := k.naming(h)

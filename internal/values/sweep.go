@@ -108,7 +108,8 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 		}
 	}
 	now := k.now()
-	hasChanged = k.countdown.Update(now, k.EraseAfter, unnamed)
+	hasChanged = k.countdown.Update(now, k.EraseAfter, unnamed) || k.hasEndedWait
+	k.hasEndedWait = false
 	due = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool {
 		standing := standings[held[h].Group]
 		return standing == Synced || standing == Left

@@ -80,6 +80,20 @@ func (c *Countdown) Update(now Moment, wait time.Duration, unnamed map[value.Han
 	return true
 }
 
+// End ends the wait of a value that a row has come to name, and reports whether there was one.
+func (c *Countdown) End(h value.Handle) bool {
+	for i, each := range c.Cohorts {
+		if !each.Values[h] {
+			continue
+		}
+		if delete(each.Values, h); len(each.Values) == 0 {
+			c.Cohorts = slices.Delete(c.Cohorts, i, i+1)
+		}
+		return true
+	}
+	return false
+}
+
 // Hear takes in a peer's running time.
 func (c *Countdown) Hear(peer op.Key, running time.Duration) {
 	for _, each := range c.Cohorts {
