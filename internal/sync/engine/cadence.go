@@ -2,7 +2,6 @@ package engine
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -27,8 +26,9 @@ func (e *Engine) Cadence() Cadence { return e.cadence }
 const (
 	// trafficMemory is about how far back the rate of operations is averaged.
 	trafficMemory = time.Second
-	// openingTime is how long a new link may take to open its lists. The two ends take turns in
-	// that, so each wait for a step would be added to the others.
+	// exchangeTime is how long a pull or the opening of a link's lists should take.
+	exchangeTime = 700 * time.Millisecond
+	// openingTime is how long a replica that is level with few peers allows for an opening.
 	openingTime = 3 * time.Second
 	// bytesPerOp is how many bytes of frames count as one operation, if operations are few and large.
 	bytesPerOp = 2 << 10
@@ -55,14 +55,27 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 // reviewCadence ends a step.
 func (e *Engine) reviewCadence(now time.Time) {
 	e.traffic.endStep(now, e.feeds.Served)
-	longest := limit.QuietStep
-	switch {
-	case now.Sub(e.linkedAt) < openingTime && slices.ContainsFunc(e.links, (*link).isOpening):
-		longest = limit.Step
-	case e.table.Len() > 0: // An operation that is pulled would wait for several steps.
-		longest = limit.FetchingStep
+	e.cadence = e.traffic.cadence(len(e.links), e.longestStep(now))
+}
+
+// longestStep is short while the replica is in an exchange with a peer, since each turn of that waits for a step.
+// An exchange that has already taken long counts for nothing, or one liar could keep a quiet replica busy.
+func (e *Engine) longestStep(now time.Time) time.Duration {
+	level, isFetching := 0, false
+	for _, l := range e.links {
+		if !l.isOpening() {
+			level++
+		}
+		isFetching = isFetching || e.table.Len() > 0 && l.list.HeadOp() != nil && l.list.Lag(now) < exchangeTime
 	}
-	e.cadence = e.traffic.cadence(len(e.links), longest)
+	hasOpening, age := level < len(e.links), now.Sub(e.linkedAt)
+	switch {
+	case hasOpening && age < openingTime && level < limit.LeastSenders:
+		return limit.Step
+	case hasOpening && age < exchangeTime, isFetching:
+		return limit.FetchingStep
+	}
+	return limit.QuietStep
 }
 
 // isOpening reports whether either of the link's lists has yet to reach its Level.
