@@ -124,6 +124,7 @@ const uselessAfter = 30 * time.Second
 const mostQueuedBytes = 4 << 20
 
 // fill puts together what a link is sent in this step: control first, then entries, then records.
+// Credit, notes and a few entries can wait, and each goes early if a frame is going anyway.
 func (l *link) fill(now time.Time, queued int) {
 	if queued > mostQueuedBytes {
 		l.close(errors.New("the peer does not read"))
@@ -135,13 +136,17 @@ func (l *link) fill(now time.Time, queued int) {
 	}
 	asReader, asSender := l.inDebt(now)
 	l.sendRequests(now, queued, asSender)
+	l.list.AckDelay = 2 * l.engine.cadence.List // so that entries, which wait half as long, usually take it along
+	l.sendCredit(now)
 	if l.greeted() && !asReader {
 		l.offerHeads(now)
 		l.leaveNote(now)
 		l.serve(now, queued)
 	}
-	l.list.AckDelay = l.engine.cadence.List
-	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
+	if l.out.size() > 0 {
+		l.sendCredit(now)
+		l.leaveNote(now)
+	}
 	l.count(false)
 	if l.engine.uplink.WantsPing(now, l.share, l.out.size() > 0) {
 		l.ping(now)
@@ -152,6 +157,10 @@ func (l *link) fill(now time.Time, queued int) {
 	if l.list.Unacknowledged() {
 		l.engine.wakeBy(now.Add(limit.ListDelay))
 	}
+}
+
+func (l *link) sendCredit(now time.Time) {
+	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
 }
 
 func (l *link) ping(now time.Time) {

@@ -37,13 +37,14 @@ func (l *link) returnNote() {
 	}
 }
 
-// leaveNote sends a member this device's latest note, though not more often than limit.NoteGap.
+// leaveNote sends a member this device's latest note, limit.NoteGap after the last, or a little sooner with a frame that is going anyway.
 func (l *link) leaveNote(now time.Time) {
 	e := l.engine
-	if e.config.Notary == nil || !l.permit.member {
+	if e.config.Notary == nil || !l.permit.member || !l.greeted() {
 		return
 	}
-	if due := l.noteLeftAt.Add(limit.NoteGap); due.After(now) {
+	due := l.noteLeftAt.Add(limit.NoteGap)
+	if wait := due.Sub(now); wait > limit.NoteGap/4 || wait > 0 && l.out.size() == 0 {
 		e.wakeBy(due)
 		return
 	}
