@@ -103,9 +103,9 @@ func (l *link) maySpeakOf(partition string) bool {
 }
 
 func (l *link) sendListen() {
-	if listen := l.engine.listen; !listen.Equal(l.listenSent) {
-		l.listenSent = listen
-		l.out.add(&listen)
+	if !l.engine.listen.Equal(l.listenSent) {
+		l.listenSent = l.engine.listen
+		l.out.add(&l.listenSent)
 	}
 }
 
