@@ -18,6 +18,11 @@ import (
 // If it is not, it has been parked or dropped.
 func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	s := a.source
+	// A full form has taken two round trips. If it were fetched again whenever another copy came in the same step and failed, each liar could add that much.
+	if a.record == nil && a.Op.Stage == missing.Assembled && s.isCurrent(a) && s.Fault == nil {
+		s.park(a, forHead)
+		return false
+	}
 	if a.Op.Stage != missing.Lacking || !s.isCurrent(a) || s.Fault != nil {
 		if !a.Op.Settled() && s.isCurrent(a) {
 			s.list.WantAgain(a.Number) // in case the other copy fails

@@ -283,7 +283,7 @@ func (s *Source) reviewHead(now time.Time) {
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
 		s.pool.giveUp(a, true)
-	case a.waits == forHead || a.waits == forAncestors && s.pool.walkIsOver(a):
+	case a.waits == forHead && a.Op.Stage != missing.Assembled, a.waits == forAncestors && s.pool.walkIsOver(a):
 		s.unpark(a)
 		s.enqueue(a)
 		s.asideAt = now
