@@ -22,6 +22,9 @@ var errEmptySecret = errorf(ErrBadRequest, "the passphrase or key is empty")
 // Without the secret, nothing in the folder can be read again.
 //
 // The folder must not be open, and the disk needs room for a copy of it. A crash leaves it wholly plain or wholly encrypted.
+//
+// A stolen disk then gives away neither the rows nor the device's key. Folders are plain by default, because every start needs the secret,
+// and unsent writes are lost with it. Encrypt the folder of any device that may be stolen. See journal/encrypted-folder.md for the cost.
 func Encrypt(dir string, secret []byte) error {
 	if len(secret) == 0 {
 		return errEmptySecret

@@ -30,6 +30,9 @@ type Revocation struct {
 	Since time.Time
 	// KeepAll keeps all that is here now, as for someone who is leaving. It cancels what has not arrived,
 	// so first look at [Cut.LastSyncMs] in a dry run.
+	//
+	// It loses none of the work that is here. It is off because it would keep a thief's too. Set it if the key
+	// was not stolen. The gain was not measured. See journal/authority.md.
 	KeepAll bool
 	// KeepLive keeps all that is here now, but for work that is cancelled already and that no live work builds on.
 	// If there is such work, KeepAll is refused.
@@ -58,6 +61,9 @@ type Revocation struct {
 	Partial bool
 	// Move replaces the cut of the key's standing revocations with this one, which may keep more. It saves a new
 	// revocation and then withdraws the old ones, so the key stays out throughout. KeepAll then keeps cancelled work too.
+	//
+	// It corrects a wrong cut. It is off because a looser cut may bring back a thief's work. Set it once a dry run
+	// has shown what would change. The gain was not measured. See journal/choosing-a-cut.md.
 	Move bool
 }
 

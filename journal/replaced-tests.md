@@ -141,3 +141,36 @@ These are weaker, on purpose:
 
 - **Stripes (d9d01834).** An operation may cost 1,000 bytes where it could cost 750, and the test among liars bounds bytes and no longer second copies. Delays must be shorter, and without second copies the bar is 500 bytes. A replica that is behind may show 128 heads, not 32.
 - **`.ci/run encrypted`** leaves out eight tests, which run unchanged on plain disks. So salvage on a nearly full encrypted disk has no test.
+
+## A fourth independent check
+
+### Changed tests
+
+| change | verdict |
+| --- | --- |
+| 048db93a, a liar's frames arrive in the next step | As strict. Every actor steps before any frame is delivered, and no assertion or time changed |
+| 048db93a, the canary is `FADDD` | As strict. The canary only proves that the listing has arithmetic on floats. The pattern for fused instructions is the same |
+| `pace_test.go` | It follows a changed rule, in as many phases. A strain no longer outlasts a share of 0.4, and a lag is told apart from a short processor. It is no fault test |
+| 602354b2, the page with fifty queries | **Looser in time.** The same 200 writes must give the same 50 results, but they had one minute and now have one for each ten. No fault is played, and no document promises that time. A hang is still found, and a page that is ten times slower is not |
+| 3a36d4df, the thief repeats its revocation | As strict. Only the setting-up is repeated, and the hubs get the same operations in the same orders. It would put up with any passing refusal, and not only that for an unfetched group |
+| 15f691dd, the stories' judge | Two excuses are a little wider. A damaged folder may serve what it has if it knew of no peer **at its start**, and must still say why. A reader that is revoked before its list is judged as one that was revoked before its link |
+| 4bd808aa, SQL outside the step's lock | Stricter, since a real operation must now be relayed while the SQL runs. It catches a planted lock that is never let go |
+| 28c7c45b, a population's writers | The same four assertions, for a changed model of the lab's traffic |
+
+### The tests of 4376b9f1, file by file
+
+The names of that release's tests were compared with today's. Each name that is gone was matched with a successor, or with a mechanism that was deleted. Bodies were compared where a row says so.
+
+| file | what became of its tests |
+| --- | --- |
+| `keptnotices_test.go`, 603 lines | **Two were lost,** which bound the cost of planning a revocation and need no notices. They are back in `plancost_test.go`, and pass. The other 23 are of notices, and of grants that count when they are only shown. Both are gone |
+| `notice_test.go`, 536; both `notices_test.go`, 250 | Deleted with notices. `access/outsider_test.go` and `groups/outsiders_test.go` keep what they were for: a revoked key stays out, whoever retires or floods, and nothing else locks a member out |
+| `gate_test.go`, 598; `doubt_test.go`; `groups_synced_test.go` | `waits_test.go`, `catchup_test.go` and `rollcall_test.go`, as above |
+| `torn_test.go`, 287 | The bodies were compared for five. Stopping short, setting aside, naming and the times of receipt are still asserted, now for four kinds of save. The guesses from the bytes are gone. `LOST` is read only from the release's folders |
+| `crash_test.go`, `memocopies_test.go`, `replica_test.go` | Preallocation, copied memos and the ring are gone. The same searches of every crash point run on the journal |
+| `sqlite_test.go`, `netting_test.go` | Rowids and moves of counts, as above |
+| `retyping_test.go`, `theft_test.go`, `pastview_test.go` | Six tests of causes look deleted, but run from `TestUnderRulesOne` |
+| `groups_test.go`, `groups_rights_test.go`, `retry_test.go`, `drop_test.go`, `intent_test.go` | No test is gone |
+| `planted_test.go`, `invite_test.go`, `action_test.go` | They tested guesses at the right grant and the right cut. A device now uses only grants that it has accepted, and signs only the cut that was shown |
+| `engine_test.go`, `leaf_test.go`, `push_test.go`, `history_test.go` | Stripes, as above |
+| the `bug_…_test.go` files | Fixed bugs and stated limits, as above. They were not compared again |

@@ -117,6 +117,7 @@ func valueFlags(cmd *cobra.Command, o *tidewatch.ValueOptions) {
 	flags := cmd.Flags()
 	flags.DurationVar(&o.EraseAfter, "erase-after", 0, "from now on, erase a value once no row has named it for so long; 336h at first")
 	flags.Func("value-quota", "from now on, hold so many `MiB` of each author's values; 512 at first", mebibytes(&o.QuotaBytes))
+	// tidewatch.ValueOptions.CacheBytes says what this gains, why it is off and when to turn it on. See journal/erasable-values.md.
 	flags.Func("value-cache", "from now on, fetch large values only on demand, and keep so many `MiB` of them; -1 fetches all", mebibytes(&o.CacheBytes))
 }
 

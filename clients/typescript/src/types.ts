@@ -191,6 +191,7 @@ export interface ProposedCut {
   linked: boolean;
 }
 
+/** The Go package's `Revocation` says what each switch here gains, why it is off and when to turn it on, and names its journal entry. */
 export type Revocation = Cut & {
   key: Key;
   /** Go ahead although the replica has left out a group that it manages, where the key may keep a grant. */

@@ -12,7 +12,8 @@ import "tidewatch.example/tidewatch/internal/core/op"
 type Pipeline struct {
 	// Verify checks signatures, as op.VerifyAll does.
 	Verify func([]*op.Op) []op.Verified
-	// IsSerial has Start do all the work on the caller's goroutine, as a simulation needs.
+	// IsSerial has Start do all the work on the caller's goroutine, so that a run can be repeated. It is off because
+	// a backlog would use one core. Seeded tests set it, and it has no gain to measure. See journal/simulator.md.
 	IsSerial bool
 
 	// built is closed once the last batch that was started has been built. It is nil before the first.

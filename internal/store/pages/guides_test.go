@@ -14,7 +14,7 @@ import (
 // closeValue draws from values that a guide can barely tell apart. The first three kinds are fit for keys.
 func (e *editedTable) closeValue(kinds int) op.Value {
 	edges := []int64{0, 1 << 53, -1 << 53, 1 << 62, math.MaxInt64}
-	number := edges[e.rng.IntN(len(edges))] + e.rng.Int64N(200) - 100
+	number := edges[e.rng.IntN(len(edges))] + (e.rng.Int64N(200)-100)>>e.rng.IntN(7)
 	text := strings.Repeat("\x00", []int{0, 0, 11, 125}[e.rng.IntN(4)])
 	for range e.rng.IntN(7) {
 		text += []string{"\x00", "\x01", "\x02", "\x03", "\xff", strings.Repeat("x", 23)}[e.rng.IntN(6)]
@@ -27,7 +27,7 @@ func TestGuidesOrderKeysThatAlmostTie(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := open(t, disktest.New())
-			s.writer.file.guideBytes = []int{1 << 10, 1 << 20}[seed/2%2]
+			s.writer.file.guideBytes = []int{1 << 10, 1 << 20}[seed/2]
 			e := newEditedTable(t, s, rand.New(rand.NewPCG(uint64(seed), 7)), seed%2 == 0, 200)
 			for round := range 100 {
 				for range 50 {
