@@ -38,7 +38,16 @@ A file that is not known to be the replica's stops the conversion: to encrypt it
 | `TestOwnOperationsAreSalvagedOnANearlyFullDisk` | it gives exactly the room that plain files need | it passes with 1,024 bytes more |
 | `TestDamageIsFoundAndWhatPrecedesItIsKept` | the 16 bytes reached back into the segment before | the damage is found all the same |
 
-So an encrypted folder takes a bad bit as a plain one takes a bad sector. That is a real loss, and any block cipher has it. `.ci/run encrypted` leaves those eight out.
+Those eight were at first left out, in the belief that any block cipher must fail them. That was wrong, and so was the cause in the table: the log corrects no bits. The 16 bytes reached into the *next* record.
+All eight now pass as they were written:
+
+| change | mends | costs |
+| --- | --- | --- |
+| in an encrypted folder, a frame of the log is padded to 16 bytes | five | 8 bytes a frame |
+| so is a commit of the journal | one | the same |
+| a value's label has 208 bytes | one | 10 bytes a value |
+| a file is stored a block longer than its contents, and not a sector | one | nothing |
+
 `TestAnEncryptedFolderIsMendedAfterABadBitInAnyFile` covers bad bits on real folders with a peer.
 
 ## The cost
@@ -55,5 +64,7 @@ That is 200 MB/s, where the processor's AES could do several GB/s. The library e
 | --- | --- | --- |
 | three replicas at 500 writes a second, side by side | 513, 509, 476 | 546, 569, 533 |
 | a first download of 300,000, alternately | 70, 66, 64 | 74, 86, 85 |
+
+With the padding, three replicas at 2,000 writes a second took 220, 221 and 197 µs plain, and 235, 233 and 210 encrypted, side by side.
 
 The first encrypted runs of `field` reported every write lost. The lab's checker had opened the log without the key. It now unlocks the folder, and the runs above passed its checks.

@@ -10,7 +10,7 @@ A row holds a salted hash, and the bytes are a file. One rule drives all else: a
 
 **Finding the handles.** An index kept by the fold would be exact and cheap, but would put a cost and a risk into every database's hottest code. A *census* instead scans a snapshot's merge state,
 which also gives the write that set each cell, and so whose quota pays. It runs only if new records of the log contain `tv1.`, or verdicts have changed, and then rests twenty times as long as it took.
-A *sweep* also reads the conflicts. With 3,000 rows both together took 70 ms. With 303,000 they took 2.2 to 2.7 s, of which the sweep took 1.9 to 2.1. A hub with millions of rows will want the index.
+A *sweep* also reads the conflicts. With 3,000 rows both together took 70 ms. With 303,000 they took 2.2 to 2.7 s, of which the sweep took 1.9 to 2.1. [An index of mentions](index-of-handles.md) has since replaced the scans.
 
 **The handle is text, with a tag of its group.** The first design had a blob, with the group inside the hash. But nobody could then tell from a row that a handle was another group's.
 A liar's copy could have kept an erased value alive on hubs, and an app that forgot the group would have lost its photo in silence after 14 days. With the tag, the copy names nothing and the mistake is refused.
@@ -49,6 +49,4 @@ So readings belong to a cohort of values, and begin after its wait does. The mod
 - **A phone that ran for ten seconds never erased,** since it swept before it had heard the hub. Sweeps now come at 1, 3 and 7 seconds after a start.
 - **An import into a device with no grant stored no values, and said nothing.** Such a device shows no group's rows. The report now counts what was skipped.
 
-## Not done
-
-A phone does not fetch a large value on another phone's behalf, since one request could then fill a whole group's caches. Quotas, the sweep and `status` each walk all entries.
+[A check from outside](checking-values.md) found more.
