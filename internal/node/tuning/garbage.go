@@ -10,18 +10,23 @@ const (
 	// leastGCPercent is how much garbage may gather, as a percentage of the live heap. Go's own
 	// 100 saves a few percent of the processor, and takes a third more memory.
 	leastGCPercent = 40
-	// A process that uses over busyAbove cores may gather busyGarbage bytes, as an import or a join would
-	// otherwise collect its small heap dozens of times a second. That lasts until it uses under busyBelow.
-	busyGarbage          = 16 << 20
+	// A process that uses over workingAbove cores may let its heap reach workingHeap bytes, until it uses under
+	// workingBelow. A collection takes some milliseconds however small the heap, and a large heap gains nothing.
+	workingHeap                = 24 << 20
+	workingAbove, workingBelow = 0.1, 0.06
+	// Likewise a busy process may gather busyGarbage bytes, as an import or a join would otherwise
+	// collect dozens of times a second.
+	busyGarbage          = 32 << 20
 	busyAbove, busyBelow = 0.7, 0.5
-	// mostGCPercent keeps Go's least heap, which is 4 MB for each 100 percent, within busyGarbage.
+	// mostGCPercent keeps Go's least heap, which is 4 MB for each 100 percent, within workingHeap.
 	mostGCPercent = 400
+	percentStep   = 20
 )
 
 // A collector sets how much garbage may gather, by how busy the process is.
 type collector struct {
-	percent int // as it was last set
-	isBusy  bool
+	percent           int // as it was last set
+	isWorking, isBusy bool
 }
 
 // look is as governor.look.
@@ -35,11 +40,17 @@ func (c *collector) look(used, elapsed time.Duration) {
 // suitable is the percentage for a use of so many cores. It goes in steps, since each change stops the process briefly.
 func (c *collector) suitable(cores float64, liveHeap func() uint64) int {
 	c.isBusy = cores > busyAbove || c.isBusy && cores >= busyBelow
-	if !c.isBusy {
+	c.isWorking = cores > workingAbove || c.isWorking && cores >= workingBelow
+	if !c.isWorking {
 		return leastGCPercent
 	}
-	percent := int(min(100*busyGarbage/(liveHeap()+1), mostGCPercent))
-	return max(percent-percent%leastGCPercent, leastGCPercent)
+	live := liveHeap() + 1
+	garbage := workingHeap - min(live, workingHeap)
+	if c.isBusy {
+		garbage = busyGarbage
+	}
+	percent := int(min(100*garbage/live, mostGCPercent))
+	return max(percent-percent%percentStep, leastGCPercent)
 }
 
 func liveHeap() uint64 {
