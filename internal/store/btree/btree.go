@@ -157,8 +157,8 @@ type Editor struct {
 	GuideBytes int
 
 	guides  guideCache
-	sortKey []byte     // of the entry that is being located
-	fingers [61]finger // Pages share them, which can only spoil a guess.
+	sortKey []byte // of the entry that is being located
+	finger  finger // All pages share it, which can only spoil a guess.
 
 	// These are scratch space for a split.
 	old   Page
@@ -172,8 +172,6 @@ func (e *Editor) Forget(page uint32) { e.guides.remove(page) }
 func (e *Editor) Learn(from *Editor) {
 	e.guides = guideCache{bytes: from.guides.bytes.Clone(), removed: from.guides.removed, byPage: maps.Clone(from.guides.byPage)}
 }
-
-func (e *Editor) fingerOn(page uint32) *finger { return &e.fingers[page%uint32(len(e.fingers))] }
 
 // Make makes a change in all its trees, or declines and makes it in none. After an error it may be half made.
 func (e *Editor) Make(c *Change) (isMade bool, err error) {
@@ -213,7 +211,7 @@ func (e *Editor) locate(en *entry, edit []byte) (isFeasible bool, _ error) {
 		if g == nil && p.IsInterior() {
 			e.guides.add(n, p, k.fields, e.GuideBytes)
 		}
-		i, order := e.fingerOn(n).search(p, &k)
+		i, order := e.finger.search(p, &k)
 		en.path[depth].child, en.isFound = int32(i), order == 0
 		switch {
 		case order == undecided:
@@ -245,7 +243,7 @@ func (e *Editor) edit(en *entry, edit []byte) error {
 	}
 	cell := edit[1:]
 	k, _ := keyOf(edit)
-	i, order := e.fingerOn(last.page).search(p, &k)
+	i, order := e.finger.search(p, &k)
 	if order == undecided { // The page has records that overflow, so locate has searched it, and no removal has changed it.
 		i, order = int(last.child), 1
 		if en.isFound {

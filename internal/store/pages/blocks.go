@@ -18,7 +18,7 @@ func isBeyond(n uint32, size int64) bool {
 func (c *Conn) AppendBlock(b []byte, id uint32) ([]byte, error) {
 	from := len(b)
 	b = slices.Grow(b, Size)[:from+Size]
-	return b, c.file.readPage((*page)(b[from:]), ofBlock(id), noBases)
+	return b, c.file.readPage((*page)(b[from:]), ofBlock(id), cacheNone)
 }
 
 // WriteBlock commits a block, which is padded with zeros, whatever becomes of SQLite's transaction.

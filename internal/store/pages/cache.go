@@ -91,53 +91,11 @@ func (c *cache) evict(slot uint32) {
 	}
 }
 
-// A baseRing keeps the last whole pages that the writer has read from the file. It
-// is about to change most of them, and their patches will be made against these. It
-// belongs to the writer's goroutine.
-type baseRing struct {
-	slots [ringPages]uint32
-	bufs  [ringPages]*page
-	next  int
-	// patching says that the database is large enough for its pages to be written as patches.
-	patching bool
-}
+// A caching says which of the pages that a reader takes from the file are cached.
+type caching uint8
 
-// These are the rings of readers that make no patches, and want nothing cached, or only interior pages. They stay empty.
-var noBases, interiorsOnly = new(baseRing), new(baseRing)
-
-// ringPages covers the leaves that a step reads at the peak rate.
-const ringPages = 192
-
-// find returns the content of a slot, or nil.
-func (r *baseRing) find(slot uint32) *page {
-	if r == nil {
-		return nil
-	}
-	if i := slices.Index(r.slots[:], slot); i >= 0 {
-		return r.bufs[i]
-	}
-	return nil
-}
-
-// wants reports whether a patch may be made against a page that has just been read.
-func (r *baseRing) wants() bool { return r != nil && r.patching }
-
-// add returns the buffer that the caller must fill with the content of a slot.
-func (r *baseRing) add(slot uint32) *page {
-	i := r.next
-	r.next = (i + 1) % ringPages
-	r.slots[i] = slot
-	if r.bufs[i] == nil {
-		r.bufs[i] = buffers.Get().(*page)
-	}
-	return r.bufs[i]
-}
-
-// reset forgets every slot, as it must before any of them can be freed and written again.
-func (r *baseRing) reset(patching bool) {
-	for i := 0; i < ringPages && r.bufs[i] != nil; i++ {
-		buffers.Put(r.bufs[i])
-		r.slots[i], r.bufs[i] = 0, nil
-	}
-	r.next, r.patching = 0, patching
-}
+const (
+	cacheAll caching = iota
+	cacheInteriors
+	cacheNone
+)

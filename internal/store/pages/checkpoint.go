@@ -92,7 +92,7 @@ func (s *Store) writePages(snap *Snapshot) error {
 		}
 		s.mu.RUnlock()
 	}
-	return s.evict(buffered, nil)
+	return s.evict(buffered)
 }
 
 // writeChunk writes a chunk's page of the map, if it has changed.

@@ -36,6 +36,7 @@ type tuning struct {
 	spillBytes int   // written pages kept in memory
 	guideBytes int   // see btree.Editor
 	writer     bool
+	caching    caching // of what SQLite reads
 }
 
 var connections atomic.Uint64
@@ -45,9 +46,6 @@ func (s *Store) NewConn() (*Conn, error) { return s.connect(forkTuning) }
 
 func (s *Store) connect(t tuning) (*Conn, error) {
 	c := &Conn{file: &file{slots: s.slots, tuning: t, fault: new(error), halter: new(halter)}, vfs: fmt.Sprint("tidewatch-", connections.Add(1))}
-	if t.writer {
-		c.file.bases = new(baseRing)
-	}
 	vfs.Register(c.vfs, system{c.file})
 	var err error
 	c.Conn, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), t.heapBytes), "file:"+mainName+"?vfs="+c.vfs)

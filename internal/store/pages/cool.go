@@ -109,13 +109,13 @@ func (s *Store) cool(cold []pin) {
 	cold = s.warmth.takeEdited(cold, &s.versions)
 	s.mu.RUnlock()
 	if len(cold) <= limit.CooledPageBytes/Size {
-		_ = s.evict(cold, s.writer.file.bases)
+		_ = s.evict(cold)
 	}
 }
 
 // evict moves versions from memory to disk, unless they are there already. The caller
-// holds s.evicting, and a snapshot that pins them. Bases may be nil.
-func (s *Store) evict(versions []pin, bases *baseRing) error {
+// holds s.evicting, and a snapshot that pins them.
+func (s *Store) evict(versions []pin) error {
 	const batch = 512 // pages whose patches are packed together
 	for some := range slices.Chunk(versions, batch) {
 		frames, pins := s.packer.frames[:0], some[:0] // safe without the lock, since only evict takes their buffers
@@ -127,7 +127,7 @@ func (s *Store) evict(versions []pin, bases *baseRing) error {
 		}
 		s.mu.RUnlock()
 		s.packer.frames = frames
-		places, err := s.packer.write(bases)
+		places, err := s.packer.write()
 		if err != nil {
 			return err
 		}

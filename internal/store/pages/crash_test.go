@@ -16,7 +16,7 @@ import (
 func image(snap *Snapshot) ([]byte, error) {
 	b := make([]byte, snap.size)
 	for n := range len(b) / Size {
-		if err := snap.read((*page)(b[n*Size:]), uint32(n), nil); err != nil {
+		if err := snap.read((*page)(b[n*Size:]), uint32(n), cacheAll); err != nil {
 			return nil, err
 		}
 	}

@@ -76,9 +76,8 @@ type file struct {
 	tuning
 	base      *Snapshot
 	committed layer
-	pending   layer     // its shape is the file's
-	leaving   *spill    // the writer's pending pages that are on their way to disk
-	bases     *baseRing // what a writer has read from base; nil in others
+	pending   layer  // its shape is the file's
+	leaving   *spill // the writer's pending pages that are on their way to disk
 	temporary bool
 	fault     *error  // the connection's last, as the driver loses it
 	halter    *halter // the connection's
@@ -115,7 +114,7 @@ func (f *file) reset(base *Snapshot) {
 	f.reads, f.readAll, f.pager = f.reads[:0], false, nil
 }
 
-func (f *file) readPage(dst *page, n uint32, bases *baseRing) error {
+func (f *file) readPage(dst *page, n uint32, caches caching) error {
 	fr, ok := f.pending.frames[n]
 	if !ok && f.leaving != nil {
 		fr.buf, ok = f.leaving.bufs[n]
@@ -124,7 +123,7 @@ func (f *file) readPage(dst *page, n uint32, bases *baseRing) error {
 		fr, ok = f.committed.frames[n]
 	}
 	if ok || f.base == nil {
-		return f.slots.readFrame(dst, fr, noBases)
+		return f.slots.readFrame(dst, fr, cacheNone)
 	}
 	// The first page changes with every commit, but holds nothing for a query
 	// except the schema, which a ReadSet follows by other means.
@@ -135,7 +134,7 @@ func (f *file) readPage(dst *page, n uint32, bases *baseRing) error {
 			f.readAll = true
 		}
 	}
-	return f.base.read(dst, n, bases)
+	return f.base.read(dst, n, caches)
 }
 
 func (f *file) fail(err error) error {
@@ -153,10 +152,10 @@ func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 	for done < len(b) {
 		n, at := ofSQLite(uint32((off+int64(done))/Size)), int((off+int64(done))%Size)
 		if rest := b[done:]; at == 0 && len(rest) >= Size {
-			err = f.readPage((*page)(rest), n, f.bases)
+			err = f.readPage((*page)(rest), n, f.caching)
 		} else {
 			buf := buffers.Get().(*page)
-			err = f.readPage(buf, n, f.bases)
+			err = f.readPage(buf, n, f.caching)
 			copy(rest, buf[at:])
 			buffers.Put(buf)
 		}
@@ -186,7 +185,7 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 		if buf == nil {
 			buf = f.slots.frames.get()
 			if at != 0 || len(b)-done < Size {
-				if err := f.readPage(buf, n, f.bases); err != nil {
+				if err := f.readPage(buf, n, f.caching); err != nil {
 					f.slots.frames.put(buf)
 					return done, f.fail(err)
 				}

@@ -170,7 +170,7 @@ func (l *loader) list(places []place, at place) []place {
 	if !l.claim(at) {
 		return places
 	}
-	l.err = l.slots.read(&l.buf, at, nil)
+	l.err = l.slots.read(&l.buf, at)
 	if l.err != nil {
 		return places
 	}

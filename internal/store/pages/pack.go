@@ -33,14 +33,14 @@ type packed struct {
 func (p packed) footprint() int { return (p.size + grain - 1) / grain * grain }
 
 // write puts p.frames, which have buffers or edits, on disk, without syncing. On failure it keeps
-// none. The result is good until the next call. Bases may be nil.
-func (p *packer) write(bases *baseRing) (_ []place, err error) {
+// none. The result is good until the next call.
+func (p *packer) write() (_ []place, err error) {
 	p.bytes, p.patches = p.bytes[:0], p.patches[:0]
 	p.places = append(p.places[:0], make([]place, len(p.frames))...)
 	frames, places := p.frames, p.places
 	defer clear(frames)
 	for i := 0; i < len(frames) && err == nil; i++ {
-		err = p.add(frames[i], bases, &places[i])
+		err = p.add(frames[i], &places[i])
 	}
 	slices.SortFunc(p.patches, func(a, b packed) int { return cmp.Compare(a.size, b.size) })
 	for rest := p.patches; len(rest) > 0 && err == nil; {
@@ -54,18 +54,18 @@ func (p *packer) write(bases *baseRing) (_ []place, err error) {
 }
 
 // add makes a patch for a frame, or else writes its page whole.
-func (p *packer) add(fr frame, bases *baseRing, to *place) (err error) {
+func (p *packer) add(fr frame, to *place) (err error) {
 	if fr.buf == nil && fr.patchBytes()+len(fr.edits) <= limit.PagePatchBytes {
 		return p.extend(fr, to)
 	}
 	if fr.buf == nil {
-		if err := p.slots.readFrame(&p.scratch, fr, noBases); err != nil {
+		if err := p.slots.readFrame(&p.scratch, fr, cacheNone); err != nil {
 			return err
 		}
 		fr = frame{content: content{buf: &p.scratch}}
 	}
 	*to = placeOf(fr.buf)
-	if !p.diff(fr, bases, to) {
+	if !p.diff(fr, to) {
 		to.slot, err = p.slots.writeSlot(fr.buf)
 	}
 	return err
@@ -89,16 +89,10 @@ func (p *packer) extend(fr frame, to *place) (err error) {
 
 // diff reports whether the frame has a base, and a patch against it that is short enough.
 // A base that cannot be read is no loss, since the page can be written whole.
-func (p *packer) diff(fr frame, bases *baseRing, to *place) bool {
-	if fr.slot == 0 {
+func (p *packer) diff(fr frame, to *place) bool {
+	base := &p.scratch
+	if fr.slot == 0 || p.slots.readAt(base[:], fr.slot, 0) != nil {
 		return false
-	}
-	base := bases.find(fr.slot)
-	if base == nil {
-		base = &p.scratch
-		if p.slots.readAt(base[:], fr.slot, 0) != nil {
-			return false
-		}
 	}
 	from := len(p.bytes)
 	var fits bool

@@ -63,7 +63,7 @@ func (p *pager) Read(number uint32) (*page, error) {
 		return buf, nil
 	}
 	p.lastNumber = noPage
-	if err := p.file.readPage(&p.last, n, interiorsOnly); err != nil {
+	if err := p.file.readPage(&p.last, n, cacheInteriors); err != nil {
 		return nil, err
 	}
 	p.lastNumber = n
@@ -78,7 +78,7 @@ func (p *pager) Write(number uint32) (*page, error) {
 	buf := f.slots.frames.get()
 	if p.lastNumber == n {
 		*buf, p.lastNumber = p.last, noPage
-	} else if err := f.readPage(buf, n, noBases); err != nil {
+	} else if err := f.readPage(buf, n, cacheNone); err != nil {
 		f.slots.frames.put(buf)
 		return nil, err
 	}

@@ -260,7 +260,7 @@ func TestDamageToAnEditedLeafIsCaught(t *testing.T) {
 		}
 		_, err := s.slots.file.WriteAt([]byte{77}, offset)
 		must(t, err)
-		if err := s.slots.read(new(page), at, nil); !errors.Is(err, ErrDamaged) {
+		if err := s.slots.read(new(page), at); !errors.Is(err, ErrDamaged) {
 			t.Errorf("reading gives %v", err)
 		}
 	}

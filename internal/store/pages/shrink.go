@@ -39,7 +39,7 @@ func (s *Store) moveDown(end uint32) error {
 			continue
 		}
 		buf := s.slots.frames.get()
-		if err := f.readPage(buf, n, noBases); err != nil {
+		if err := f.readPage(buf, n, cacheNone); err != nil {
 			s.slots.frames.put(buf)
 			return err
 		}

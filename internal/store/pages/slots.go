@@ -120,9 +120,8 @@ func (s *slots) err() error {
 	return nil
 }
 
-// readFrame copies a frame's content. A writer passes its ring of bases. As it has a
-// cache of its own, the leaves that it reads are not kept.
-func (s *slots) readFrame(dst *page, fr frame, bases *baseRing) error {
+// readFrame copies a frame's content.
+func (s *slots) readFrame(dst *page, fr frame, caches caching) error {
 	switch {
 	case fr.buf != nil:
 		*dst = *fr.buf
@@ -131,10 +130,10 @@ func (s *slots) readFrame(dst *page, fr frame, bases *baseRing) error {
 		clear(dst[:])
 		return nil
 	case !s.cache.get(dst, fr.place):
-		if err := s.read(dst, fr.place, bases); err != nil {
+		if err := s.read(dst, fr.place); err != nil {
 			return err
 		}
-		if bases == nil || bases != noBases && dst.IsInterior() {
+		if caches == cacheAll || caches == cacheInteriors && dst.IsInterior() {
 			s.cache.put(dst, fr.place)
 		}
 	}
@@ -155,12 +154,9 @@ func (s *slots) asDamage(p place, err error) error {
 }
 
 // read reads and checks one page.
-func (s *slots) read(dst *page, p place, bases *baseRing) error {
+func (s *slots) read(dst *page, p place) error {
 	if err := s.readAt(dst[:], p.slot, 0); err != nil {
 		return s.asDamage(p, err)
-	}
-	if bases.wants() {
-		*bases.add(p.slot) = *dst
 	}
 	var edits []byte
 	if p.patchSlot != 0 {

@@ -98,13 +98,13 @@ func (s *Snapshot) frameOf(n uint32) frame {
 	return s.store.versions.frameOf(s.store.versions.at(n, s.epoch))
 }
 
-func (s *Snapshot) read(dst *page, n uint32, bases *baseRing) error {
+func (s *Snapshot) read(dst *page, n uint32, caches caching) error {
 	for ; s.parent != nil; s = s.parent {
 		if fr, ok := s.frames[n]; ok {
-			return s.store.slots.readFrame(dst, fr, nil)
+			return s.store.slots.readFrame(dst, fr, cacheAll)
 		}
 	}
-	return s.store.read(dst, n, s.epoch, bases)
+	return s.store.read(dst, n, s.epoch, caches)
 }
 
 // A ReadSet is the pages that a connection read from a snapshot. It holds no

@@ -195,7 +195,6 @@ func (s *Store) Publish() *Snapshot {
 	f.committed.forget()
 	s.cool(cold)
 	s.cold = cold[:0:min(cap(cold), limit.CooledPageBytes/Size)]
-	f.bases.reset(patching) // while the old snapshot still keeps their slots from being freed
 	f.base = snap.Retain()
 	old.Release() // the writer's
 	old.Release() // the store's
@@ -203,7 +202,7 @@ func (s *Store) Publish() *Snapshot {
 }
 
 // read copies page n as of an epoch.
-func (s *Store) read(dst *page, n uint32, epoch uint64, bases *baseRing) error {
+func (s *Store) read(dst *page, n uint32, epoch uint64, caches caching) error {
 	s.mu.RLock()
 	fr := s.versions.frameOf(s.versions.at(n, epoch))
 	if fr.buf != nil {
@@ -212,14 +211,11 @@ func (s *Store) read(dst *page, n uint32, epoch uint64, bases *baseRing) error {
 		return nil
 	}
 	if fr.edits != nil { // A checkpoint may give the version another place meanwhile, and use its slots again.
-		if bases != nil {
-			bases = noBases
-		}
 		s.slots.retain(fr.place)
 		defer s.slots.release(fr.place)
 	}
 	s.mu.RUnlock()
-	return s.slots.readFrame(dst, fr, bases)
+	return s.slots.readFrame(dst, fr, caches)
 }
 
 // unlink forgets a published snapshot that nobody holds. The versions that it
@@ -245,7 +241,7 @@ func (s *Store) unlink(snap *Snapshot) {
 var (
 	writerTuning = tuning{
 		cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes, spillBytes: limit.WriterSpillBytes,
-		guideBytes: limit.WriterGuideBytes, writer: true,
+		guideBytes: limit.WriterGuideBytes, writer: true, caching: cacheInteriors,
 	}
 	forkTuning = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes, guideBytes: limit.ConnCacheBytes}
 )

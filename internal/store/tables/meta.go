@@ -17,13 +17,12 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 20
+const Format = 21
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
 	CREATE TABLE _tw_sums (number INTEGER PRIMARY KEY, partition TEXT NOT NULL, sum BLOB NOT NULL);
 	CREATE TABLE _tw_runs (id INTEGER PRIMARY KEY, summary BLOB NOT NULL);
-	CREATE TABLE _tw_blocks (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)

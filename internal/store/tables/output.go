@@ -101,10 +101,12 @@ type ownTable struct {
 	insert literal // takes the values of all columns
 }
 
-// write adds a row. Only the very same row may already have its key.
-func (t *ownTable) write(f *fold, _, row []op.Value) {
+func (t *ownTable) write(f *fold, _, row []op.Value) { t.add(f.db, row, len(f.output.rows)) }
+
+// add adds a row, which is among so many that are written together. Only the very same row may already have its key.
+func (t *ownTable) add(d *db, row []op.Value, among int) {
 	const few = 16 // These do not repay taking the pages from SQLite.
-	if f.db.isBegunInSQLite && len(f.output.rows) < few || !f.db.edit(t.treesIn(f.db), nil, row) {
-		f.db.exec(t.insert, row...)
+	if d.isBegunInSQLite && among < few || !d.edit(t.treesIn(d), nil, row) {
+		d.exec(t.insert, row...)
 	}
 }

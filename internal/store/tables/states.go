@@ -65,7 +65,6 @@ func (s stateStorage) loadIndex() lsm.Index {
 
 const (
 	getChunk  literal = `SELECT data FROM _tw_history WHERE id = ?`
-	putChunk  literal = `INSERT INTO _tw_history VALUES (?, ?)`
 	lastChunk literal = `SELECT max(id) FROM _tw_history`
 )
 
@@ -77,7 +76,7 @@ type archive struct {
 	last int64 // the id of the last chunk, or 0 before the first Put
 }
 
-var historyTable = &ownTable{"_tw_history", putChunk}
+var historyTable = &ownTable{"_tw_history", `INSERT INTO _tw_history VALUES (?, ?)`}
 
 func (a *archive) Put(data []byte) (merge.Chunk, error) {
 	d := a.db
@@ -85,9 +84,7 @@ func (a *archive) Put(data []byte) (merge.Chunk, error) {
 		d.each(lastChunk, func(s *sqlite3.Stmt) { a.last = s.ColumnInt64(0) })
 	}
 	a.last++
-	if row := []op.Value{op.Int(a.last), op.Blob(data)}; d.isBegunInSQLite || !d.edit(historyTable.treesIn(d), nil, row) {
-		d.exec(putChunk, row...)
-	}
+	historyTable.add(d, []op.Value{op.Int(a.last), op.Blob(data)}, 1)
 	return merge.Chunk(a.last), d.err
 }
 
