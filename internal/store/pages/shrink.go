@@ -44,6 +44,7 @@ func (s *Store) moveDown(end uint32) error {
 			return err
 		}
 		f.committed.set(s.slots, n, frame{content: content{buf: buf}, isRewritten: true})
+		f.pager.lastNumber = noPage
 		moved++
 	}
 	s.hasMoved.Store(moved > 0)
