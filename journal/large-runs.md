@@ -36,3 +36,41 @@ The second run is void. All four had one seed, and so one set of keys, and its r
 **The question.** Even on the machines with most room, the p99 was twice the model's. Which wait does the model lack? Stamps on each hop of sampled writes say that, among 24 replicas on one machine,
 most of the tail is time for which the frontier holds an operation back. But 24 replicas have too few different views, and paths that are too short, to say that of 1,000.
 So one run on 1,000 takes those stamps, and changes one setting every ten seconds: the frontier, the stripes, the steps, and what a busy replica gives up.
+
+**The run** was fe566b8b with the stamps, on 80 machines for four minutes. It was **not `ok`**: the median was 664 ms and the p99 32 s, at 150 µs and 873 bytes.
+Hosts took 45 to 60% of three machines, whose replicas got a fifth of a core each, and fell up to 90 s behind. These are the other machines' waits, in ms, as the median and the p99:
+
+| how it came | share | until it is listed | then until its bytes come | then for its parents | then for the frontier and a save | fsync and fold |
+| --- | --- | --- | --- | --- | --- | --- |
+| from its author | 1.5% | 100; 339 | 0 | **111; 371** | 24; 353 | 6; 97 |
+| second hop | 6% | 290; 505 | 0; 129 | 4; 213 | 29; 353 | 5; 60 |
+| third hop | 9% | 351; 615 | 0; 195 | 4; 141 | 53; 339 | 6; 60 |
+| by a stripe | 80% | 389; 1,242 | 47; 288 | 4; 212 | **69; 350** | 7; 129 |
+| pulled | 3.5% | 374; 10,031 | 256; 524 | 6; 1,371 | 53; 579 | 9; 285 |
+
+So a write waits for its young parents once, at its first hop, and for the frontier once, at its last. A hop takes 100 ms at the median, and 209 at p90, since TCP has so often just lost a packet.
+
+Each setting had ten seconds, so the rows are rough. The p99 is that of the median machine. The first three rows came while the network was still recovering from its start.
+
+| setting | p50 | p99 |
+| --- | --- | --- |
+| unchanged, at the start | 755 | 1,634 |
+| 256 heads; 600 heads | 673; 677 | 1,791; 1,415 |
+| nothing is held for over 60 ms, up to 400 heads | 636 | 1,384 |
+| unchanged, four times later | 584 to 675 | 1,294 to 1,785 |
+| **a replica whose steps take 60% of its time relays nothing, and takes two copies** | **538** | **995** |
+| the same at 45%, which a third of all replicas reach | 635 | 1,387 |
+| late receipts are never taken for a queue | 530 | 1,436 |
+| a pull waits 30 ms for the stripes; 200 ms | 572; 563 | 1,407; 1,185 |
+| 2 stripes; 4 | 611; 629 | 1,295; 1,677 |
+| the youngest fifth is flooded; the youngest sixteenth | 576; 661 | 1,392; 1,497 |
+| twice the allowance for pushes | 592 | 1,438 |
+| steps of 30 to 50 ms; of 12 to 30 | 680; 646 | 1,542; 1,466 |
+| a save at every step | 746 | 1,871 |
+
+**The wrong guess** was that the frontier is the trouble. A wider one saves 60 ms at the last hop, and costs as much at the first, since a write then names younger parents.
+Only one setting clearly helped, and it became [what a slow replica gives up](a-slow-replica.md).
+
+## 1,000 replicas again, with cheaper operations
+
+**The question.** Do the machines that lose half of their time now keep up? And with slow replicas out of the way, do the order in which held operations are shown, and the test for a queue, matter?
