@@ -74,3 +74,18 @@ Only one setting clearly helped, and it became [what a slow replica gives up](a-
 ## 1,000 replicas again, with cheaper operations
 
 **The question.** Do the machines that lose half of their time now keep up? And with slow replicas out of the way, do the order in which held operations are shown, and the test for a queue, matter?
+
+**The run** was 61197b92 with the stamps, on 80 other machines for 210 s. It was **`ok`**, with a median of 443 ms and a p99 of 986: by the minute 1,236, 788, 820 and 875.
+An operation took 122 µs and 1,057 bytes, and a commit's p99 was 209 ms. Hosts took up to 41% of a machine, where they had taken 55%, and a signature took 45 µs, where it had taken 65. So the machines were better too.
+The first 30 s were the slowest, and one machine does not show that. The cause is not known.
+
+| setting, for ten seconds | p50 | p99 of the median machine |
+| --- | --- | --- |
+| unchanged, five times | 403 to 464 | 609 to 684 |
+| nothing is held for over 150 ms, up to 256 heads | 407 | 605 |
+| the frontier's room goes to the oldest that are held; to the youngest | 416; 390 | 609; 599 |
+| a link has a queue once its receipts are 150 ms late, not 60 | 394 | 618 |
+| the same with 2 stripes; and with the youngest fifth flooded | 413; 418 | 692; 708 |
+| the same with 3 stripes, and the oldest first | 391 | 594 |
+
+None gained more than the noise, so none was kept. The code of the stamps and the settings is in the history, under "trace:".
