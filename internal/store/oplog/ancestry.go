@@ -1,9 +1,6 @@
 package oplog
 
-import (
-	"slices"
-	"sort"
-)
+import "slices"
 
 // An Ancestry says whether one operation has another in its past. The zero Ancestry is ready for use, with the readers of one log.
 //
@@ -69,7 +66,7 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		visited[w] = spent(w) | bit
 		from := len(stack)
 		if !hasLeapt[e.Author] {
-			hasLeapt[e.Author], stack = true, append(stack, log.leaps(p, e, earlier)...)
+			hasLeapt[e.Author], stack = true, append(stack, log.leaps(p, earlier)...)
 		}
 		// The parents are ascending, and most share their words.
 		lastWord, lastSpent := w, visited[w]
@@ -97,15 +94,15 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 func (r *Reader) isOnChain(tip, p Pos) bool { return tip == p || r.Ancestor(tip, r.Entry(p).Seq) == p }
 
 // leaps lists earlier operations on the chain of the one at p: the first that comes after a position,
-// and then others at doubling distances.
-func (r *Reader) leaps(p Pos, e Entry, after Pos) (leaps []Pos) {
-	if e.Prev <= after {
-		return nil
+// and then those by which the index leads there, whose distances roughly double.
+func (r *Reader) leaps(p, after Pos) (leaps []Pos) {
+	var spare entry
+	for e := r.entry(p, &spare); e.Prev > after; e = r.entry(p, &spare) {
+		if p = e.jump; p <= after {
+			p = e.Prev
+		}
+		leaps = append(leaps, p)
 	}
-	last := int(e.Seq) - 1
-	first := 1 + sort.Search(last, func(i int) bool { return r.Ancestor(p, uint32(i+1)) > after })
-	for distance := 1; first+distance-1 < last; distance *= 2 {
-		leaps = append(leaps, r.Ancestor(p, uint32(first+distance-1)))
-	}
+	slices.Reverse(leaps)
 	return leaps
 }
