@@ -76,28 +76,6 @@ func (g *segment) find(key string) *cachedRow {
 	return nil
 }
 
-// warm warms the rows whose keys have some tags: see package flat.
-func (g *segment) warm(tags []uint32) {
-	if g.count == 0 {
-		return
-	}
-	mask := uint32(len(g.index) - 1)
-	for _, tag := range tags {
-		flat.Touch(&g.index[tag&mask])
-	}
-	rows := make([]*cachedRow, 0, warmedRows)
-	for _, tag := range tags {
-		if slot := g.index[tag&mask]; slot.row != 0 && slot.tag == tag {
-			rows = append(rows, g.row(slot.row-1))
-			flat.Touch(g.row(slot.row - 1))
-		}
-	}
-	for _, r := range rows {
-		flat.TouchSlice(g.read(r.key))
-		flat.TouchSlice(g.read(r.state))
-	}
-}
-
 // add returns a key's row, which it makes if there is none.
 func (g *segment) add(key string, hash lsm.Hash, state []byte) *cachedRow {
 	if r := g.find(key); r != nil {

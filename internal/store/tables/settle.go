@@ -153,7 +153,6 @@ func (f *fold) settle() {
 }
 
 func (f *fold) settleTouched() {
-	f.warmTouched()
 	f.settleClaims()
 	for _, s := range f.strata {
 		f.settleStratum(s)
@@ -168,20 +167,6 @@ func (f *fold) settleTouched() {
 	f.edits, f.stepBytes, f.fetched, f.standings = recycle(f.edits), 0, nil, nil
 	f.rows.trim(f.options.CacheBytes / 2)
 	f.rows.writeAhead(f.options.CacheBytes / 2)
-}
-
-// warmedRows is the most rows of a step that are warmed. Those of a larger step would be cold again by their turn.
-const warmedRows = 256
-
-func (f *fold) warmTouched() {
-	tags := make([]uint32, 0, warmedRows)
-	for _, t := range f.tables {
-		for _, row := range t.touched[:min(len(t.touched), warmedRows-len(tags))] {
-			tags = append(tags, tagOf(row.key))
-		}
-	}
-	f.rows.young.warm(tags)
-	f.rows.old.warm(tags)
 }
 
 // settleTable visits the touched rows, and then again those that lost a winner
