@@ -118,7 +118,6 @@ func (c *Conn) Detach() {
 	}
 	c.file.reset(nil)
 	c.file.isConfidential = false
-	c.file.halter.forget()
 }
 
 // KeepOffDisk keeps the connection's temporary files in memory until Detach, so that what it sorts leaves no trace.
@@ -167,7 +166,6 @@ func (c *Conn) Close() error {
 		err = c.Conn.Close()
 	}
 	c.file.reset(nil)
-	c.file.halter.forget()
 	c.total.Close()
 	vfs.Unregister(c.vfs)
 	return err

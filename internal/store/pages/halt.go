@@ -22,52 +22,35 @@ type halter struct {
 	// no fault happens under one of the store's locks.
 	mu     sync.Mutex
 	memory []byte // all that SQLite may ever use
-	// running is the Done channel of the present call of Watch, or nil.
-	running <-chan struct{}
-	halted  bool
-
-	// The statements of a transaction share a context, so the wait for its end outlasts a call of Watch.
-	// These belong to the connection's goroutine.
-	awaited     <-chan struct{}
-	stopWaiting func() bool
+	watch  uint64 // counts the calls of Watch that have ended
+	halted bool
 }
 
 // Watch makes a call into SQLite on this goroutine panic if it is still running
 // shortly after ctx has ended. After such a panic the connection can only be closed.
-// The caller must defer Unwatch, with what Watch returns.
-func (c *Conn) Watch(ctx context.Context) (panickedOnFault bool) {
-	h, done := c.file.halter, ctx.Done()
-	h.mu.Lock()
-	h.running = done
-	h.mu.Unlock()
-	if done != nil && (done != h.awaited || ctx.Err() != nil) {
-		h.forget()
-		h.awaited, h.stopWaiting = done, context.AfterFunc(ctx, func() {
+// The caller must defer the function that Watch returns.
+func (c *Conn) Watch(ctx context.Context) (end func()) {
+	h := c.file.halter
+	watch := h.watch
+	panicked := debug.SetPanicOnFault(true)
+	stop := func() bool { return true }
+	if ctx.Done() != nil {
+		stop = context.AfterFunc(ctx, func() {
 			time.Sleep(limit.InterruptGrace)
-			h.halt(done)
+			h.halt(watch)
 		})
 	}
-	return debug.SetPanicOnFault(true)
-}
-
-// Unwatch ends Watch.
-func (c *Conn) Unwatch(panickedOnFault bool) {
-	c.file.halter.resume()
-	debug.SetPanicOnFault(panickedOnFault)
-}
-
-// forget lets go of the last context.
-func (h *halter) forget() {
-	if h.stopWaiting != nil {
-		h.stopWaiting()
+	return func() {
+		stop()
+		h.resume()
+		debug.SetPanicOnFault(panicked)
 	}
-	h.awaited, h.stopWaiting = nil, nil
 }
 
-func (h *halter) halt(ended <-chan struct{}) {
+func (h *halter) halt(watch uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.running == ended {
+	if h.watch == watch {
 		h.halted = true
 		protect(h.memory, true)
 	}
@@ -76,7 +59,7 @@ func (h *halter) halt(ended <-chan struct{}) {
 func (h *halter) resume() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.running = nil
+	h.watch++
 	if h.halted {
 		h.halted = false
 		protect(h.memory, false)

@@ -121,7 +121,7 @@ func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 		c.trusted, c.stop = true, stopper{Context: context.Background()}
 		c.swollen = c.swollen || time.Since(start) > swellTime
 	}()
-	defer c.db.Unwatch(c.db.Watch(ctx))
+	defer c.db.Watch(ctx)()
 	err = work()
 	if c.stop.reason != nil {
 		return c.stop.reason
