@@ -1,5 +1,6 @@
 
 -- Photos for flood.sql. Add this to that schema, and the volunteers' app lets people take them.
+-- For flood-groups.sql, end the table with PARTITION BY (org).
 -- The row has only a handle. The picture travels beside the log, and is erased once its row has been gone for 14 days.
 
 CREATE TABLE photos (

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -20,7 +21,7 @@ import (
 
 // alertWait is how long a caller waits for a fresh report. Making one waits for the
 // disk, and the status must answer even while that has stalled.
-const alertWait = 250 * time.Millisecond
+const alertWait = 250 * time.Millisecond / turn.Slowness
 
 // A reporter makes the reports of what a person should look at, keeps the last one, and logs each new alert.
 type reporter struct {

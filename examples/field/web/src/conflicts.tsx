@@ -45,6 +45,7 @@ type Target = Pick<Settlement, "row" | "set">;
 /** How a stranded change of each table is made at another shelter. */
 const moves: Record<string, (conflict: Conflict, org: string, id: string) => Target> = {
   shelters: (_, org, id) => ({ row: [org, id] }),
+  reports: (_, org, id) => ({ row: [org, id] }),
   supplies: ({ key }, org, id) => ({ row: [key[0]!, org, id, key[3]!] }),
   tasks: (_, org, id) => ({ set: { shelter_org: org, shelter: id } }),
 };

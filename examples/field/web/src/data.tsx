@@ -5,6 +5,7 @@ import type { Params, Status } from "tidewatch/index";
 import { useQuery, useTidewatch } from "tidewatch/react";
 
 import { keep, kept } from "./kept";
+import { type Layout, withGroups, withoutGroups } from "./layout";
 
 /** Any device may write an integer that the client gives as a bigint. The app only shows numbers, so the nearest will do. */
 const withNumbers = <R,>(row: R) =>
@@ -82,6 +83,10 @@ export interface Shelter {
   lon: number;
   capacity: number;
   closed: number;
+  /** Its coordinator has said so. Only a database with groups has this. */
+  full?: number;
+  /** Whether this phone holds its group's rows. If not, `occupancy` and `note` mean nothing. */
+  isFollowed: boolean;
   occupancy: number;
   note: string;
 }
@@ -128,6 +133,7 @@ interface World {
   /** The replica does not answer, so `status` is only the last that it gave. */
   isStopped: boolean;
   shelters: Shelter[];
+  layout: Layout;
 }
 
 const context = createContext<World | null>(null);
@@ -178,10 +184,25 @@ function useOrg(status: Status, reached: string[], suggested?: string): [org: st
   return [chosen ?? suggested ?? "", choose];
 }
 
-export function WorldProvider({ status, isStopped, children }: { status: Status; isStopped: boolean; children: ReactNode }) {
+function useShelters({ list }: Layout): Shelter[] {
+  const { rows, groups } = useLive<Shelter>(list);
+  const follows = (org: string) => groups === undefined || groups.includes("*") || groups.includes(org);
+  return useMemo(() => rows.map((row) => ({ ...withNumbers(row), isFollowed: follows(row.org) })), [rows, groups]);
+}
+
+interface WorldProps extends Pick<World, "status" | "isStopped"> {
+  children: ReactNode;
+}
+
+export function WorldProvider(props: WorldProps) {
+  const { rows, loading } = useLive("SELECT name FROM sqlite_master WHERE name = 'reports'");
+  return loading ? <p className="empty">Starting…</p> : <LaidOutWorld {...props} layout={rows.length > 0 ? withGroups : withoutGroups} />;
+}
+
+function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { layout: Layout }) {
   const { key, allowance } = status;
   const listed = useLive<Person>(peopleSql("key = ?"), [key]);
-  const shelters = useRows<Shelter>("SELECT * FROM shelters ORDER BY name");
+  const shelters = useShelters(layout);
   const founder = useFounder(status);
   const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
   const grants = founder ? [{ ...nobody, role: "founder", scope: "*", live: 1 }] : listed.rows;
@@ -206,7 +227,7 @@ export function WorldProvider({ status, isStopped, children }: { status: Status;
     name: status.name ?? null, left: allowance && Number(allowance.left) / Number(allowance.each),
     org, orgs, chooseOrg, holds, reports: holds("volunteer", org), coordinates: holds("coordinator", org),
   };
-  return <context.Provider value={{ me, status, isStopped, shelters }}>{children}</context.Provider>;
+  return <context.Provider value={{ me, status, isStopped, shelters, layout }}>{children}</context.Provider>;
 }
 
 export const nameOf = ({ key, name }: { key: string; name?: string | null }) => name ?? `Device ${key.slice(0, 6)}`;

@@ -14,7 +14,7 @@ export type Explained = Omit<Explanation, "changes"> & { changes?: RowChange[] }
 type Subject = [table: "shelters" | "tasks", key: Value[]];
 
 function subjectOf({ table, row, sets }: RowChange): Subject | undefined {
-  if (table === "shelters") return [table, row];
+  if (table === "shelters" || table === "reports") return ["shelters", row];
   if (table === "supplies") return ["shelters", row.slice(1, 3)];
   if (table === "tasks" || table === "assignments") return ["tasks", row.slice(0, 2)];
   const parent = sets.find(({ column, value }) => (column === "shelter" || column === "task") && value !== null);
@@ -70,15 +70,17 @@ export function yourChange(change?: RowChange): string {
 }
 
 export function describeChange({ table, verb, row, sets }: RowChange): string {
-  const what = { shelters: "the shelter", supplies: String(row[3]), tasks: "a task", assignments: "an assignment", photos: "a photo" }[table] ?? "a name";
+  const what = { shelters: "the shelter", reports: "the headcount", supplies: String(row[3]), tasks: "a task", assignments: "an assignment", photos: "a photo" }[table] ?? "a name";
   if (verb === "delete") return `Removed ${what}`;
-  if (verb === "insert" && table !== "supplies") return `Added ${what}`;
+  if (verb === "insert" && table !== "supplies" && table !== "reports") return `Added ${what}`;
   return sets.flatMap(({ column, value, add }) => {
     const amount = Math.abs(Number(value)), up = Number(value) > 0;
+    if (verb === "insert" && !value && column !== "quantity") return [];
     if (column === "occupancy") return add ? `Counted ${amount} ${up ? "in" : "out"}` : `Recounted: ${value} people`;
     if (column === "quantity") return add ? `${what}: ${up ? "added" : "took"} ${amount}` : `${what}: recounted to ${value}`;
-    if (column === "note") return verb === "insert" ? [] : value ? `“${value}”` : "Cleared the note";
+    if (column === "note") return value ? `“${value}”` : "Cleared the note";
     if (column === "closed") return value ? "Marked it closed" : "Reopened it";
+    if (column === "state") return `Marked it ${value}`;
     if (column === "status") return `Marked ${what} ${String(value).replace("_", " ")}`;
     return `Set ${column} to ${value}`;
   }).join(", ");

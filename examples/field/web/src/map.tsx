@@ -12,10 +12,13 @@ export interface Place {
 
 export const kilometres = (a: Place, b: Place) => L.latLng(a.lat, a.lon).distanceTo([b.lat, b.lon]) / 1000;
 
-export const room = (s: Shelter) => s.capacity - s.occupancy;
+export const isRoomKnown = (s: Shelter) => s.isFollowed || Boolean(s.full);
+
+/** How many more people a shelter is known to have room for. */
+export const room = (s: Shelter) => s.full || !s.isFollowed ? 0 : s.capacity - s.occupancy;
 
 export function toneOf(s: Shelter) {
-  if (s.closed) return "off";
+  if (s.closed || !isRoomKnown(s)) return "off";
   if (room(s) <= 0) return "bad";
   return room(s) < s.capacity / 6 ? "warn" : "good";
 }
@@ -52,7 +55,7 @@ export function ShelterMap({ shelters, here, onMove, onPick }: { shelters: Shelt
     const pins = L.layerGroup([
       L.marker([here.lat, here.lon], { icon: icon("here", "", [18, 18]), interactive: false, keyboard: false }),
       ...shelters.map((s) => {
-        const text = s.closed ? "×" : String(Math.max(0, room(s)));
+        const text = s.closed ? "×" : isRoomKnown(s) ? String(Math.max(0, room(s))) : "?";
         return L.marker([s.lat, s.lon], { icon: icon(`pin ${toneOf(s)}`, text, [34, 34]), title: s.name, keyboard: false }).on("click", () => onPick(s));
       }),
     ]).addTo(map);

@@ -2,12 +2,13 @@ import { LocateFixed } from "lucide-react";
 import { useState } from "react";
 
 import { count, Empty, type Shelter, useRows, useWorld, useWrite } from "./data";
-import { kilometres, type Place, room, ShelterMap, toneOf } from "./map";
+import { isRoomKnown, kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
 import { Photos } from "./photos";
 
 function roomText(s: Shelter) {
   if (s.closed) return "Closed";
+  if (!isRoomKnown(s)) return "Room not known";
   if (room(s) < 0) return `${-room(s)} over`;
   return room(s) === 0 ? "Full" : count(room(s), "place");
 }
@@ -27,9 +28,9 @@ export function Shelters() {
   if (shelters.length === 0) return <Empty>No shelters have been entered yet.</Empty>;
 
   const here = moved ?? { lat: mean(shelters.map((s) => s.lat)), lon: mean(shelters.map((s) => s.lon)) };
-  const takesPeople = (s: Shelter) => Number(!s.closed && room(s) > 0);
+  const chanceOfRoom = (s: Shelter) => s.closed ? 0 : isRoomKnown(s) ? Number(room(s) > 0) : 0.5;
   const found = shelters.filter((s) => folded(s.name).includes(folded(search)));
-  const nearest = found.toSorted((a, b) => takesPeople(b) - takesPeople(a) || kilometres(here, a) - kilometres(here, b)).slice(0, most);
+  const nearest = found.toSorted((a, b) => chanceOfRoom(b) - chanceOfRoom(a) || kilometres(here, a) - kilometres(here, b)).slice(0, most);
   const open = shelters.find((s) => s.org === picked?.org && s.id === picked.id);
   const locate = () => attempt(() => new Promise<void>((resolve, reject) => navigator.geolocation.getCurrentPosition(
     ({ coords }) => resolve(setMoved({ lat: coords.latitude, lon: coords.longitude })),
@@ -67,27 +68,16 @@ export function Shelters() {
 }
 
 function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): void }) {
-  const { me } = useWorld(), write = useWrite();
+  const { me, layout } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
-  const [editing, setEditing] = useState(false);
-  const ours = s.org === me.org, reports = me.holds("volunteer", s.org);
-  const update = (set: string, value: number, condition = "true") => write(`UPDATE shelters SET ${set} WHERE org = ?2 AND id = ?3 AND (${condition})`, [value, s.org, s.id]);
-  // Adding, and never setting, keeps the people whom another phone counts in meanwhile.
-  const countIn = (people: number) => attempt(() => update("occupancy = occupancy + ?1", people, "?1 > 0 OR occupancy > 0"));
   return (
-    <Sheet title={s.name} note={ours ? roomText(s) : `${roomText(s)} · run by the ${s.org} group`} onClose={onClose}>
-      <div className="card headcount">
-        <Stepper value={s.occupancy} note={`of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
-        <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
-        {reports && <div className="buttons">{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
-      </div>
-      {problem}
-      <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
-      {editing ? <NoteForm shelter={s} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+    <Sheet title={s.name} note={s.org === me.org ? roomText(s) : `${roomText(s)} · run by the ${s.org} group`} onClose={onClose}>
+      {s.isFollowed ? <Report shelter={s} /> : <p className="banner off">It is meant for {s.capacity} people. Only the {s.org} group has this shelter's headcount and note.</p>}
       <Photos of="shelter" org={s.org} id={s.id} title={s.name} />
       <Stock shelter={s} />
+      {problem}
       {me.holds("coordinator", s.org) && (
-        <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => update("closed = ?1", 1 - s.closed))}>
+        <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => write(layout.setClosed, { org: s.org, id: s.id, closed: 1 - s.closed }))}>
           {s.closed ? "Reopen this shelter" : "Mark as closed"}
         </button>
       )}
@@ -96,12 +86,33 @@ function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): vo
   );
 }
 
+/** A shelter's headcount and its note. */
+function Report({ shelter: s }: { shelter: Shelter }) {
+  const { me, layout } = useWorld(), write = useWrite();
+  const [attempt, problem] = useAttempt();
+  const [editing, setEditing] = useState(false);
+  const reports = me.holds("volunteer", s.org);
+  const countIn = (people: number) => attempt(() => write(layout.countIn, { org: s.org, id: s.id, people }));
+  return (
+    <>
+      <div className="card headcount">
+        <Stepper value={s.occupancy} note={`of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
+        <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
+        {reports && <div className="buttons">{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
+      </div>
+      {problem}
+      <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
+      {editing ? <NoteForm shelter={s} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+    </>
+  );
+}
+
 /** Saves a note only over the text that its writer has seen. */
 function NoteForm({ shelter: s, onSaved }: { shelter: Shelter; onSaved(): void }) {
-  const write = useWrite();
+  const { layout } = useWorld(), write = useWrite();
   const [first] = useState(s.note), [seen, setSeen] = useState(s.note);
   async function save({ note }: Record<string, string>) {
-    const { rows_affected } = await write("UPDATE shelters SET note = ? WHERE org = ? AND id = ? AND note = ?", [note!, s.org, s.id, seen]);
+    const { rows_affected } = await write(layout.saveNote, { org: s.org, id: s.id, note: note!, seen });
     if (rows_affected > 0) return onSaved();
     setSeen(s.note);
     throw "Yours is not saved yet. Add what you need of theirs, and save again to replace it.";

@@ -1,0 +1,49 @@
+package field_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+	"tidewatch.example/tidewatch/examples"
+)
+
+func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.FloodGroups)
+	must(w.hq.Exec(t.Context(), `INSERT INTO shelters (org, id, name, lat, lon, capacity, state)
+		VALUES ('south', 'hall', 'South Hall', 50.01, 1, 70, 'open'), ('south', 'barn', 'South Barn', 50.02, 1, 70, 'full')`))
+	carla, dir := w.enrol(w.hq, "coordinator", "north", "Carla Moreno")
+	phone := w.pickUp(b, carla, dir)
+	phone.See("100 places South Hall 0.0 km Room not known South Barn 1.1 km Full")
+	phone.Picture("field-groups")
+	phone.Press("South Hall")
+	phone.See("Only the south group has this shelter's headcount and note")
+	phone.Picture("field-groups-other")
+	phone.Press("Close")
+
+	phone.Press("Riverside Gym")
+	phone.Press("4 arrived")
+	phone.Press("Edit note")
+	phone.Enter("Note", "Use the side door")
+	phone.Press("Save note")
+	phone.See("4 of 100", "Edit note Use the side door")
+	phone.Press("Count one out")
+	phone.See("3 of 100")
+	phone.Press("Mark as closed")
+	phone.See("Reopen this shelter")
+	phone.Press("Close")
+	phone.Press("Offline · 4 unsent")
+	phone.See("Counted 4 in Riverside Gym", "“Use the side door” Riverside Gym", "Counted 1 out", "Marked it closed")
+}
+
+func TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.FloodGroups)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	must(vera.Exec(t.Context(), `INSERT INTO reports (org, shelter, note) VALUES ('north', 'gym', 'GAS LEAK')`))
+	time.Sleep(2 * time.Millisecond) // The later insert wins.
+	must(w.hq.Exec(t.Context(), `INSERT INTO reports (org, shelter, occupancy) VALUES ('north', 'gym', 4)`))
+	w.carry(w.hq, vera)
+	w.pickUp(b, vera, dir).See("96 places", "Your change at Riverside Gym was overwritten", "GAS LEAK")
+}
