@@ -126,7 +126,7 @@ function NoteForm({ shelter: s, onSaved }: { shelter: Shelter; onSaved(): void }
 }
 
 function Stock({ shelter: s }: { shelter: Shelter }) {
-  const { me } = useWorld(), write = useWrite();
+  const { me, status } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
   const [adding, setAdding] = useState(false);
   const stock = useRows<{ org: string; item: string; quantity: number }>(
@@ -153,7 +153,7 @@ function Stock({ shelter: s }: { shelter: Shelter }) {
         </Form>
       )}
       {problem}
-      {stock.length === 0 && <Empty className="quiet">Nothing is stocked here.</Empty>}
+      {stock.length === 0 && <Empty className="quiet">{status.partitions ? "Your group has no stock here." : "Nothing is stocked here."}</Empty>}
       <ul className="list">
         {stock.map(({ org, item, quantity }) => (
           <li key={`${org}/${item}`} className="row">
