@@ -7,7 +7,7 @@
 // No further batch of a catch-up begins while a call is in progress. Outside a browser nothing here costs anything.
 package turn
 
-// Slowness divides the bounds on work that holds up a call or a restart. It is greater in a browser.
+// Slowness divides the bounds on work that holds up a call or a restart, and on memory that only a fast device can use. It is greater in a browser.
 const Slowness = 1
 
 // Yield belongs in every loop that may run for long.
