@@ -3,6 +3,7 @@ package liar
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/check/wire"
@@ -224,27 +225,31 @@ func sizeClass(size int) (class int) {
 
 // appendDistances appends near parents, which must ascend, as the words of a bitmap.
 func appendDistances(b wire.Buffer, distances []int) wire.Buffer {
-	var code wire.Buffer
+	var nibbles []byte
 	words, next := 0, 0
 	for len(distances) > 0 {
 		number := distances[0] / 64
-		if number > next {
-			code = append(code, 0).Count(number - next)
+		if skipped := number - next; skipped > 0 {
+			nibbles = append(nibbles, 0)
+			for ; skipped >= 8; skipped /= 8 {
+				nibbles = append(nibbles, byte(8+skipped%8))
+			}
+			nibbles = append(nibbles, byte(skipped))
 		}
-		var mask byte
-		var word [8]byte
-		for ; len(distances) > 0 && distances[0]/64 == number; distances = distances[1:] {
-			place := distances[0] % 64
-			mask |= 1 << (place / 8)
-			word[place/8] |= 1 << (place % 8)
-		}
-		code = append(code, mask)
-		for _, eight := range word {
-			if eight != 0 {
-				code = append(code, eight)
+		count, _ := slices.BinarySearch(distances, 64*(number+1))
+		for _, size := range []int{64, 16, 4} {
+			for i, distance := range distances[:count] {
+				if i == 0 || distance/size != distances[i-1]/size {
+					nibbles = append(nibbles, 0)
+				}
+				nibbles[len(nibbles)-1] |= 1 << (distance % size * 4 / size)
 			}
 		}
-		words, next = words+1, number+1
+		words, next, distances = words+1, number+1, distances[count:]
+	}
+	code := make([]byte, (len(nibbles)+1)/2)
+	for i, nibble := range nibbles {
+		code[i/2] |= nibble << (i % 2 * 4)
 	}
 	return append(b.Count(words), code...)
 }

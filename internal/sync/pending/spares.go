@@ -17,8 +17,8 @@ type spares struct {
 }
 
 const (
-	// These bound the arrivals and the parentages that are kept, and the parents that those have room for.
-	mostSpares, mostSpareParents = 512, 96 << 10
+	// mostSpares bounds the arrivals and the parentages that are kept. Fewer are kept that have room for over spareParents.
+	mostSpares, spareParents = 512, 192
 	// A backlog keeps backlogFactor times as many arrivals and parentages, and ends after backlogPause.
 	backlogFactor, backlogPause = 8, time.Second
 )
@@ -43,7 +43,7 @@ func (s *spares) putParentage(used parentage) {
 	clear(used.unheld)
 	clear(used.assumed)
 	empty := parentage{used.parents[:0], used.unheld[:0], used.assumed[:0]}
-	s.parentages.put(empty, min(s.most(), mostSpareParents/(1+cap(used.parents))))
+	s.parentages.put(empty, s.most()*spareParents/max(cap(used.parents), spareParents))
 }
 
 // newParentage is empty, and has room for so many parents that are held.

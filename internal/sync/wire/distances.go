@@ -9,7 +9,7 @@ import (
 )
 
 // Distances is a set of distances back from an entry. At the peak rate an operation names over a hundred
-// of the last two thousand entries. So the set travels as a bitmap without its zero bytes, and both ends
+// of the last two thousand entries. So the set travels as a bitmap without its zero nibbles, and both ends
 // take a word at a time.
 type Distances = bitmap.Sparse[uint64]
 
@@ -21,78 +21,59 @@ func DistancesOf(ascending ...uint64) (set Distances) {
 	return set
 }
 
-// skipsWords takes the place of a word's mask, and is followed by a count of words that are zero.
-const skipsWords = 0
+// A word has four quarters of four nibbles. Its code is a mask of its quarters that are not zero, a mask for
+// each of those, and their nibbles that are not zero. A first mask of zero is followed by a count of words to skip.
 
-// appendDistances writes each word as a mask of its bytes that are not zero, and then those bytes.
+// mostWordBytes bounds a word's code, with the skip before it.
+const mostWordBytes = 16
+
 func appendDistances(b []byte, set Distances) []byte {
-	b = codec.AppendInt(b, len(set))
+	b = slices.Grow(codec.AppendInt(b, len(set)), mostWordBytes*len(set)+8)
+	code := nibbles{bytes: b[len(b):cap(b)]}
 	var next uint64
 	for _, word := range set {
 		if word.First != next {
-			b = codec.AppendInt(append(b, skipsWords), (word.First-next)/64)
+			code.put(0, 1)
+			code.putCount((word.First - next) / 64)
 		}
 		next = word.First + 64
 
-		mask := nonzeroBytes(word.Bits)
-		low, high := &spreads[mask%16], &spreads[mask/16]
-		packed := low.pack(word.Bits) | high.pack(word.Bits>>32)<<(8*low.count&63)
-		b = littleEndian.AppendUint64(append(b, mask), packed)
-		b = b[:len(b)-8+low.count+high.count]
-	}
-	return b
-}
-
-// A spread moves the bytes that half of a mask names between their places in half a word and their packed
-// places. A loop over the bytes would end at a branch that the processor cannot predict.
-type spread struct {
-	moved [4]uint32 // the bytes of the half word that lie 0, 1, 2 and 3 places above their packed places
-	count int
-}
-
-var spreads = func() (all [16]spread) {
-	for mask := range all {
-		for place := range 4 {
-			if s := &all[mask]; mask>>place&1 != 0 {
-				s.moved[place-s.count] |= 0xff << (8 * place)
-				s.count++
-			}
+		x := word.Bits
+		masks := maskOf(x) | maskOf(x>>16)<<4 | maskOf(x>>32)<<8 | maskOf(x>>48)<<12
+		quarters := &spreads[maskOf(masks)]
+		code.put(maskOf(masks)|quarters.pack(masks)<<4, 1+quarters.count)
+		for range 2 {
+			low, high := &spreads[masks%16], &spreads[masks>>4%16]
+			code.put(low.pack(x)|high.pack(x>>16)<<(4*low.count%64), low.count+high.count)
+			x, masks = x>>32, masks>>8
 		}
 	}
-	return all
-}()
-
-func (s *spread) pack(word uint64) uint64 {
-	x := uint32(word)
-	return uint64(x&s.moved[0] | x&s.moved[1]>>8 | x&s.moved[2]>>16 | x&s.moved[3]>>24)
-}
-
-func (s *spread) unpack(packed uint64) uint64 {
-	x := uint32(packed)
-	return uint64(x&s.moved[0] | x<<8&s.moved[1] | x<<16&s.moved[2] | x<<24&s.moved[3])
-}
-
-// nonzeroBytes has bit n set if byte n of a word is not zero.
-func nonzeroBytes(word uint64) byte {
-	const lowBits, gather = 0x7f7f7f7f_7f7f7f7f, 0x00020408_10204081
-	topBits := (word&lowBits + lowBits | word) &^ lowBits
-	return byte(topBits * gather >> 56)
+	return b[:len(b)+code.usedBytes()]
 }
 
 // readDistances reads at most so many distances, into the memory of spare.
 func readDistances(r *codec.Reader, spare Distances, most int) Distances {
-	words := r.Count(most, 2, "the number of words of near parents")
+	words := r.Count(most, 1, "the number of words of near parents")
 	set := slices.Grow(spare[:0], words)[:words]
+	ahead := *r
+	code := nibbles{bytes: ahead.Take(r.Len())}
 	var next uint64
 	for i := range set {
-		mask := r.Byte()
-		if mask == skipsWords {
-			next += 64 * r.AtMost(MaxDistance/64, "the number of skipped words")
-			mask = r.Byte()
+		head := code.peek()
+		if head%16 == 0 {
+			code.used++
+			next += 64 * code.takeCount()
+			head = code.peek()
 		}
-		low, high := &spreads[mask%16], &spreads[mask/16]
-		packed := r.LittleEndian(low.count + high.count)
-		word := low.unpack(packed) | high.unpack(packed>>(8*low.count&63))<<32
+		quarters := &spreads[head%16]
+		masks := quarters.unpack(head >> 4)
+		code.used += 1 + quarters.count
+		var word uint64
+		for range 2 {
+			low, high, packed := &spreads[masks%16], &spreads[masks>>4%16], code.peek()
+			word = word>>32 | low.unpack(packed)<<32 | high.unpack(packed>>(4*low.count%64))<<48
+			code.used, masks = code.used+low.count+high.count, masks>>8
+		}
 		most -= bits.OnesCount64(word)
 		if word == 0 || most < 0 {
 			r.Failf("a word of near parents is zero, or they are too many")
@@ -100,7 +81,8 @@ func readDistances(r *codec.Reader, spare Distances, most int) Distances {
 		}
 		set[i], next = bitmap.Word[uint64]{First: next, Bits: word}, next+64
 	}
-	if words > 0 && (set[0].Lowest() == 0 || set.Last() > MaxDistance) {
+	r.Take(code.usedBytes())
+	if r.Err() != nil || words > 0 && (set[0].Lowest() == 0 || set.Last() > MaxDistance) {
 		r.Failf("a distance is zero, or too great")
 		return spare[:0]
 	}

@@ -39,25 +39,36 @@ func BenchmarkRecord(b *testing.B) {
 
 // readBitByBit reads so many words as docs/protocol.md gives them.
 func readBitByBit(code []byte, words int) (distances []uint64, ok bool) {
-	r, first := codec.NewReader(code), uint64(0)
-	for range words {
-		mask, before := r.Byte(), len(distances)
-		if mask == 0 {
-			first += 64 * min(r.Uvarint(), MaxDistance)
-			mask = r.Byte()
+	at, first := 0, uint64(0)
+	nibble := func() uint64 {
+		if at++; at > 2*len(code) {
+			return 0
 		}
-		for place := range uint64(8) {
-			if mask>>place&1 == 0 {
-				continue
-			}
-			b := r.Byte()
-			for bit := range uint64(8) {
-				if b>>bit&1 == 1 {
-					distances = append(distances, first+8*place+bit)
+		return uint64(code[(at-1)/2] >> ((at - 1) % 2 * 4) & 15)
+	}
+	// split reads a mask for each of some ranges, and returns the starts of the fourths that the masks name.
+	split := func(starts []uint64, fourth uint64) (named []uint64) {
+		for _, start := range starts {
+			for mask := nibble(); mask != 0; mask, start = mask>>1, start+fourth {
+				if mask&1 == 1 {
+					named = append(named, start)
 				}
 			}
 		}
-		if r.Err() != nil || len(distances) == before || distances[0] == 0 || distances[len(distances)-1] > MaxDistance || len(distances) > limit.Parents {
+		return named
+	}
+	for range words {
+		if nibble() != 0 {
+			at--
+		} else {
+			for place, digit := 0, uint64(8); place < 4 && digit >= 8; place++ {
+				digit = nibble()
+				first += 64 * (digit % 8) << (3 * place)
+			}
+		}
+		before := len(distances)
+		distances = append(distances, split(split(split([]uint64{first}, 16), 4), 1)...)
+		if at > 2*len(code) || len(distances) == before || distances[0] == 0 || distances[len(distances)-1] > MaxDistance || len(distances) > limit.Parents {
 			return nil, false
 		}
 		first += 64

@@ -62,7 +62,7 @@ func TestTheBytesAreAsSpecified(t *testing.T) {
 	for want, got := range map[string][]byte{
 		"14030101abcdefac024d00000000000000": Frame(&Entries{3, []Entry{{short, 1}}, 77}),
 		"0a02c801030501":                     Frame(&Pull{[]Run{{100, 3}, {100, 1}}}),
-		"03090100abcdefac0201031202ff":       record.Append(nil, 2),
+		"03090100abcdefac0201711202ff":       record.Append(nil, 2),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)
