@@ -3,8 +3,8 @@ package tidewatch
 import "tidewatch.example/tidewatch/internal/node/tuning"
 
 // TuneRuntime gives the whole process the settings that the command serve runs with. It
-// collects garbage sooner, unless GOGC is set. It runs on two threads except while it keeps
-// both busy, unless GOMAXPROCS is set. On Linux it lets timers be 2 ms late, and takes the
+// collects garbage sooner, unless GOGC is set. It takes further threads only while it keeps
+// them busy, unless GOMAXPROCS is set. On Linux it lets timers be 2 ms late, and takes the
 // virtual interval timer and SIGVTALRM for itself.
 //
 // A replica works without them. They save about a third of its memory, and some delay on a

@@ -12,8 +12,8 @@ import (
 // rebuild, a mass invalidation or a crowd of queries. A process that is starved cannot keep
 // them busy, and so does not add threads to a machine that is already short.
 //
-// Under a light load, waking even one spare thread is a tenth of all that the process does.
-// It then runs on one.
+// While it keeps up, it runs on one. A second thread costs several percent more, and whenever the system
+// takes the processor from either, the other soon waits for it. See journal/a-hundred-on-one-machine.md.
 type width int
 
 const (
@@ -25,8 +25,8 @@ const (
 
 const (
 	// These are in cores, averaged over the time between two looks.
-	twoAbove     = 0.2
-	oneBelow     = 0.12
+	twoAbove     = 0.7
+	oneBelow     = 0.5
 	twoFullAbove = 1.25
 	twoBelow     = 0.9
 

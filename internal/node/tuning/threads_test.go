@@ -13,14 +13,15 @@ func TestGovernorTakesEveryCoreOnlyUnderLoad(t *testing.T) {
 		length time.Duration
 		width  width
 	}{
-		{"following", 0.3, 2 * time.Second, twoThreads},
+		{"a storm of writes", 0.6, 2 * time.Second, twoThreads},
 		{"one long query", 1.1, 5 * time.Second, twoThreads},
 		{"a join", 1.8, lookGap, everyCore},
 		{"a pause in it", 0.1, narrowAfter / 2, everyCore},
 		{"its serial part", 1, 5 * time.Second, everyCore},
 		{"a light load", 0.05, 3 * time.Second, oneThread},
-		{"a collection under it", 0.15, lookGap, oneThread},
-		{"the peak", 0.3, lookGap, twoThreads},
+		{"the peak", 0.3, time.Second, oneThread},
+		{"a collection under it", 0.6, lookGap, oneThread},
+		{"a backlog", 0.8, lookGap, twoThreads},
 		{"a lull in it", 0.05, narrowAfter / 2, twoThreads},
 		{"idle", 0, 2 * time.Second, oneThread},
 		{"the start of a rebuild", 1, lookGap, twoThreads},
