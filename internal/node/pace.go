@@ -12,7 +12,7 @@ import (
 // Short steps relay sooner, and long ones cost less, since much of what a step costs is the
 // same however little it does. So the interval grows with the share of the time that steps
 // take, counting their waits for a processor. It grows only a little, since every hop waits for it, and saves
-// are spaced out further. See journal/large-runs.md.
+// are spaced out further. See journal/a-hundred-on-one-machine.md.
 type pacer struct {
 	share float64       // of the time, averaged over about paceMemory
 	noted time.Time     // when the last step ended
@@ -28,12 +28,11 @@ const (
 	paceMemory = time.Second
 	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
 	starvedShare = 0.5
-	// The interval grows from limit.Step to limit.LongestStep between these shares. Steps take
-	// about a sixth of the time at 2,000 writes a second, on an otherwise idle laptop.
-	calmShare, crowdedShare = 0.3, 0.6
-	// savesLead is how much sooner saves are spaced out, as a share. An operation waits for a
-	// step at every hop, and for a save only once.
-	savesLead = 0.1
+	// Steps and saves are spaced out between these shares. Steps take about a tenth of the time at 2,000
+	// writes a second. To wait until they were late would let a machine of replicas fill itself with short ones.
+	calmShare, busyShare = 0.05, 0.1
+	// shortShare is the share beyond which the replica does less for its peers.
+	shortShare = 0.6
 	// strainMemory is how long a strain outlasts its signs, which it may itself remove.
 	strainMemory = 5 * time.Second
 )
@@ -58,9 +57,9 @@ func (p *pacer) skip(began, now time.Time) { p.noted, p.took, p.givenWay = now, 
 // interval is the time from the start of one step to the start of the next.
 func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, limit.LongestStep) }
 
-// stretch goes from least to most as a share goes from calmShare to crowdedShare.
+// stretch goes from least to most as a share goes from calmShare to busyShare.
 func stretch(share float64, least, most time.Duration) time.Duration {
-	crowding := min(max((share-calmShare)/(crowdedShare-calmShare), 0), 1)
+	crowding := min(max((share-calmShare)/(busyShare-calmShare), 0), 1)
 	return least + time.Duration(crowding*float64(most-least))
 }
 
@@ -74,7 +73,7 @@ func (p *pacer) strain(now time.Time, behind bool) engine.Strain {
 	if behind {
 		p.behindEnds = now.Add(strainMemory)
 	}
-	if p.share > crowdedShare {
+	if p.share > shortShare {
 		p.busyEnds = now.Add(strainMemory)
 	}
 	switch {
@@ -92,7 +91,7 @@ func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.inter
 
 // saveInterval is the least time between two saves of what the peers have sent.
 func (p *pacer) saveInterval() time.Duration {
-	return stretch(p.share+savesLead, limit.ShowEvery, limit.LongestShowEvery)
+	return stretch(p.share, limit.ShowEvery, limit.LongestShowEvery)
 }
 
 // patience is the longest that a local write's SQL keeps the step's lock.

@@ -8,7 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-func TestStepsLengthenWhileTheProcessorIsShort(t *testing.T) {
+func TestStepsLengthenAsTheyTakeMoreOfTheTime(t *testing.T) {
 	var p pacer
 	due := time.Unix(1, 0)
 	settleAt := func(took time.Duration) time.Duration {
@@ -18,16 +18,16 @@ func TestStepsLengthenWhileTheProcessorIsShort(t *testing.T) {
 		}
 		return p.interval()
 	}
-	if got := settleAt(2 * time.Millisecond); got != limit.Step {
+	if got := settleAt(time.Millisecond / 2); got != limit.Step {
 		t.Errorf("brief steps come every %v", got)
 	}
-	if got := settleAt(8 * time.Millisecond); got <= limit.Step || got >= limit.LongestStep {
+	if got := settleAt(2 * time.Millisecond); got <= limit.Step || got >= limit.LongestStep {
 		t.Errorf("middling steps come every %v", got)
 	}
 	if got := settleAt(70 * time.Millisecond); got != limit.LongestStep {
 		t.Errorf("slow steps come every %v", got)
 	}
-	if got := settleAt(2 * time.Millisecond); got != limit.Step {
+	if got := settleAt(time.Millisecond / 2); got != limit.Step {
 		t.Errorf("once they are brief again, steps come every %v", got)
 	}
 }
