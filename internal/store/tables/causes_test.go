@@ -36,6 +36,7 @@ func retyping(item string, ids int) op.Change {
 
 // A term of one byte takes 33 in a row's history, and all that a step adds to that is one value in SQLite.
 func TestLongCausesDoNotStopTheFold(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes minutes under an emulator")
 	}

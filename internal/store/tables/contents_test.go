@@ -24,6 +24,7 @@ var (
 // Tables that are built step by step, in any order and batches, through restarts, changes of verdict
 // and changes of what is followed, must have just what those have that are built at once.
 func TestContentsDoNotDependOnHowTheyWereBuilt(t *testing.T) {
+	t.Parallel()
 	count := *wildSeeds
 	if testing.Short() {
 		count = 2

@@ -236,6 +236,7 @@ func (r *run) groupsStep(before, f ledger.Following) {
 
 // A hub holds both groups, and keeps changing which it follows. A phone never has the south's operations.
 func TestAGroupShowsTheSameWhateverElseIsHeld(t *testing.T) {
+	t.Parallel()
 	north := ledger.Following{Limited: true, Groups: []string{"north"}}
 	choices := []ledger.Following{{}, {}, north, {Limited: true}, {Limited: true, Groups: []string{"south"}}}
 	for i := range 2 * *seeds {

@@ -4,6 +4,7 @@ import "testing"
 
 // These schemas have few rows, each inserted many times, and every arrangement of foreign keys inside primary keys.
 func TestKeysInsidePrimaryKeysAgreeWithReplay(t *testing.T) {
+	t.Parallel()
 	const count = `n COUNTER NOT NULL DEFAULT 0`
 	const site = `CREATE TABLE site (id INTEGER PRIMARY KEY);
 		CREATE TABLE bay (id INTEGER NOT NULL, ` + count + `, PRIMARY KEY (id), CONSTRAINT up FOREIGN KEY (id) REFERENCES site ON DELETE CASCADE);`

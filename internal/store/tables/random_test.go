@@ -563,7 +563,10 @@ func (r *run) conflicts() string {
 	return list.String()
 }
 
-func TestAgreesWithReplay(t *testing.T) { searchHistories(t, randomSchema, randomMigrations) }
+func TestAgreesWithReplay(t *testing.T) {
+	t.Parallel()
+	searchHistories(t, randomSchema, randomMigrations)
+}
 
 // searchHistories runs histories under rules 1, and others in which half of the migrations raise the rules.
 func searchHistories(t *testing.T, text string, migrations []string) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestDeletedValuesLeaveTheFileAndCanComeBack(t *testing.T) {
+	t.Parallel()
 	const totalBytes = 8 << 20
 	for _, valueBytes := range []int{900, 200 << 10} {
 		r, rows := founded(t, `CREATE TABLE files (id INTEGER PRIMARY KEY, data BLOB);`), totalBytes/valueBytes

@@ -233,6 +233,7 @@ func TestLargestValues(t *testing.T) {
 // Each set of changed columns has a statement of its own. If those kept their last
 // values, a few hundred updates would use up SQLite's memory.
 func TestCachedStatementsKeepNoLargeValues(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes minutes under an emulator")
 	}
