@@ -44,6 +44,8 @@ Seeds 200,000 to 300,000 ran at 96742fc5, and three failed.
 | 214511 | A damaged folder lost the withdrawal that had let its only peer back in. It served what it had, and said so, as one that knows of no peer does | The judge's. It counted an address that was given only after the start |
 | 202111 | A newcomer was revoked between its link's opening and its list. It was told no heads, was cut off, and answered from a part without being `synced` | The judge's, which excuses a revoked reader but looked only when the link opened |
 
+With those three changes, at 15f691dd, all 100,000 pass.
+
 ## Whether it can see a fault
 
 Each of these was planted, and given 500 stories:
