@@ -89,3 +89,8 @@ The first 30 s were the slowest, and one machine does not show that. The cause i
 | the same with 3 stripes, and the oldest first | 391 | 594 |
 
 None gained more than the noise, so none was kept. The code of the stamps and the settings is in the history, under "trace:".
+
+## 1,000 replicas with faults, and beside the release
+
+**The questions.** One thread and longer steps suit a hundred replicas on one machine. What do they cost where a write takes four hops?
+Does the network now recover from starving, a partition and a power cut, which it never has at this size? And how does 4376b9f1 do on the same machines?
