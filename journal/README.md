@@ -133,6 +133,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [typescript-client.md](typescript-client.md): the TypeScript client and the OpenAPI file
 - [apps.md](apps.md): what building the volunteers' app decided: shared streams, overwritten writes, names and tickets
 - [browser-replica.md](browser-replica.md): the engine in a Worker: tunnels, files, one thread and memory
+- [browser-module.md](browser-module.md): rewriting the WebAssembly module, whose optimization took half of a browser's memory
 - [phones-without-a-phone.md](phones-without-a-phone.md): Android without netlink, a paused app's port, and double taps
 - [paying-for-a-briefing.md](paying-for-a-briefing.md): a ticket says how many it can pay for
 - [proofreading.md](proofreading.md): proofreading a schema before it is signed

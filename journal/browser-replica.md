@@ -57,7 +57,7 @@ no JavaScript object made in Go for each read, which was about 15% of that start
 The buffer looked better on an empty replica, and e629b4ca has it. Later starts were much worse. The engine also changed between those runs, but only a streamed module's optimized code
 is cached, and optimizing SQLite's huge functions again would explain both the time and the peak. So streaming is back.
 
-250 MB is out of reach. The blank page, one copy of the module and its 25 MB of data already make 242. Go's own memory peaked at 104 to 144 MB.
+250 MB looked out of reach. The blank page, one copy of the module and its 25 MB of data already make 242. Go's own memory peaked at 104 to 144 MB.
 
 ## Speed and download
 
@@ -68,3 +68,50 @@ Three runs up to e629b4ca, with turns and without, reached 3,200 to 3,700 operat
 machine's load cost that is not known: the builds were never run alternately on a quiet machine.
 
 At 61.5 MB, Brotli gave 9,997,632 bytes. Leaving out metrics, profiles, libSQL, the console and mDNS took the module to 58.8 MB, and the download to 9,633,898 bytes.
+
+## A second pass
+
+[Rewriting the module](browser-module.md) halved the peak. The trials below are again single joins on a busy machine, where the same build's time varied by a third.
+On a quiet machine the build described above made 3,510 to 3,690 operations a second, as the earlier ones had. So the suspected regression was probably load.
+
+### Calls
+
+Timing the status's parts showed that it waited several times: for the step's lock, for the hash, for the alerts, and in its queries for names and values. After each wait it queued behind every goroutine of the
+catch-up, which kept starting new batches. A status without a hash would have cured only one of these. The rule is now that **work which has begun takes short turns, and no batch begins while a call is in progress.**
+A call has that right for 200 ms, since it may be waiting for the sync itself. This replaced the two lengths of turn.
+
+| the status's wait in ms; each row adds to the one before | median | 90th percentile | longest |
+| --- | --- | --- | --- |
+| before | 78 | 409 | 1,182 |
+| an eighth as many rows left unhashed, two batches ahead in place of six, and smaller windows | 139 | 308 | 863 |
+| the rule | 68 | 138 | 335 |
+| a save admits grants for 6 ms in place of 50 (at a lower load) | 47 | 113 | 318 |
+| the alerts are awaited for 31 ms in place of 250 (four runs) | 52 to 61 | 104 to 122 | 154 to 266 |
+
+The longest is now usually the first, whose code has yet to be compiled, or one that meets the hashing of thousands of grants. A flush also stops the one thread: on a very busy disk, one call waited 6 s.
+While a device that had joined fetched 25,000 operations, its 36 writes took 3 to 85 ms.
+
+### Signatures
+
+The field's multiplication was a third of a join. Go's WebAssembly backend reads `binary.LittleEndian.Uint64` a byte at a time, and has 16 integer registers. The count of instructions had missed both.
+
+| one multiplication, as a share of the library's time beside it (100 to 160 ns) | |
+| --- | --- |
+| nine limbs of 29 bits, read through `encoding/binary` | 1.7 |
+| the same, read as words | 0.8 |
+| the same, as a loop over rows | 1.1 |
+| eight limbs of 32 bits, as a loop | 0.7 to 0.9 |
+| **the same, unrolled** | 0.6 |
+
+The last took the Worker from 33.6 to 30.2 s by itself, though the slower run was also being profiled. It replaces only the product of two numbers, which a test compares with the library's.
+Fiat-crypto's proven code was the first choice, but could not be obtained. Verifying in a second Worker would take a third of the work off this thread, but needs a second module in memory, so it was not built.
+What is left: signatures 31%, AES for the state hash 8%, Go's runtime 8%, flushes 6% and SHA-256 5%.
+
+### Go's heap
+
+The smaller windows and fewer batches took the engine's memory from 142 to 121 MB, and a smaller cache of the log's entries from 119 to 109. Collecting at 20% of garbage in place of 40% gave 97 MB, for 4% more time, and was not kept.
+
+### A browser as a founder
+
+Whoever names a founder has only its public key, and perhaps no replica. Remembering which peers came through a tunnel would protect only the laptop that they called.
+So a browser draws keys until ten chosen bits are zero, which takes a few tenths of a second, and other devices avoid such keys. One older key in 1,024 has the mark by chance, and the refusal says to make another.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,12 +34,11 @@ func TestBrowsersThatAreKilledUnderLoadAmongLiarsLoseNothing(t *testing.T) {
 	l.exec("INSERT INTO reports (org, shelter) VALUES ('north', 'gym')")
 	phones := []*phone{l.enrol("websocket"), l.enrol("webtransport")}
 	for _, kind := range liar.Kinds {
-		relay, _ := l.startLiar(func(signer *op.Signer, h *history.History) liar.Actor {
+		relay := l.startLiar(func(signer *op.Signer, h *history.History) liar.Actor {
 			return liar.NewMember(signer.Key(), h, kind, rand.Uint64())
 		}, must(l.Status()).Addrs...)
 		for _, p := range phones {
-			p.Eval(`db.addPeer(%s)`, relay)
-			p.await("true", `db.status().then((s) => s.peers.some((peer) => peer.addr.includes(%s)))`, relay)
+			p.linkTo(relay)
 		}
 	}
 	stopLoad := background(t, func(ctx context.Context) {
@@ -51,17 +51,17 @@ func TestBrowsersThatAreKilledUnderLoadAmongLiarsLoseNothing(t *testing.T) {
 	for round := range answered {
 		victim, attack := phones[round%2], liar.Attack((firstAttack+round)%liar.Attacks)
 		t.Log("flooding with", attack)
-		flooder, stopFlood := l.startLiar(func(signer *op.Signer, h *history.History) liar.Actor {
+		flooder := l.startLiar(func(signer *op.Signer, h *history.History) liar.Actor {
 			pen := must(liar.NewPen(signer, h.Ledger()))
 			return liar.NewFlooder(attack, &pen, liar.NewArsenal(pen, 2000), rand.Uint64())
 		})
-		victim.Eval(`codeOf(db.addPeer(%s))`, flooder)
+		victim.linkTo(flooder)
 		victim.Eval(`void (async () => { for (window.answered = 0; ; answered++) await stock(%s + "-" + answered) })()`, strconv.Itoa(round))
 		victim.await("true", `answered > %s`, 20+rand.IntN(100))
 		answered[round] = must(strconv.Atoi(victim.Eval(`answered`)))
 		t.Logf("its peak was %.0f MB", victim.peakMB())
 		victim.kill()
-		stopFlood()
+		flooder.stop()
 		victim.switchOn()
 	}
 	stopLoad()
@@ -94,8 +94,22 @@ func background(t testing.TB, work func(context.Context)) (stop func()) {
 	return stop
 }
 
+type lyingPeer struct {
+	address    string
+	wasDropped atomic.Bool
+	stop       func()
+}
+
+// linkTo returns once the browser has a link to a liar, or has had one.
+func (p *phone) linkTo(peer *lyingPeer) {
+	p.Eval(`codeOf(db.addPeer(%s))`, peer.address) // That may fail if the link ends at once.
+	p.Until("links to a liar", func() bool {
+		return peer.wasDropped.Load() || p.Eval(`db.status().then((s) => s.peers.some((p) => p.addr.includes(%s)))`, peer.address) == "true"
+	})
+}
+
 // startLiar enrols a volunteer of north, and then has an actor listen with that volunteer's key and log.
-func (l *laptop) startLiar(cast func(*op.Signer, *history.History) liar.Actor, peers ...string) (address string, stop func()) {
+func (l *laptop) startLiar(cast func(*op.Signer, *history.History) liar.Actor, peers ...string) *lyingPeer {
 	dir, ticket := l.t.TempDir(), must(tidewatch.ParseTicket(l.ticket("north")))
 	db := must(tidewatch.Open(dir, tidewatch.Options{DB: ticket.DB, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true}))
 	must(db.Join(l.t.Context(), ticket))
@@ -106,14 +120,17 @@ func (l *laptop) startLiar(cast func(*op.Signer, *history.History) liar.Actor, p
 	signer, log := must(replica.ReadKey(folder)), must(oplog.Open(folder, oplog.Options{}))
 	h := history.New(must(ledger.Open(log, ticket.DB)), signer.Key(), folder)
 	actor, free := cast(signer, h), must(net.Listen("tcp", "127.0.0.1:0"))
-	address = free.Addr().String()
+	peer := &lyingPeer{address: free.Addr().String()}
 	must(0, free.Close())
-	return address, background(l.t, func(ctx context.Context) {
+	peer.stop = background(l.t, func(ctx context.Context) {
 		defer log.Close()
 		defer h.Close()
-		err := liar.Run(ctx, transport.Config{Signer: signer, DB: ticket.DB, Listen: []string{address}, Peers: peers}, actor)
-		if err != nil && !errors.Is(err, liar.ErrDropped) {
+		err := liar.Run(ctx, transport.Config{Signer: signer, DB: ticket.DB, Listen: []string{peer.address}, Peers: peers}, actor)
+		if errors.Is(err, liar.ErrDropped) {
+			peer.wasDropped.Store(true)
+		} else if err != nil {
 			l.t.Error(err)
 		}
 	})
+	return peer
 }
