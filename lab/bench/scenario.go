@@ -175,7 +175,12 @@ func (s Scenario) origins(c Common, members []history.Member) []load.Origin {
 		m := members[author]
 		all = append(all, load.Origin{Node: gateways[author%len(gateways)], Author: author, Group: m.Group, Coordinator: m.Coordinator})
 	}
-	return all
+	// A small group's only coordinator may be a gateway's replica. The group then has no traffic.
+	isCoordinated := map[int]bool{}
+	for _, origin := range all {
+		isCoordinated[origin.Group] = isCoordinated[origin.Group] || origin.Coordinator
+	}
+	return slices.DeleteFunc(all, func(origin load.Origin) bool { return !isCoordinated[origin.Group] })
 }
 
 func everyNode(int) bool { return true }
