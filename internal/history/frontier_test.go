@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,8 +41,8 @@ func newCrowd(t *testing.T, own op.Key) crowd {
 // keepBusy lets time pass, and then has the replica count as busy.
 func (c crowd) keepBusy(after time.Duration) {
 	c.now = c.now.Add(after)
-	for range limit.PaceOps {
-		c.gauge.pace.observe(c.now)
+	for range paceSampling * limit.PaceOps {
+		c.gauge.Observe(c.now, 0)
 	}
 }
 
@@ -179,9 +180,34 @@ func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
 
 func TestTheFrontierIsWiderWhileFewOperationsCome(t *testing.T) {
 	c := newCrowd(t, op.Key{})
-	c.fixture.wantSaved(3*limit.PaceOps*time.Millisecond/2, true)
+	for range paceSampling * limit.PaceOps {
+		c.gauge.Observe(c.now, 0)
+		c.now = c.now.Add(1540 * time.Microsecond)
+	}
+	c.fixture.wantSaved(0, true)
 	if heads := len(c.replica.Heads()); heads != 3*fewHeads {
 		t.Errorf("at a third of the peak rate it shows %d heads, want %d", heads, 3*fewHeads)
+	}
+}
+
+func TestAPauseWidensTheFrontierOnlyIfItShowsAll(t *testing.T) {
+	g, now := NewGauge(), time.Unix(1, 0)
+	for range 2 * paceSampling * limit.PaceOps {
+		now = now.Add(time.Second / 3000)
+		g.Observe(now, 0)
+	}
+	for _, c := range []struct {
+		pause            time.Duration
+		all, least, most int
+	}{
+		{400 * time.Millisecond, 600, 600, math.MaxInt32},
+		{400 * time.Millisecond, 5000, limit.ShownHeads, limit.ShownHeads},
+		{5 * time.Second, 30_000, limit.ShownHeads, limit.Parents / 2},
+		{limit.QuietPace, 1e6, 1e6, math.MaxInt32},
+	} {
+		if got := g.HeadLimit(now.Add(c.pause), c.all); got < c.least || got > c.most {
+			t.Errorf("after a pause of %v it may show %d heads of %d", c.pause, got, c.all)
+		}
 	}
 }
 

@@ -42,9 +42,10 @@ func (t *Population) NewGateway() *Gateway {
 func (g *Gateway) Write(now time.Time, pen *Pen, body op.Body) (op.ID, error) {
 	const room = limit.Parents - 2 // for prev and the grant
 	random := rand.New(rand.NewPCG(uint64(wire.TagOf(pen.Key(), "")), uint64(pen.Seq)))
+	prev, _ := g.population.number(pen.Prev)
 	g.mu.Lock()
 	g.holding.saveIfDue(now)
-	heads := g.holding.frontier(random)
+	heads := g.holding.frontier(g.population.all()[prev].at, random)
 	g.mu.Unlock()
 	for ; len(heads) > room; heads = heads[room:] {
 		if g.population.merges.Add(1) > mostMerges {

@@ -59,7 +59,7 @@ func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
 	w.run(time.Second)
 	gateway.population.Adopt(w.now, real, author, 1, []op.ID{fourth})
 	w.run(time.Second)
-	if heads := gateway.holding.frontier(nil); len(heads) != 1 || gateway.population.all()[heads[0]].ID != real {
+	if heads := gateway.holding.frontier(time.Time{}, nil); len(heads) != 1 || gateway.population.all()[heads[0]].ID != real {
 		t.Errorf("the gateway's heads are %v, and not the real write alone", heads)
 	}
 }
@@ -72,7 +72,7 @@ func TestEachWriterChoosesItsOwnHeads(t *testing.T) {
 		h.admit(now, n+1, &writtenOp{parents: []number{0}, at: now})
 	}
 	h.saveIfDue(now)
-	frontier := func(writer uint64) []number { return h.frontier(rand.New(rand.NewPCG(writer, 0))) }
+	frontier := func(writer uint64) []number { return h.frontier(time.Time{}, rand.New(rand.NewPCG(writer, 0))) }
 	before := frontier(1)
 	if len(before) != limit.ShownHeads || slices.Equal(before, frontier(2)) {
 		t.Fatalf("two writers show %v and %v", before, frontier(2))

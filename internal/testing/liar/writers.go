@@ -66,7 +66,7 @@ func (h *holding) saveIfDue(now time.Time) {
 		return
 	}
 	h.tips = slices.DeleteFunc(h.tips, func(n number) bool { return h.ops[n].firstChild != 0 })
-	h.saves = append(h.saves, pastSave{now, h.count, slices.Clone(h.tips), h.gauge.HeadLimit(now)})
+	h.saves = append(h.saves, pastSave{now, h.count, slices.Clone(h.tips), h.gauge.HeadLimit(now, len(h.tips))})
 	if len(h.saves) <= mostSaves {
 		return
 	}
@@ -82,9 +82,12 @@ func (h *holding) saveIfDue(now time.Time) {
 	h.saves = slices.Delete(h.saves, densest, densest+1)
 }
 
-// frontier is the heads of a writer who has made those random choices.
-func (h *holding) frontier(random *rand.Rand) (heads []number) {
-	for _, s := range h.saves {
+// frontier is the heads of a writer who has made those random choices since it last wrote, but for that write.
+func (h *holding) frontier(wrote time.Time, random *rand.Rand) (heads []number) {
+	for i, s := range h.saves {
+		if s.at.Before(wrote) && i < len(h.saves)-1 {
+			continue
+		}
 		h.mark++
 		kept := heads[:0]
 		for _, head := range heads {
