@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
@@ -38,6 +39,9 @@ type pager struct {
 	end    int64     // the bytes that have been written since it was last emptied
 	isUsed bool      // a write has been tried since then, and even one that failed may take space
 	err    error     // the first failure to read it
+
+	lastRead paging
+	lastPage heldPage
 }
 
 // A paging says where an operation is in the file. It is zero for one that is all in memory.
@@ -47,11 +51,12 @@ type paging struct {
 	stub   op.Stub
 }
 
-// A heldPage is what the file has of one operation. It is encoded in this order, after a checksum.
+// A heldPage is what the file has of one operation.
 type heldPage struct {
 	catalog [32]byte
 	rest    []byte
 	parents bitmap.Sparse[Index]
+	gist    []byte // see op.Stub
 }
 
 func (w *waiting) isPagedOut() bool { return w.paging.length != 0 }
@@ -72,7 +77,7 @@ func (h *History) pageOut() {
 			break
 		}
 		if w.mayPageOut() {
-			b = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents}.appendTo(b)
+			b = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents, w.op.AppendGist(nil)}.appendTo(b)
 			chosen, ends = append(chosen, w), append(ends, len(b))
 			excess -= w.size
 		}
@@ -111,12 +116,7 @@ func (h *History) opOf(w *waiting) op.Verified {
 	if w.prev != 0 {
 		header.Prev = h.ID(w.prev)
 	}
-	parents := op.AppendSorted(nil, h.AppendIDs(nil, page.parents.AppendTo(nil)))
-	o, err := op.SkimParts(header, parents, page.rest)
-	var v op.Verified
-	if err == nil {
-		v, err = w.paging.stub.Restore(o)
-	}
+	v, err := w.paging.stub.Restore(header, page.gist, slices.Clone(page.rest))
 	h.pager.fail(err)
 	return v
 }
@@ -163,7 +163,7 @@ func (h *History) parentSetOf(w *waiting) bitmap.Sparse[Index] {
 func (page heldPage) appendTo(b []byte) []byte {
 	start := len(b)
 	b = append(binary.LittleEndian.AppendUint32(b, 0), page.catalog[:]...)
-	b = codec.AppendBytes(b, page.rest)
+	b = codec.AppendBytes(codec.AppendBytes(b, page.rest), page.gist)
 	for _, word := range page.parents {
 		b = binary.LittleEndian.AppendUint64(codec.AppendInt(b, word.First), word.Bits)
 	}
@@ -183,6 +183,11 @@ func (p *pager) write(b []byte) (err error) {
 }
 
 func (p *pager) read(at paging) (page heldPage) {
+	const leastWordBytes = 9
+	if at == p.lastRead { // Staging asks for the operation, and then for its parents.
+		return p.lastPage
+	}
+	defer func() { p.lastRead, p.lastPage = at, page }()
 	b := make([]byte, at.length)
 	if n, err := p.file.ReadAt(b, at.offset); n < len(b) {
 		p.fail(err)
@@ -195,6 +200,8 @@ func (p *pager) read(at paging) (page heldPage) {
 	r := codec.NewReader(b[crc32.Size:])
 	r.Fill(page.catalog[:])
 	page.rest = r.Bytes(limit.OpBytes, "an operation's length")
+	page.gist = r.Bytes(limit.OpBytes, "the length of an operation's gist")
+	page.parents = make(bitmap.Sparse[Index], 0, r.Len()/leastWordBytes)
 	for r.Len() > 0 && r.Err() == nil {
 		page.parents = append(page.parents, bitmap.Word[Index]{First: Index(r.Uvarint()), Bits: r.Uint64()})
 	}
@@ -212,7 +219,7 @@ func (p *pager) fail(err error) {
 // empty is for when nothing is paged out.
 func (p *pager) empty() {
 	if p.isUsed {
-		p.end, p.isUsed = 0, false
+		p.end, p.isUsed, p.lastRead, p.lastPage = 0, false, paging{}, heldPage{}
 		_ = p.file.Truncate(0) // only to give the space back
 	}
 }

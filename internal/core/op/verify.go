@@ -1,10 +1,8 @@
 package op
 
 import (
-	"crypto/sha256"
 	"errors"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -134,19 +132,4 @@ func areAllGood(ops []*Op) bool {
 		otherBatches.Put(b)
 	}
 	return allGood
-}
-
-// A Stub is what must stay in memory of a Verified whose bytes are kept elsewhere, so that its
-// signatures need not be checked again.
-type Stub struct{ sum [sha256.Size]byte }
-
-// Stub covers all of the operation, its seal included.
-func (v Verified) Stub() Stub { return Stub{sha256.Sum256(slices.Concat(v.op.ID[:], v.op.rest))} }
-
-// Restore returns o as the Verified that the Stub was made of, or an error if it is another.
-func (s Stub) Restore(o *Op) (Verified, error) {
-	if v := (Verified{o}); v.Stub() == s {
-		return v, nil
-	}
-	return Verified{}, errors.New("it is not the operation that was verified")
 }
