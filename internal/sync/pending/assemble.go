@@ -237,7 +237,7 @@ func (f *search) all(r *wire.Record) {
 // have been admitted. Otherwise the full form is fetched, whose signature needs no parents.
 const (
 	freeOldParents                  = 16
-	firstDearCredit, mostDearCredit = 4, 256
+	firstDearCredit, mostDearCredit = 4, 4096 // The second is more than can be in the pipeline at once.
 )
 
 // affordsOld counts an old parent, and reports whether the search may go on.

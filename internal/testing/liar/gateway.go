@@ -34,6 +34,7 @@ type Gateway struct {
 func (t *Population) NewGateway() *Gateway {
 	g := &Gateway{population: t, holding: newHolding()}
 	g.holding.admit(time.Time{}, 0, &t.all()[0])
+	g.holding.saveIfDue(time.Time{})
 	return g
 }
 
@@ -44,7 +45,6 @@ func (g *Gateway) Write(now time.Time, pen *Pen, body op.Body) (op.ID, error) {
 	random := rand.New(rand.NewPCG(uint64(wire.TagOf(pen.Key(), "")), uint64(pen.Seq)))
 	prev, _ := g.population.number(pen.Prev)
 	g.mu.Lock()
-	g.holding.saveIfDue(now)
 	heads := g.holding.frontier(g.population.all()[prev].at, random)
 	g.mu.Unlock()
 	for ; len(heads) > room; heads = heads[room:] {
@@ -173,8 +173,11 @@ func (g *Gateway) Step(now time.Time, _ func(engine.LinkID) int) ([]engine.Outpu
 		return nil, nil
 	}
 	g.mu.Lock()
+	before := g.holding.count
 	g.admitListed(now)
-	g.holding.saveIfDue(now)
+	if len(g.unknown) == 0 || g.holding.count > before { // To wait for Adopt is no pause in the traffic.
+		g.holding.saveIfDue(now)
+	}
 	g.feeder.waiting = append(g.feeder.waiting, g.fresh...)
 	g.fresh = nil
 	g.mu.Unlock()
