@@ -13,8 +13,11 @@ import (
 // latest has what a child needs of each of the last operations, in dense arrays. The same facts
 // are in the window or the log, but hundreds of parents would each cost a cache miss there.
 type latest struct {
-	first Index // the first operation that it was told of
+	first Index // the operation at the start of ids
 	end   Index // the last
+
+	most      Index // how many it keeps: latestOps, or backlogOps until wideUntil
+	wideUntil Index
 
 	ids flat.Ring[op.ID] // by Index
 
@@ -32,17 +35,37 @@ type ordinaries struct {
 	depth   uint32 // that depth
 }
 
-// latestOps is eight seconds at the peak rate.
-const latestOps = 1 << 14
+const (
+	// latestOps is eight seconds at the peak rate.
+	latestOps = 1 << 14
+	// backlogOps is for a network that is behind, whose writes name operations from a minute ago. It takes 5 MB.
+	backlogOps = 1 << 17
+)
 
 func newLatest(end Index) latest {
 	const words = latestOps / 64
 	word := wordOf(end + 1)
 	return latest{
-		first: end + 1, end: end,
+		first: end + 1, end: end, most: latestOps,
 		ids:    flat.NewRing[op.ID](uint64(end)+1, latestOps),
 		depths: flat.NewRing[[64]uint32](word, words),
 		kinds:  flat.NewRing[ordinaries](word, words),
+	}
+}
+
+// fit keeps more operations while the window is long, and for a while afterwards.
+func (l *latest) fit(windowOps int) {
+	if windowOps > latestOps/2 {
+		l.wideUntil = l.end + backlogOps
+	}
+	most := Index(latestOps)
+	if l.end < l.wideUntil {
+		most = backlogOps
+	}
+	if most != l.most {
+		l.most, l.first = most, Index(l.ids.Resize(int(most)))
+		l.depths.Resize(int(most / 64))
+		l.kinds.Resize(int(most / 64))
 	}
 }
 
@@ -83,13 +106,13 @@ func (l *latest) enter(era ledger.Era) {
 // copyIDs copies the ids of the first of some operations, as long as it has them, and returns how many that is.
 // It makes no call in its loop, and so keeps all in registers.
 func (l *latest) copyIDs(ids []op.ID, of []Index) int {
-	first, end, known := l.first, l.end, l.ids.Items()
+	first, end, mask, known := l.first, l.end, l.most-1, l.ids.Items()
 	ids = ids[:len(of)]
 	for n, i := range of {
 		if end-i >= Index(len(known)) {
 			return n
 		}
-		id := known[(i-first)%latestOps] // A direct copy would be a call, since the two might overlap.
+		id := known[(i-first)&mask] // A direct copy would be a call, since the two might overlap.
 		ids[n] = id
 	}
 	return len(of)

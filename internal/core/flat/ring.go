@@ -1,5 +1,7 @@
 package flat
 
+import "runtime"
+
 // A Ring has the last so many of a series of items, by their consecutive numbers. It takes memory only as it fills.
 type Ring[T any] struct {
 	items Array[T]
@@ -30,6 +32,17 @@ func (r *Ring[T]) Reach(number uint64) *T {
 		*r.At(number) = zero
 	}
 	return r.At(number)
+}
+
+// Resize changes the most items that are kept. The series then begins at the first that is left, which it returns.
+func (r *Ring[T]) Resize(most int) (first uint64) {
+	resized := NewRing[T](r.next-uint64(min(r.items.Len(), most)), most)
+	for number := resized.first; number < r.next; number++ {
+		*resized.Reach(number) = *r.At(number)
+	}
+	runtime.KeepAlive(r.items)
+	*r = resized
+	return r.first
 }
 
 // Items is all the items, in no order: each is at its number less the series' first, modulo the most that are kept.
