@@ -17,10 +17,12 @@ import (
 
 // chokeLists decides which lists are read in this step.
 func (e *Engine) chokeLists(now time.Time) {
+	worthReading := e.entriesWorthReading(now)
 	for _, l := range e.links {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
 		l.list.Partial = l.partial || l.isProbing() || seeksMore
+		l.list.Interleaved = l.list.Behind() < worthReading
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() && !l.list.Drained() || l.source.Backfilling() })
@@ -29,6 +31,27 @@ func (e *Engine) chokeLists(now time.Time) {
 		e.wakeBy(now.Add(limit.ListDelay))
 	}
 	e.wakeDormantList(now)
+}
+
+// entriesWorthReading is the backlog under which no list is choked. It is zero unless this replica and some peers are behind each other.
+//
+// When a whole network is behind, each replica admits in another order. No list then stands in for another, and a guess at
+// where to open a choked list again is wrong, so that the reader has to name every chain. See journal/recovery.md.
+func (e *Engine) entriesWorthReading(now time.Time) uint64 {
+	const witnesses, entriesPerChain = 2, 4
+	mutual := 0
+	for _, l := range e.links {
+		if l.greeted() && l.list.HasBacklog() && l.feed.Backlog() > limit.LiveEntries && !l.feed.Stopped() && !l.list.Choked() {
+			mutual++
+		}
+	}
+	if mutual >= witnesses {
+		e.interleavedAt = now
+	}
+	if now.Sub(e.interleavedAt) > limit.InterleavedTime || e.isLeaf(now) {
+		return 0
+	}
+	return entriesPerChain * uint64(e.history.Authors())
 }
 
 // areMostQueued reports whether two thirds of the links have a standing queue. A processor that is short makes it seem so.

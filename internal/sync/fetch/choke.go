@@ -150,7 +150,7 @@ func (r *Reader) contenders(line Line) (active, choked []*List) {
 		isRationed := line.Narrow || line.Strained && !l.Dependent
 		contends := l.long || isBusy && isRationed && (l.view != nil || l.choked)
 		switch {
-		case !contends || l.Partial:
+		case !contends || l.Partial || l.Interleaved:
 			l.choked, l.brought = false, int(l.rate.bytes) // for when it begins to
 		case l.choked:
 			choked = append(choked, l)
