@@ -344,9 +344,6 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	slog.Info("writing", "rate", r.Rate, "warmup", r.Warmup, "for", r.Length)
 	var busy sync.WaitGroup
 	r.writer.Start = r.Began
-	if r.population != nil {
-		r.writer.OnSaved = r.adopt
-	}
 	busy.Go(func() { r.problem(r.writer.Run(limited, 0, len(r.writer.Plan))) })
 	r.writeVirtually(limited, &busy)
 	r.churn(limited, &busy)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/liar"
-	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -23,8 +21,6 @@ type population struct {
 	*liar.Population
 	signers  []liar.Pen            // by author, the replicas' own included
 	gateways map[int]*liar.Gateway // by their replica's node
-	// past has the operations of the history that the real replicas' writes have named.
-	past sync.Map
 }
 
 // prepareVirtualWriters prepares the writers, if there are any.
@@ -62,34 +58,6 @@ func (r *Run) prepareVirtualWriters() error {
 		}
 		return nil
 	})
-}
-
-// adopt tells the population of a replica's write, after any ancestors that it does not know yet.
-func (r *Run) adopt(ctx context.Context, origin *cluster.Replica, id op.ID) error {
-	if _, isPast := r.population.past.Load(id); isPast || r.population.Knows(id) {
-		return nil
-	}
-	var o struct {
-		Author   op.Key
-		Seq      uint32
-		Position int
-		Parents  []op.ID
-	}
-	describe := func() error { return origin.Call(ctx, http.MethodGet, "/v1/ops/"+id.String(), nil, &o) }
-	if err := cluster.Retry(ctx, 100*time.Millisecond, describe); err != nil {
-		return fmt.Errorf("describing %s to the population: %w", id.Short(), err)
-	}
-	if o.Position <= r.start(origin) {
-		r.population.past.Store(id, true)
-		return nil
-	}
-	for _, parent := range o.Parents {
-		if err := r.adopt(ctx, origin, parent); err != nil {
-			return err
-		}
-	}
-	r.population.Adopt(time.Now(), id, o.Author, o.Seq, o.Parents)
-	return nil
 }
 
 // linkGateways gives each gateway its link, from an address of its own, until ctx ends.

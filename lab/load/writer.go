@@ -36,8 +36,6 @@ type Writer struct {
 	Start    time.Time
 	Name     string    // makes request ids unique to the run
 	Journal  io.Writer // if set, gets every answer as it comes
-	// OnSaved, if set, is told of each operation once its answer is noted. An error fails the write.
-	OnSaved func(ctx context.Context, origin *cluster.Replica, id op.ID) error
 
 	mu      sync.Mutex
 	answers map[int]Answer
@@ -108,11 +106,6 @@ func (w *Writer) send(ctx context.Context, origin *cluster.Replica, n int) error
 	}
 	a.Saved = time.Since(w.Start)
 	w.Note(a)
-	if w.OnSaved != nil && a.Op != (op.ID{}) {
-		if err := w.OnSaved(ctx, origin, a.Op); err != nil {
-			return err
-		}
-	}
 	if w.Journal == nil {
 		return nil
 	}

@@ -26,8 +26,10 @@ type Gateway struct {
 
 	// These follow the replica's list.
 	isPastHistory bool
-	read, granted uint64      // the entries that have come, and those that had when credit was last given
-	unknown       []wire.Name // the list from the first operation that the population does not know yet
+	read, granted uint64      // the entries that have come, and those for which credit has been given
+	backlog       uint64      // the entries that the replica last said were still to come
+	listed        []wire.Name // that have not been admitted yet
+	pulled        []uint64    // the entries whose operations have been asked for, and have not come
 }
 
 // NewGateway adds one, whose replica has the history.
@@ -113,51 +115,65 @@ func (g *Gateway) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
 }
 
 func (g *Gateway) openList() {
-	g.isPastHistory, g.unknown, g.granted = false, nil, g.read
+	g.isPastHistory, g.listed, g.pulled, g.granted = false, nil, nil, g.read
 	g.feeder.send(&wire.Open{Position: g.population.start})
 }
 
 // Receive answers the replica, and takes in its list.
-func (g *Gateway) Receive(_ time.Time, id engine.LinkID, frame []byte) {
+func (g *Gateway) Receive(now time.Time, id engine.LinkID, frame []byte) {
 	if id == g.link {
-		g.feeder.receive(frame, g.readList)
+		g.feeder.receive(frame, func(m wire.Message) { g.readList(now, m) })
 	}
 }
 
-func (g *Gateway) readList(m wire.Message) {
+func (g *Gateway) readList(now time.Time, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Start:
 		g.read, g.granted = m.First, m.First
 	case *wire.Again:
 		g.openList()
 	case *wire.Entries:
-		g.read += uint64(len(m.Entries))
+		g.backlog = m.Backlog
 		for _, e := range m.Entries {
-			if g.isPastHistory {
-				g.unknown = append(g.unknown, e.Name)
-			} else {
-				g.isPastHistory = slices.Contains(g.population.matches(e.Name), 0)
-			}
+			g.readEntry(e.Name)
+			g.read++
+		}
+	case *wire.Full:
+		if o, err := op.Parse(slices.Clone(m.Op)); err == nil && len(g.pulled) > 0 {
+			g.population.adopt(now, o)
+			g.pulled = g.pulled[1:]
 		}
 	}
 }
 
-// admitListed stops at a real replica's write until that is adopted.
-func (g *Gateway) admitListed(now time.Time) {
-	for ; len(g.unknown) > 0; g.unknown = g.unknown[1:] {
-		matches := g.population.matches(g.unknown[0])
-		if len(matches) == 0 {
-			return
-		}
-		if matches = slices.DeleteFunc(matches, g.holding.has); len(matches) == 0 {
-			continue
-		}
+func (g *Gateway) readEntry(name wire.Name) {
+	matches := g.population.matches(name)
+	if !g.isPastHistory {
+		g.isPastHistory = slices.Contains(matches, 0)
+		return
+	}
+	g.listed = append(g.listed, name)
+	if len(matches) == 0 {
+		g.pulled = append(g.pulled, g.read)
+		g.feeder.send(&wire.PullFull{Entry: g.read})
+	}
+}
+
+// admit reports whether a listed operation is admitted. It is not while the population does not know it.
+func (g *Gateway) admit(now time.Time, name wire.Name) bool {
+	matches := g.population.matches(name)
+	known := len(matches) > 0
+	if matches = slices.DeleteFunc(matches, g.holding.has); len(matches) > 0 {
 		n := matches[0]
 		o := &g.population.all()[n]
+		if slices.ContainsFunc(o.parents, func(parent number) bool { return !g.holding.has(parent) }) {
+			return false // Another gateway has adopted that parent only just now.
+		}
 		g.holding.admit(now, n, o)
 		// Like any device, the gateway lists what it has, so that its records can name parents by distance.
-		g.fresh = append(g.fresh, item{Entry: wire.Entry{Name: g.unknown[0]}, known: &o.ID, listed: g.noteEntry(n)})
+		g.fresh = append(g.fresh, item{Entry: wire.Entry{Name: name}, known: &o.ID, listed: g.noteEntry(n)})
 	}
+	return known
 }
 
 // Disconnect waits for another link.
@@ -174,19 +190,23 @@ func (g *Gateway) Step(now time.Time, _ func(engine.LinkID) int) ([]engine.Outpu
 	}
 	g.mu.Lock()
 	before := g.holding.count
-	g.admitListed(now)
-	if len(g.unknown) == 0 || g.holding.count > before { // To wait for Adopt is no pause in the traffic.
+	g.listed = slices.DeleteFunc(g.listed, func(name wire.Name) bool { return g.admit(now, name) })
+	if g.backlog == 0 || g.holding.count > before { // A device would read its other links while this one kept it waiting.
 		g.holding.saveIfDue(now)
 	}
 	g.feeder.waiting = append(g.feeder.waiting, g.fresh...)
 	g.fresh = nil
 	g.mu.Unlock()
 	g.feeder.announce()
-	if g.read > g.granted {
+	done := g.read
+	if len(g.pulled) > 0 {
+		done = g.pulled[0]
+	}
+	if done > g.granted {
 		// The whole circle says that the writers depend on this link. They need no bytes, so they allow no more.
 		everything := wire.Pushes{Stripe: wire.Stripe{Width: wire.Circle}}
-		g.feeder.send(&wire.Credit{Done: g.read, Saved: g.read, Window: wire.MaxWindow, Pushes: everything})
-		g.granted = g.read
+		g.feeder.send(&wire.Credit{Done: done, Saved: done, Window: wire.MaxWindow, Pushes: everything})
+		g.granted = done
 	}
 	return g.feeder.flush(nil, g.link), nil
 }

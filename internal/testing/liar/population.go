@@ -17,7 +17,7 @@ import (
 // reaches the replica over a link, like any other device's, and so its neighbours hear of the write only once the
 // replica has admitted it. Keys that wrote on one replica's log would instead name each other's
 // writes at once, and the network would have no more heads than it has replicas. For the same
-// reason a gateway's replica must make no writes itself. Other replicas may, if Adopt is told of them.
+// reason a gateway's replica must make no writes itself. Other replicas may, and gateways pull those writes.
 type Population struct {
 	start  uint64 // the length of the history
 	grants map[op.ID]wire.Name
@@ -100,22 +100,15 @@ func (t *Population) matches(name wire.Name) (numbers []number) {
 	return numbers
 }
 
-// Knows reports whether an operation is the population's, or has been adopted.
-func (t *Population) Knows(id op.ID) bool {
-	_, known := t.number(id)
-	return known
-}
-
-// Adopt tells the population of a real replica's write. It must know all the parents but those in the history.
-func (t *Population) Adopt(now time.Time, id op.ID, author op.Key, seq uint32, parents []op.ID) {
-	o := writtenOp{Parent: Parent{ID: id}, name: wire.Name{Prefix: wire.TagOf(author, ""), Length: wire.MaxPrefix, Seq: seq}, at: now}
-	for _, parent := range parents {
+// adopt adds a real replica's write. The population must know all the parents but those in the history.
+func (t *Population) adopt(now time.Time, o *op.Op) {
+	var parents []number
+	for _, parent := range o.Parents {
 		if n, known := t.number(parent); known {
-			o.parents = append(o.parents, n)
-			o.Depth = max(o.Depth, t.all()[n].Depth+1)
+			parents = append(parents, n)
 		}
 	}
-	t.add(o)
+	t.add(writtenOp{Parent{o.ID, o.Depth}, shortName(o), parents, now})
 }
 
 // all is the operations so far, which never change.

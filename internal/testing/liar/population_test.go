@@ -8,11 +8,10 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
-	const writers = 3
+	const writers = 4
 	w := newWorld(t, 2+writers)
 	replica := w.honest(0)
 	var grants []*op.Op
@@ -53,14 +52,13 @@ func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
 		t.Errorf("a writer named %d parents, and not just the one head and its grant", len(got))
 	}
 
-	// A real replica's write covers heads too, once the population has been told of it.
-	real, author := op.ID{1}, op.Key{1}
-	gateway.unknown = []wire.Name{{Prefix: wire.TagOf(author, ""), Length: wire.MaxPrefix, Seq: 1}}
-	w.run(time.Second)
-	gateway.population.Adopt(w.now, real, author, 1, []op.ID{fourth})
-	w.run(time.Second)
-	if heads := gateway.holding.frontier(time.Time{}, nil); len(heads) != 1 || gateway.population.all()[heads[0]].ID != real {
-		t.Errorf("the gateway's heads are %v, and not the real write alone", heads)
+	// A write that the population has not made covers heads too.
+	other := NewPopulation(replica.Get(replica.Log().Len()).Op(), uint64(replica.Log().Len()), grants).NewGateway()
+	w.link(0, w.add(2+writers-1, other))
+	outside, _ := other.Write(w.now, &pens[writers-1], op.Merge{})
+	parents(outside)
+	if got := parents(write(1)); !slices.Contains(got, outside) || slices.Contains(got, fourth) {
+		t.Error("a writer did not name another device's write in place of that write's parent")
 	}
 }
 
