@@ -70,6 +70,9 @@ func (r *Run) act(ctx context.Context, node cluster.Node, actor liar.Actor) erro
 func (r *Run) lie(ctx context.Context, node cluster.Node) error {
 	honestBefore, _ := slices.BinarySearch(r.honest(r.Common), node.Index)
 	kind := liar.Kinds[(r.Seed+uint64(node.Index-honestBefore))%uint64(len(liar.Kinds))]
+	if r.Feign {
+		kind = liar.Feign
+	}
 	return withHistory(node.Dir, node.DB, node.Signer.Key(), func(h *admitted.History) error {
 		member := liar.NewMember(node.Signer.Key(), h, kind, r.Seed<<16+uint64(node.Index))
 		if node.Follows != flood.AllGroups {
@@ -117,6 +120,19 @@ func (r *Run) outsiders(look func(*ledger.Ledger) error) (nodes []cluster.Node, 
 		return nil
 	})
 	return nodes, signers, err
+}
+
+// KeepPlaces has a run's outsiders attack the frontier at the peak rate, from now until the load ends.
+func KeepPlaces(ctx context.Context, r *Run) error {
+	const rate = 2000
+	nodes, pens, err := r.outsiders(nil)
+	if err != nil {
+		return err
+	}
+	nodes[0].Dial = []string{r.Replicas[0].Addr()}
+	dealer := liar.KeepPlaces(liar.Store{}, pens, rate, r.Warmup+r.Length)
+	r.helpers.Go(func() { r.problem(r.act(ctx, nodes[0], dealer)) })
+	return nil
 }
 
 // Attacked is a Field of honest replicas that is calm, and then attacked from outside.

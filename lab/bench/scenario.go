@@ -21,6 +21,7 @@ import (
 type Scenario struct {
 	Nodes     int
 	Liars     int     // how many of the nodes
+	Feign     bool    // they attack stripes and hop counts
 	Phones    float64 // percent of the nodes, on phone links
 	Discovery bool    // each replica is given one address, and chooses its own peers
 	Rate      float64

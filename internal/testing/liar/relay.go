@@ -19,12 +19,13 @@ const (
 	Late                 // sends them late
 	Corrupt              // sends them damaged
 	Boast                // announces operations that it lacks
+	Feign                // pushes them, but so as to spoil the others' pushes
 )
 
-// Kinds lists every Kind.
+// Kinds lists those that never push, which the usual runs draw from.
 var Kinds = []Kind{Withhold, Late, Corrupt, Boast}
 
-func (k Kind) String() string { return [...]string{"withhold", "late", "corrupt", "boast"}[k] }
+func (k Kind) String() string { return [...]string{"withhold", "late", "corrupt", "boast", "feign"}[k] }
 
 // A trick is how a Relay behaves on one link.
 type trick int
@@ -55,6 +56,14 @@ const (
 	boastNext
 	// boastBacklog claims a vast backlog, so as to be chosen over honest links, and trickles.
 	boastBacklog
+	// pushSome pushes just enough of its stripe for the reader to count on it, and trickles.
+	pushSome
+	// pushLate pushes all of its stripe, but too late to be of use.
+	pushLate
+	// claimFewHops fills the reader's share for young operations with old ones.
+	claimFewHops
+	// claimManyHops keeps the reader from flooding a young operation.
+	claimManyHops
 )
 
 var tricks = [...][]trick{
@@ -62,10 +71,11 @@ var tricks = [...][]trick{
 	Late:     {trickle, stall, adapt},
 	Corrupt:  {misname, spoilQuietly, spoilOpenly, wrongSums},
 	Boast:    {boastNext, boastBacklog},
+	Feign:    {pushSome, pushLate, claimFewHops, claimManyHops},
 }
 
 // A Relay turns an honest engine into a liar of one Kind, with a different trick on each
-// link. It never pushes, so that whatever it lists first is pulled from it. Its caller
+// link. Unless it feigns it never pushes, so that whatever it lists first is pulled from it. Its caller
 // should reconnect when a link closes.
 type Relay struct {
 	kind    Kind
@@ -153,7 +163,7 @@ func (r *Relay) victim(id engine.LinkID) *victim {
 
 func newVictim(t trick, rng *rand.Rand) *victim {
 	v := &victim{trick: t}
-	if t == trickle || t == boastBacklog {
+	if t == trickle || t == boastBacklog || t == pushSome {
 		// An honest answer takes about 140 ms, and a reader hedges at twice that.
 		v.delay = time.Duration(80+rng.IntN(80)) * time.Millisecond
 	}
@@ -162,6 +172,12 @@ func newVictim(t trick, rng *rand.Rand) *victim {
 
 // rewrite returns the part of a frame to send now, and holds or drops the rest.
 func (r *Relay) rewrite(now time.Time, v *victim, frame []byte) (prompt []byte) {
+	if v.trick == pushLate {
+		if len(frame) > 0 {
+			v.held = append(v.held, heldFrame{now.Add(lateness), slices.Clone(frame)})
+		}
+		return nil
+	}
 	v.keepRounds(now)
 	var late []byte
 	for m, err := range r.decoder.Messages(frame) {
@@ -170,6 +186,9 @@ func (r *Relay) rewrite(now time.Time, v *victim, frame []byte) (prompt []byte) 
 		}
 		switch m := m.(type) {
 		case *wire.Push:
+			if r.feign(v, m) {
+				prompt = m.Append(prompt)
+			}
 		case *wire.Start, *wire.Again:
 			// What was held may not follow these, but its Catalog messages still count.
 			for _, h := range v.held {
@@ -180,6 +199,9 @@ func (r *Relay) rewrite(now time.Time, v *victim, frame []byte) (prompt []byte) 
 			prompt = v.restart(m).Append(prompt)
 		case *wire.Catalog:
 			late = m.Append(late)
+			if r.kind == Feign {
+				prompt = m.Append(prompt)
+			}
 		case *wire.Answer, *wire.Full, *wire.Skip:
 			if r.tamper(v, m) {
 				late = m.Append(late)

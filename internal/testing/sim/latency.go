@@ -29,6 +29,8 @@ type Load struct {
 	Groups  int
 	Offline int     // further members, who never come
 	Liars   float64 // a share of the replicas
+	Feign   bool    // the liars attack stripes and hop counts
+	Chains  int     // stolen keys that try to keep every place in the frontier, at 2,000 writes a second
 	Phones  float64 // likewise, of those on a phone's line
 	Churn   float64 // replicas that restart in each second
 	Rate    float64 // writes a second, in all
@@ -273,7 +275,7 @@ func (w *world) build(load Load) (writers, honest []*node) {
 	w.costs = load.Costs
 	authors, shared := w.enrol("volunteer", load.Writers), w.enrol("observer", min(load.Replicas-load.Writers, 64))
 	w.enrol("volunteer", load.Offline)
-	population := w.enrol("volunteer", load.Population)
+	population, stolen := w.enrol("volunteer", load.Population), w.enrol("volunteer", load.Chains)
 	for i := range load.Replicas {
 		var n *node
 		if i < len(authors) {
@@ -286,7 +288,11 @@ func (w *world) build(load Load) (writers, honest []*node) {
 		}
 		n.honest = w.Rand.Float64() >= load.Liars
 		if !n.honest {
-			n.relay = liar.NewRelay(pick(w, liar.Kinds), w.Rand.Uint64())
+			kind := pick(w, liar.Kinds)
+			if load.Feign {
+				kind = liar.Feign
+			}
+			n.relay = liar.NewRelay(kind, w.Rand.Uint64())
 		} else {
 			honest = append(honest, n)
 		}
@@ -306,6 +312,14 @@ func (w *world) build(load Load) (writers, honest []*node) {
 	}
 	if load.Population > 0 {
 		w.populate(population, honest[len(honest)/4:])
+	}
+	if load.Chains > 0 {
+		var pens []liar.Pen
+		for _, author := range stolen {
+			pens = append(pens, w.pen(author))
+		}
+		const rate, beyondTheLoad = 2000, 10 * time.Second
+		w.join(w.runActor(stolen[0], liar.KeepPlaces(w.store, pens, rate, load.Warmup+load.Length+beyondTheLoad)), honest[0])
 	}
 	return writers, slices.Clip(honest)
 }

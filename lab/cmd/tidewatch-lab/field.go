@@ -90,6 +90,10 @@ func (f *fieldFlags) register() {
 	// See history.Params.Crowded.
 	flags.BoolVar(&f.History.Crowded, "crowded", false, "enrol all 40,000 members in the history, however few --nodes there are")
 	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
+	// These two attack pushes and the frontier. They are off so that runs can be compared with older builds'. Set them
+	// after a change to either. They have no gain to measure. See journal/recovery.md.
+	flags.BoolVar(&s.Feign, "feign", false, "have the liars attack stripes and hop counts")
+	flags.IntVar(&f.field.Outsiders, "chains", 0, "stolen keys that try to keep every place in the frontier, on one machine")
 	flags.Float64Var(&s.Phones, "phones", 0, "percent of nodes on phone links")
 	// This includes the choice of peers in the run. It is off because a fixed topology makes runs comparable. Set it
 	// after a change to peering. It has no gain to measure. See journal/peer-selection.md.
@@ -151,6 +155,9 @@ func (f *fieldFlags) execute(ctx context.Context) error {
 	}
 	return f.run(ctx, func(ctx context.Context, c bench.Common) (*bench.Result, error) {
 		f.field.Common = c
+		if f.field.Outsiders > 0 {
+			f.field.Before = bench.KeepPlaces
+		}
 		return f.field.Run(ctx)
 	})
 }

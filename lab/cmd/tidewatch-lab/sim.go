@@ -107,6 +107,10 @@ func latencyCommand() *cobra.Command {
 	load, flags := sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: sim.LaptopCosts}, cmd.Flags()
 	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
 	liars := flags.Float64("liars", 5, "percent of replicas that lie")
+	// These two attack pushes and the frontier. They are off so that runs can be compared with older builds'. Set them
+	// after a change to either. They have no gain to measure. See journal/recovery.md.
+	flags.BoolVar(&load.Feign, "feign", false, "have the liars attack stripes and hop counts")
+	flags.IntVar(&load.Chains, "chains", 0, "stolen keys that try to keep every place in the frontier")
 	flags.IntVar(&load.Replicas, "nodes", 1000, "replicas, liars included")
 	flags.IntVar(&load.Writers, "writers", 1000, "the most replicas that write")
 	flags.IntVar(&load.Population, "population", 0, "members without replicas, who write in place of the replicas")
