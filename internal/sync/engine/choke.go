@@ -18,6 +18,7 @@ import (
 // chokeLists decides which lists are read in this step.
 func (e *Engine) chokeLists(now time.Time) {
 	worthReading := e.entriesWorthReading(now)
+	e.uplink.Interleaved = worthReading > 0 && e.isShort()
 	for _, l := range e.links {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.

@@ -26,6 +26,9 @@ type Uplink struct {
 	// Probing has pings sent even while little else is, since the owner wants to know of queues.
 	// A full downlink delays the receipts just as a full uplink does.
 	Probing bool
+	// Interleaved is set by the owner while this replica and its peers are behind each other for want of processor time.
+	// Receipts are then late whatever the line can carry.
+	Interleaved bool
 
 	links []*Link
 	sent  int64 // the bytes handed to all of them

@@ -27,7 +27,7 @@ type Gateway struct {
 	// These follow the replica's list.
 	isPastHistory bool
 	read, granted uint64      // the entries that have come, and those for which credit has been given
-	backlog       uint64      // the entries that the replica last said were still to come
+	isBehind      bool        // the writers were when they last admitted anything
 	listed        []wire.Name // that have not been admitted yet
 	pulled        []uint64    // the entries whose operations have been asked for, and have not come
 }
@@ -133,7 +133,6 @@ func (g *Gateway) readList(now time.Time, m wire.Message) {
 	case *wire.Again:
 		g.openList()
 	case *wire.Entries:
-		g.backlog = m.Backlog
 		for _, e := range m.Entries {
 			g.readEntry(e.Name)
 			g.read++
@@ -191,7 +190,10 @@ func (g *Gateway) Step(now time.Time, _ func(engine.LinkID) int) ([]engine.Outpu
 	g.mu.Lock()
 	before := g.holding.count
 	g.listed = slices.DeleteFunc(g.listed, func(name wire.Name) bool { return g.admit(now, name) })
-	if g.backlog == 0 || g.holding.count > before { // A device would read its other links while this one kept it waiting.
+	if g.holding.count > before {
+		g.isBehind = g.holding.gauge.Lag(now) > 0
+	}
+	if !g.isBehind || g.holding.count > before { // A device would read its other links while this one kept it waiting.
 		g.holding.saveIfDue(now)
 	}
 	g.feeder.waiting = append(g.feeder.waiting, g.fresh...)
