@@ -42,5 +42,16 @@ Eight further runs compared a threshold of 5 ms and a deeper cut with the kept 1
 The mean p99 rises by 3% in the last six runs, and by 7% in the four before. Single runs range from −18% to +38%, and half of the ten are at or beyond a tenth.
 A run's p99 is its 24 slowest writes, and one retransmission timeout delays several, so single runs say little. The median rises by 10 ms.
 
+Longer runs settle it. With `--seconds 480`, each p99 rests on 4,800 writes. Six ran at a time:
+
+| folders | p99 without photos, then with them, in ms |
+| --- | --- |
+| on a shared disk | 526, 1,811; 503, 1,710; 528, 1,784; 583, 1,789; 551, 1,786; 538, 1,814 |
+| in memory | 514, 440; 433, 437; 430, 461; 449, 453; 454, 455; 422, 466 |
+| in memory, a later build | 465, 447; 418, 431; 534, 408; 446, 412; 535, 399; 416, 436 |
+
+The first six began together, on the build before [the index](index-of-handles.md), and the machine's load reached 150 while they ran. That they agree so closely suggests one stall that all shared, but that was not proved.
+Of the other twelve, eleven rise by less than a tenth, and one by 10.4%. The median rises by 11 ms, which is one slice's time on the uplink. The p90 rises by a quarter, most likely since a write waits behind a photo's lost packet. Only a second connection would remove that.
+
 Photos take only half of a lossy uplink, against 83% of the simulated one without loss. Each loss stops the requests for a round trip. More in flight would fill those gaps, with a queue that writes would wait in.
 Over loopback 32 MiB took 1.4 s, and 3,000 small values 3.6 s.
