@@ -12,6 +12,7 @@ Whoever wrote them then made the fixes below, so the fixes have had no independe
 | **Lost values.** Under load, a device was wiped or restored once `POST /v1/sync` said `done`. Two runs lost 6 of 3,292 values and 2 of 3,081. Only the command waited for values | `done` is false while a value is unshared. Later runs, of about 3,500 values and 10,800 calls each, lost none |
 | **A false second copy.** A phone looked at a photo and evicted it, and the author's status called the photo shared | `Have` says whether the sender keeps the value |
 | An author never erased its values in a group that it had left | see below |
+| **Forgotten settings.** They were first saved by a sweep, so a kill in the first second put `--erase-after` back. Of 24 plays of one story at once on two cores, 16 failed | they are saved at once |
 | After a restart, `info` gave 0 bytes for a value that was partly here | the vault knows each part's length |
 | For up to half a second, a revoked member could learn whether a value was held, if it knew the handle. This showed once, after the rights were made fresher | a former member's offer gets no answer |
 

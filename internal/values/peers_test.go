@@ -382,6 +382,14 @@ func TestARowThatLastsASecondBeginsTheWaitAfresh(t *testing.T) {
 	})
 }
 
+func TestSettingsOutlastACrashAtOnce(t *testing.T) {
+	folder, chosen := disktest.New(), Settings{EraseAfter: 1440 * time.Hour, QuotaBytes: 1, CacheBytes: 2}
+	must(Open(folder, nil, op.Key{1}, chosen, nil))
+	if got := must(Open(folder.Crash(nil), nil, op.Key{1}, Settings{}, nil)).Settings; got != chosen {
+		t.Errorf("the settings are %+v", got)
+	}
+}
+
 func TestAPhoneThatSleepsErasesByItsHubsTime(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		hub, phone := n.add(), n.add()

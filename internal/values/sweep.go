@@ -151,7 +151,7 @@ type savedCountdown struct {
 	Countdown erasure.Countdown
 }
 
-// loadCountdown starts every wait afresh if the file is missing or damaged.
+// loadCountdown starts every wait afresh if the file is missing or damaged. It saves new settings at once, so that a crash cannot undo them.
 func (k *Keeper) loadCountdown() {
 	var saved savedCountdown
 	b, _ := disk.ReadFile(k.folder, countdownFile)
@@ -161,6 +161,9 @@ func (k *Keeper) loadCountdown() {
 	k.EraseAfter = cmp.Or(k.EraseAfter, saved.Settings.EraseAfter, defaultEraseAfter)
 	k.QuotaBytes = cmp.Or(k.QuotaBytes, saved.Settings.QuotaBytes, defaultQuota)
 	k.CacheBytes = cmp.Or(k.CacheBytes, saved.Settings.CacheBytes)
+	if k.Settings != saved.Settings {
+		_ = k.saveCountdown() // If that fails, the first sweep tries again.
+	}
 }
 
 // saveCountdown leaves the save due if it fails.
