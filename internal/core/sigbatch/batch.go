@@ -18,6 +18,7 @@ import (
 	"math/bits"
 	mathrand "math/rand/v2"
 
+	fp "github.com/cloudflare/circl/math/fp25519"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
@@ -30,6 +31,7 @@ type Batch struct {
 
 	// The rest is scratch space.
 	unsolved []*compressed
+	inverter inverter
 	sum      sum
 	random   mathrand.ChaCha8
 }
@@ -38,7 +40,9 @@ type signature struct {
 	nonce               compressed    // R
 	response, challenge scalar.Scalar // S and k
 	signer              int
-	hasRoot             bool // its hint has given the x of R
+	// If the hint fits, the x of R is numerator/denominator.
+	hintFits               bool
+	numerator, denominator fp.Elt
 }
 
 // A signer is a key, and the weight that all its signatures give it.
@@ -58,7 +62,9 @@ func (b *Batch) Add(key *[32]byte, sig *[64]byte, message []byte, hint *Hint) {
 	b.signatures = append(b.signatures, signature{signer: b.placeOf(key)})
 	s := &b.signatures[len(b.signatures)-1]
 	s.nonce.set((*[32]byte)(sig[:32]))
-	s.hasRoot = s.nonce.takeHint(hint)
+	if hint != nil {
+		s.numerator, s.denominator, s.hintFits = hint.fraction(&s.nonce)
+	}
 	b.isSpoilt = b.isSpoilt || !scalar.ScMinimalVartime(sig[32:])
 
 	hashed := append(make([]byte, 0, 128), sig[:32]...)
@@ -125,11 +131,7 @@ func (b *Batch) reset() {
 
 // findPoints decompresses every R, and finds the multiples of every key. It reports whether all are points, and the keys usable.
 func (b *Batch) findPoints() bool {
-	for i := range b.signatures {
-		if s := &b.signatures[i]; !s.hasRoot {
-			b.unsolved = append(b.unsolved, &s.nonce)
-		}
-	}
+	b.takeHints()
 	for i := range b.signers {
 		s := &b.signers[i]
 		if s.vacant = keyTables.lend(s, &b.sum); s.multiples != (multiples{}) {
@@ -151,6 +153,23 @@ func (b *Batch) findPoints() bool {
 		}
 	}
 	return true
+}
+
+// takeHints gives each R the x that its hint stands for, and leaves the others unsolved.
+func (b *Batch) takeHints() {
+	for i := range b.signatures {
+		if s := &b.signatures[i]; s.hintFits {
+			b.inverter.add(&s.denominator)
+		}
+	}
+	b.inverter.invert()
+	for i := range b.signatures {
+		s := &b.signatures[i]
+		var x fp.Elt
+		if multiply(&x, &s.numerator, &s.denominator); !s.hintFits || !s.nonce.takeRoot(&x) {
+			b.unsolved = append(b.unsolved, &s.nonce)
+		}
+	}
 }
 
 // takeKey works out the multiples of a key that has been decompressed, and reports whether the key is usable.
