@@ -18,7 +18,6 @@ import (
 	"math/bits"
 	mathrand "math/rand/v2"
 
-	fp "github.com/cloudflare/circl/math/fp25519"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
@@ -31,7 +30,6 @@ type Batch struct {
 
 	// The rest is scratch space.
 	unsolved []*compressed
-	inverter inverter
 	sum      sum
 	random   mathrand.ChaCha8
 }
@@ -40,9 +38,7 @@ type signature struct {
 	nonce               compressed    // R
 	response, challenge scalar.Scalar // S and k
 	signer              int
-	// If the hint fits, the x of R is numerator/denominator.
-	hintFits               bool
-	numerator, denominator fp.Elt
+	hasRoot             bool // its hint has given the x of R
 }
 
 // A signer is a key, and the weight that all its signatures give it.
@@ -62,9 +58,7 @@ func (b *Batch) Add(key *[32]byte, sig *[64]byte, message []byte, hint *Hint) {
 	b.signatures = append(b.signatures, signature{signer: b.placeOf(key)})
 	s := &b.signatures[len(b.signatures)-1]
 	s.nonce.set((*[32]byte)(sig[:32]))
-	if hint != nil {
-		s.numerator, s.denominator, s.hintFits = hint.fraction(&s.nonce)
-	}
+	s.hasRoot = s.nonce.takeHint(hint)
 	b.isSpoilt = b.isSpoilt || !scalar.ScMinimalVartime(sig[32:])
 
 	hashed := append(make([]byte, 0, 128), sig[:32]...)
@@ -131,7 +125,11 @@ func (b *Batch) reset() {
 
 // findPoints decompresses every R, and finds the multiples of every key. It reports whether all are points, and the keys usable.
 func (b *Batch) findPoints() bool {
-	b.takeHints()
+	for i := range b.signatures {
+		if s := &b.signatures[i]; !s.hasRoot {
+			b.unsolved = append(b.unsolved, &s.nonce)
+		}
+	}
 	for i := range b.signers {
 		s := &b.signers[i]
 		if s.vacant = keyTables.lend(s, &b.sum); s.multiples != (multiples{}) {
@@ -153,23 +151,6 @@ func (b *Batch) findPoints() bool {
 		}
 	}
 	return true
-}
-
-// takeHints gives each R the x that its hint stands for, and leaves the others unsolved.
-func (b *Batch) takeHints() {
-	for i := range b.signatures {
-		if s := &b.signatures[i]; s.hintFits {
-			b.inverter.add(&s.denominator)
-		}
-	}
-	b.inverter.invert()
-	for i := range b.signatures {
-		s := &b.signatures[i]
-		var x fp.Elt
-		if multiply(&x, &s.numerator, &s.denominator); !s.hintFits || !s.nonce.takeRoot(&x) {
-			b.unsolved = append(b.unsolved, &s.nonce)
-		}
-	}
 }
 
 // takeKey works out the multiples of a key that has been decompressed, and reports whether the key is usable.

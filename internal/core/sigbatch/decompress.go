@@ -40,6 +40,11 @@ func (c *compressed) takeRoot(x *fp.Elt) bool {
 	return true
 }
 
+// takeHint is takeRoot for a hint, which may be nil.
+func (c *compressed) takeHint(h *Hint) bool {
+	return h != nil && *h != (Hint{}) && c.takeRoot((*fp.Elt)(h))
+}
+
 // isReduced reports whether y was spelt in the canonical way.
 func (c *compressed) isReduced() bool {
 	y := c.y

@@ -77,7 +77,7 @@ func (s signed) anyHint() *Hint {
 		hint.Set(&sig)
 	case 3:
 		hint.Set(&sig)
-		hint[sig[41]%16] ^= 1 << (sig[42] % 8)
+		hint[sig[41]%32] ^= 1 << (sig[42] % 8)
 	}
 	return &hint
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // A table has the first odd multiples of a point. Compared with a bare point, a table needs fewer
@@ -14,16 +16,21 @@ func newTable(p point) (t table) {
 	var multiples [len(t)]addend
 	setOddMultiples(multiples[:], p)
 
-	var scales inverter
+	// One inversion serves all the multiples, by Montgomery's trick.
+	var productsBefore [len(t)]fp.Elt
+	product := one
 	for i := range multiples {
-		scales.add(&multiples[i].twiceZ)
+		productsBefore[i] = product
+		multiply(&product, &product, &multiples[i].twiceZ)
 	}
-	scales.invert()
-	for i, multiple := range multiples {
-		scale := &multiple.twiceZ
-		multiply(&t[i].sumAndDifference[0], &multiple.sumAndDifference[0], scale)
-		multiply(&t[i].sumAndDifference[1], &multiple.sumAndDifference[1], scale)
-		multiply(&t[i].twiceDT, &multiple.twiceDT, scale)
+	var inverse, scale fp.Elt
+	fp.Inv(&inverse, &product)
+	for i, multiple := range slices.Backward(multiples[:]) {
+		multiply(&scale, &inverse, &productsBefore[i])
+		multiply(&inverse, &inverse, &multiple.twiceZ)
+		multiply(&t[i].sumAndDifference[0], &multiple.sumAndDifference[0], &scale)
+		multiply(&t[i].sumAndDifference[1], &multiple.sumAndDifference[1], &scale)
+		multiply(&t[i].twiceDT, &multiple.twiceDT, &scale)
 	}
 	return t
 }
