@@ -125,8 +125,8 @@ type Op struct {
 	Cosigs []Cosignature // sorted by key
 	// Evidence is what a Proof has in place of signatures, sorted by id.
 	Evidence []SignedHeader
-	// Hint is for Sig, and is no part of the operation. Whoever has decoded the Op may set it, before sharing the Op.
-	Hint Hint
+	// Hint is for Sig, and is no part of the operation. VerifyAll reads and mends it, so it is nil in an Op that is shared.
+	Hint *Hint
 
 	rest       []byte
 	content    [32]byte // the hash of the parents and the signed part of rest

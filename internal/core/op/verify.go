@@ -121,7 +121,7 @@ func areAllGood(ops []*Op) bool {
 		b = otherBatches.Get().(*sigbatch.Batch)
 	}
 	for _, o := range ops {
-		hint := &o.Hint
+		hint := o.Hint
 		for s := range o.Signatures {
 			b.Add((*[32]byte)(s.Key), (*[64]byte)(s.Sig), message(*s.ID), hint)
 			hint = nil

@@ -38,6 +38,7 @@ type signature struct {
 	nonce               compressed    // R
 	response, challenge scalar.Scalar // S and k
 	signer              int
+	hint                *Hint
 	hasRoot             bool // its hint has given the x of R
 }
 
@@ -53,12 +54,12 @@ type signer struct {
 	vacant  *tableSlot // where the key's table is to go, or nil
 }
 
-// Add takes in a signature, with its hint or nil. It keeps none of its arguments.
+// Add takes in a signature, with its hint or nil. It keeps only the hint, which Verify mends if it must.
 func (b *Batch) Add(key *[32]byte, sig *[64]byte, message []byte, hint *Hint) {
 	b.signatures = append(b.signatures, signature{signer: b.placeOf(key)})
 	s := &b.signatures[len(b.signatures)-1]
 	s.nonce.set((*[32]byte)(sig[:32]))
-	s.hasRoot = s.nonce.takeHint(hint)
+	s.hint, s.hasRoot = hint, s.nonce.takeHint(hint)
 	b.isSpoilt = b.isSpoilt || !scalar.ScMinimalVartime(sig[32:])
 
 	hashed := append(make([]byte, 0, 128), sig[:32]...)
@@ -105,6 +106,9 @@ func (b *Batch) Verify() bool {
 	var baseWeight, product scalar.Scalar
 	for i := range b.signatures {
 		s := &b.signatures[i]
+		if s.hint != nil {
+			*s.hint = Hint(s.nonce.x)
+		}
 		weight, keyWeight := b.addRandomMultiple(s.nonce.point()), &b.signers[s.signer].weight
 		keyWeight.Add(keyWeight, product.Mul(&weight, &s.challenge))
 		baseWeight.Add(&baseWeight, product.Mul(&weight, &s.response))
@@ -118,6 +122,7 @@ func (b *Batch) Verify() bool {
 }
 
 func (b *Batch) reset() {
+	clear(b.signatures)
 	b.signatures, b.signers, b.unsolved, b.isSpoilt = b.signatures[:0], b.signers[:0], b.unsolved[:0], false
 	clear(b.places)
 	b.sum.reset()

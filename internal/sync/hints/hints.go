@@ -8,16 +8,21 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/dag"
 )
 
-// keptOps is sixteen seconds at the peak rate, in a megabyte.
+// keptOps is sixteen seconds at the peak rate, in 1.3 MB.
 const keptOps = 1 << 15
 
-// A Cache has one slot for each of the latest operations. A slot may hold a liar's hint, or an
-// older operation's, so each is checked as it is taken out. The zero Cache is empty.
-type Cache struct{ slots flat.Array[op.Hint] }
+// A Cache has one slot for each of the latest operations. The zero Cache is empty.
+type Cache struct{ slots flat.Array[slot] }
 
-func (c *Cache) slot(i dag.Index) *op.Hint {
+// A slot may hold a liar's hint, or an older operation's, so each is checked before it is first taken out.
+type slot struct {
+	hint       op.Hint
+	checkedFor dag.Index
+}
+
+func (c *Cache) slot(i dag.Index) *slot {
 	if c.slots.Len() == 0 {
-		c.slots = flat.Make[op.Hint](keptOps)
+		c.slots = flat.Make[slot](keptOps)
 	}
 	return c.slots.At(int(i % keptOps))
 }
@@ -25,22 +30,29 @@ func (c *Cache) slot(i dag.Index) *op.Hint {
 // Put keeps the hint that the operation at i came with, if any.
 func (c *Cache) Put(i dag.Index, hint *op.Hint) {
 	if *hint != (op.Hint{}) {
-		*c.slot(i) = *hint
+		*c.slot(i) = slot{hint: *hint}
 	}
 }
 
 // Get returns the hint of the operation at i, which has that record, or nil. It is valid until the next call.
 func (c *Cache) Get(i dag.Index, record []byte) *op.Hint {
-	if c.slots.Len() == 0 || !c.slot(i).Fits(op.LastSignature(record)) {
+	if c.slots.Len() == 0 {
 		return nil
 	}
-	return c.slot(i)
+	s := c.slot(i)
+	if s.checkedFor != i && !s.hint.Fits(op.LastSignature(record)) {
+		return nil
+	}
+	s.checkedFor = i
+	return &s.hint
 }
 
 // Find is Get, but works the hint out if it must.
 func (c *Cache) Find(i dag.Index, record []byte) *op.Hint {
+	s := c.slot(i)
 	if c.Get(i, record) == nil {
-		c.slot(i).Set(op.LastSignature(record))
+		s.hint.Set(op.LastSignature(record))
+		s.checkedFor = i
 	}
-	return c.slot(i)
+	return &s.hint
 }

@@ -106,6 +106,9 @@ func (p *Pool) takeResults(arrivals []*arrival, results []op.Verified) {
 		if a.needsVerifying() {
 			a.verified, results = results[0], results[1:]
 		}
+		if a.record != nil && a.form != nil {
+			a.form.Hint = nil
+		}
 	}
 }
 
@@ -169,7 +172,7 @@ func (b *builder) build(a *arrival) {
 	}
 	b.sorted = op.AppendSorted(b.sorted[:0], ids)
 	if form, err := op.SkimParts(header, b.sorted, a.rest); err == nil {
-		a.form, a.copy.ID, form.Hint = form, form.ID, a.hint
+		a.form, a.copy.ID, form.Hint = form, form.ID, &a.hint
 	}
 	a.rest, a.heldIDs = nil, nil
 }
