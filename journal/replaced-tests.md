@@ -166,7 +166,7 @@ The names of that release's tests were compared with today's. Each name that is 
 | `keptnotices_test.go`, 603 lines | **Two were lost,** which bound the cost of planning a revocation and need no notices. They are back in `plancost_test.go`, and pass. The other 23 are of notices, and of grants that count when they are only shown. Both are gone |
 | `notice_test.go`, 536; both `notices_test.go`, 250 | Deleted with notices. `access/outsider_test.go` and `groups/outsiders_test.go` keep what they were for: a revoked key stays out, whoever retires or floods, and nothing else locks a member out |
 | `gate_test.go`, 598; `doubt_test.go`; `groups_synced_test.go` | `waits_test.go`, `catchup_test.go` and `rollcall_test.go`, as above |
-| `torn_test.go`, 287 | The bodies were compared for five. Stopping short, setting aside, naming and the times of receipt are still asserted, now for four kinds of save. The guesses from the bytes are gone. `LOST` is read only from the release's folders |
+| `torn_test.go`, 287 | The bodies were compared for five. Stopping short, setting aside, naming and the times of receipt are still asserted, now for four kinds of save. The guesses from the bytes are gone. One test still spoils the release's record of a loss |
 | `crash_test.go`, `memocopies_test.go`, `replica_test.go` | Preallocation, copied memos and the ring are gone. The same searches of every crash point run on the journal |
 | `sqlite_test.go`, `netting_test.go` | Rowids and moves of counts, as above |
 | `retyping_test.go`, `theft_test.go`, `pastview_test.go` | Six tests of causes look deleted, but run from `TestUnderRulesOne` |
