@@ -156,6 +156,8 @@ These are weaker, on purpose:
 | 15f691dd, the stories' judge | Two excuses are a little wider. A damaged folder may serve what it has if it knew of no peer **at its start**, and must still say why. A reader that is revoked before its list is judged as one that was revoked before its link |
 | 4bd808aa, SQL outside the step's lock | Stricter, since a real operation must now be relayed while the SQL runs. It catches a planted lock that is never let go |
 | 28c7c45b, a population's writers | The same four assertions, for a changed model of the lab's traffic |
+| cf901196, a handle that is copied out of its group | A story with real processes took the unit test's place, and catches a planted census that ignores the group. Cells that are no handles at all are no longer tried there |
+| The story of another group's values | It asks that an outsider has heard of no handle before the outsider itself offers it, and not afterwards. docs/values.md states that limit. The contents must never arrive |
 
 ### The tests of 4376b9f1, file by file
 
