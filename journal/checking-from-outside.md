@@ -183,6 +183,22 @@ Three new parts were then given hostile inputs.
 In a first batch of those workloads, a column with no type that was added with `DEFAULT 2.0` read as 2.0 here, and as the integer 2 in SQLite 3.40. We took that for the old SQLite's fault, and used 2.5.
 By reading, the audit in `verify` hashes a table's rows, and does not compare its indexes with them. That matters more now that we write the indexes ourselves.
 
+## After the second round of work on cost
+
+Each change to signatures, the wire, the locks, the tables and the log since 96742fc5 was read for wrong answers. None was found. These tests were added:
+
+| part | test | planted faults that it catches |
+| --- | --- | --- |
+| hints | Every spelling of the right x, of its negative, of its product with √−1, of zero and of one, on each edge point and on its forged negative | The sign is read from a hint that is not reduced |
+| tables of multiples | 32 keys fight over one set of slots on four goroutines. Each key's negative shares its tag | A table serves a key that differs in its last byte |
+| guides to B-trees | Keys with zero bytes, long shared starts, and numbers around 2⁵³, beside plain SQLite, also with almost no room for guides | A zero byte is not escaped. 2⁵³ is taken for exact. The earlier test of edited trees passed with both |
+| the step's lock | Three replicas take slow writes, impatient copies of those, past views and histories at once, also under the race detector | none was planted |
+
+The tests of `sigbatch` also passed as WebAssembly, for 386, without assembly, and without ADX. That was before a batch began to mend its hints.
+
+Reading found one hazard. The pager kept a copy of a page that `Tidy` had moved, which was harmless only because a publish always follows. It now drops that copy.
+Our own test of guides missed the fault at 2⁵³ until its numbers were drawn closer together. The rewriting of the browser's module was not reviewed.
+
 ## The results at the first release
 
 The manual had these when 4376b9f1 was released. Each promise's result then is in that commit's docs/promises.md.

@@ -158,6 +158,9 @@ These are weaker, on purpose:
 | 28c7c45b, a population's writers | The same four assertions, for a changed model of the lab's traffic |
 | cf901196, a handle that is copied out of its group | A story with real processes took the unit test's place, and catches a planted census that ignores the group. Cells that are no handles at all are no longer tried there |
 | The story of another group's values | It asks that an outsider has heard of no handle before the outsider itself offers it, and not afterwards. docs/values.md states that limit. The contents must never arrive |
+| 78bcbc48, the tables' tests | Two calls of `integrity_check` went, but every `expect` now makes one through `Audit`. The race detector no longer watches SQLite's own code in this package |
+| The browsers among liars | A liar that was dropped at once now counts as linked. In return each flooder must have been linked, which nothing checked |
+| The tests of the frontier, the step's length and the threads | Their figures follow rules that changed on purpose. None is a fault test |
 
 ### The tests of 4376b9f1, file by file
 
