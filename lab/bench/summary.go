@@ -385,7 +385,7 @@ func (s *Summary) converged(from time.Duration) (seconds float64) {
 func (s *Summary) reportCosts(r *Result, ops int) {
 	var sum Costs
 	var disk int64
-	var steady, busiest float64
+	var steady, busiest, phones, phoneBytes float64
 	var memory struct{ peak, anonymous, phone int64 }
 	for _, replica := range s.replicas {
 		c := replica.Costs
@@ -400,6 +400,9 @@ func (s *Summary) reportCosts(r *Result, ops int) {
 		if m := replica.on; m.InterfaceBytes > 0 {
 			c.Received = m.InterfaceBytes
 		}
+		if replica.Phone {
+			phones, phoneBytes = phones+1, phoneBytes+float64(c.Received)
+		}
 		steady, busiest = steady+1, max(busiest, float64(c.CPU))
 		sum.CPU, sum.DiskWritten, sum.Received, sum.Span = sum.CPU+c.CPU, sum.DiskWritten+c.DiskWritten, sum.Received+c.Received, sum.Span+c.Span
 	}
@@ -410,6 +413,9 @@ func (s *Summary) reportCosts(r *Result, ops int) {
 		r.Set("cpu_us_per_op", float64(sum.CPU)/1e3/steady/float64(ops))
 		r.Set("worst_cpu_us_per_op", busiest/1e3/float64(ops))
 		r.Set("net_bytes_per_op", float64(sum.Received)/steady/float64(ops))
+		if phones > 0 {
+			r.Set("phone_net_bytes_per_op", phoneBytes/phones/float64(ops))
+		}
 		r.Set("disk_write_bytes_per_op", float64(sum.DiskWritten)/steady/float64(ops))
 	}
 	verify := s.mean(func(m *machine) float64 { return float64(m.Verify) / 1e3 })
