@@ -15,6 +15,7 @@ type told struct {
 	// strays has the heads that were listed out of that order.
 	strays ring.Ring[run]
 	end    uint64 // the number of the next entry
+	found  uint64 // the place in runs at which runOf last ended
 }
 
 type run struct {
@@ -55,7 +56,21 @@ func (t *told) indexOf(entry uint64) dag.Index {
 
 // runOf is the run that has an operation. It is empty if there is none.
 func (t *told) runOf(i dag.Index) run {
-	if r := lastRun(&t.runs, func(r *run) bool { return r.index <= i }); r != nil && r.has(i) {
+	first, end := t.runs.First(), t.runs.End()
+	if first == end || i < t.runs.Front().index {
+		return run{}
+	}
+	// A hub's list of one group has a run for nearly every entry. Parents are sought in descending
+	// order, so the search goes back from the last answer, in strides that double.
+	if t.runs.Has(t.found) && i < t.runs.At(t.found).index {
+		end = t.found
+	}
+	low := end - 1
+	for stride := uint64(1); t.runs.At(low).index > i; stride *= 2 {
+		low, end = low-min(stride, low-first), low
+	}
+	t.found = low + uint64(sort.Search(int(end-low-1), func(n int) bool { return t.runs.At(low+1+uint64(n)).index > i }))
+	if r := t.runs.At(t.found); r.has(i) {
 		return *r
 	}
 	return run{}
