@@ -15,7 +15,6 @@ import (
 
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
-	"tidewatch.example/tidewatch/lab/oracle"
 )
 
 // A LiveQuery is a live query on a group's supplies, and the rows that an app would show from it.
@@ -24,7 +23,7 @@ type LiveQuery struct {
 	query   cluster.Statement
 
 	mu   sync.Mutex
-	rows map[string]int // how often each row shows
+	rows map[string]int // how often each row shows, by its JSON
 }
 
 // OpenLiveQuery subscribes to a group's supplies until ctx ends, across restarts.
@@ -53,7 +52,7 @@ func (b *LiveQuery) follow(ctx context.Context) {
 	defer body.Close()
 	for lines := bufio.NewScanner(body); lines.Scan(); {
 		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
-		var event struct{ Rows, Added, Removed [][]any }
+		var event struct{ Rows, Added, Removed []json.RawMessage }
 		if !ok || json.Unmarshal(data, &event) != nil {
 			continue
 		}
@@ -68,9 +67,9 @@ func (b *LiveQuery) follow(ctx context.Context) {
 	}
 }
 
-func count(counts map[string]int, rows [][]any, by int) {
+func count(counts map[string]int, rows []json.RawMessage, by int) {
 	for _, row := range rows {
-		line := oracle.Line(row)
+		line := string(row)
 		if counts[line] += by; counts[line] == 0 {
 			delete(counts, line)
 		}
@@ -82,8 +81,8 @@ func (b *LiveQuery) Check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
 	return cluster.Retry(ctx, 100*time.Millisecond, func() error {
-		answer, err := b.replica.Query(ctx, b.query)
-		if err != nil {
+		var answer struct{ Rows []json.RawMessage }
+		if err := b.replica.Call(ctx, http.MethodPost, "/v1/query", b.query, &answer); err != nil {
 			return err
 		}
 		want := map[string]int{}
