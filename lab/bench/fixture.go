@@ -260,7 +260,7 @@ func (r *Fixture) AwaitLinks(ctx context.Context, liars ...cluster.Node) error {
 				wanted[r.Signer(peer).Key()] = true
 			}
 		}
-		err := replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool {
+		err := replica.Await(ctx, 250*time.Millisecond, func(s cluster.Status) bool {
 			missing := maps.Clone(wanted)
 			for _, peer := range s.Peers {
 				delete(missing, peer.Key)

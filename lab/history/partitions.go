@@ -149,7 +149,7 @@ func (h *History) makeFollower(partition string, ops []*op.Op) error {
 		return err
 	}
 	// Tables that followed every group would list all 40,000 grants, and each replica would delete those when it started.
-	s.ledger.SetFollower(op.Key{}, []string{cmp.Or(partition, noGroup)})
+	s.ledger.SetFollower(h.Device(0).Key(), []string{cmp.Or(partition, noGroup)})
 	if err := errors.Join(s.add(ops), s.close()); err != nil {
 		return fmt.Errorf("the follower of %q: %w", partition, err)
 	}
