@@ -27,6 +27,7 @@ func (e *Engine) chokeLists(now time.Time) {
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() && !l.list.Drained() || l.source.Backfilling() })
+	e.uplink.Busy = e.traffic.rate > limit.LeafBusyRate
 	e.pool.Congested = e.uplink.Full(now)
 	if anyChoked {
 		e.wakeBy(now.Add(limit.ListDelay))

@@ -8,7 +8,7 @@ import (
 
 // Second copies of operations buy time with bytes, which is a loss on a line that has none to spare. So a device
 // whose line has a lasting queue, in either direction, is thrifty for a while: it asks for no
-// stripes, and pushes only its own writes. It becomes a leaf only if the queue outlasts that.
+// stripes, and pushes only its own writes. It becomes a leaf only if the queue outlasts that, or the network is busy.
 
 // thrift is the latest spell of that.
 type thrift struct {

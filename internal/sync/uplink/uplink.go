@@ -26,6 +26,8 @@ type Uplink struct {
 	// Probing has pings sent even while little else is, since the owner wants to know of queues.
 	// A full downlink delays the receipts just as a full uplink does.
 	Probing bool
+	// Busy says that writes are so frequent that the lists alone would nearly fill a narrow line.
+	Busy bool
 	// Interleaved is set by the owner while this replica and its peers are behind each other for want of processor time.
 	// Receipts are then late whatever the line can carry.
 	Interleaved bool
@@ -209,7 +211,7 @@ func (u *Uplink) watchQueue(now time.Time) {
 		return
 	}
 	u.beThrifty(now, limit.NarrowTime)
-	if now.Sub(u.thriftySince) >= limit.DrainTime {
+	if u.Busy || now.Sub(u.thriftySince) >= limit.DrainTime {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
 }
