@@ -32,6 +32,9 @@ const (
 	openingTime = 3 * time.Second
 	// bytesPerOp is how many bytes of frames count as one operation, if operations are few and large.
 	bytesPerOp = 2 << 10
+	// savesStretch is how many times as fast as steps saves are spaced out. An operation waits for a
+	// step at every hop, and for a save only once. See journal/forty-thousand.md.
+	savesStretch = 4
 )
 
 // traffic measures how fast operations come or go.
@@ -84,10 +87,12 @@ func (l *link) isOpening() bool { return !l.caughtUp || !l.feed.Levelled() }
 // cadence is for a replica with that many links, which must not leave more than longest between steps.
 // One with few links has few frames to gather, and no second path that could make up for a wait.
 func (t *traffic) cadence(links int, longest time.Duration) Cadence {
-	byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.StepRate/max(t.rate, 1)))
+	dearness := max(1, float64(links)/limit.StepLinks)
+	byRate := time.Duration(float64(limit.Step) * math.Sqrt(dearness*limit.StepRate/max(t.rate, 1)))
 	byLinks := time.Duration(1+links) * limit.Step
 	unhurried := max(min(byRate, byLinks, limit.QuietStep), limit.Step)
 	step := min(unhurried, longest)
 	round := unhurried * time.Duration(links) / limit.ListsPerStep
-	return Cadence{Step: step, Save: step * limit.ShowEvery / limit.Step, List: min(max(round, limit.ListDelay), limit.LazyListDelay)}
+	save := max(step*limit.ShowEvery/limit.Step, min(limit.ShowEvery+savesStretch*(byRate-limit.Step), byLinks, limit.UnhurriedShowEvery))
+	return Cadence{Step: step, Save: save, List: min(max(round, limit.ListDelay), limit.LazyListDelay)}
 }

@@ -21,7 +21,11 @@ const (
 func (e *Engine) SetStrain(strain Strain) { e.strain = strain }
 
 // isShort reports whether the replica spares its processor. Under light traffic there is nothing to spare.
-func (e *Engine) isShort() bool { return e.strain >= Short && e.traffic.rate > limit.LeafBusyRate }
+// A hub must be Behind, since it relays mostly to members who depend on it, and would spare little.
+func (e *Engine) isShort() bool {
+	isHub := len(e.links) > limit.StepLinks
+	return (e.strain == Behind || e.strain == Short && !isHub) && e.traffic.rate > limit.LeafBusyRate
+}
 
 // isNeglected reports whether a replica that is short leaves it to others to relay to the peer. It does
 // not if the peer depends on it, or follows only a few groups.
