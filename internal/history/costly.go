@@ -2,10 +2,10 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -109,12 +109,13 @@ func (h *History) StageCostly(now time.Time, id op.ID, took time.Duration) error
 	}
 	h.window.release(c.waiting)
 	c.chosen = false
-	h.chooseAncestors(bitmap.Only(c.index))
-	return h.stage(isChosen)
+	h.choose(c.waiting)
+	_, err := h.stageChosen(math.MaxInt32)
+	return err
 }
 
 // release puts a costly operation among the unstaged ones.
 func (w *window) release(o *waiting) {
-	at, _ := slices.BinarySearchFunc(w.unstaged, o.index, func(other *waiting, i Index) int { return cmp.Compare(other.index, i) })
+	at := len(w.unstaged) - len(w.unstagedAfter(o.index))
 	w.unstaged = slices.Insert(w.unstaged, at, o)
 }

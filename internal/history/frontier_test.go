@@ -274,6 +274,27 @@ func TestALargeChoiceIsStagedInSlices(t *testing.T) {
 	c.wantHeads(fewHeads)
 }
 
+// A local write may come between two slices, and would name every head that there is then.
+func TestTheFrontierIsNarrowBetweenSlices(t *testing.T) {
+	const fan = 4
+	c := newCrowd(t, op.Key{})
+	_, held := c.split()
+	var last op.Verified
+	for some := range slices.Chunk(held, fan) {
+		last = c.others[1].Next(report(), some...)
+		c.admit(last)
+	}
+	c.HurryID(last.Op().ID)
+	for !c.IsSaved(c.Len()) {
+		if _, err := c.StageUpTo(c.now, 2); err != nil {
+			t.Fatal(err)
+		}
+		c.replica.Save()
+		c.Settle()
+		c.wantHeads(fewHeads + 1 + fan)
+	}
+}
+
 // A thief has as many keys as there is room for heads. It delivers nearly every operation, claims
 // a long backlog, and only ever extends its own heads, so that it never makes room.
 func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {

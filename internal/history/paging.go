@@ -40,8 +40,12 @@ type pager struct {
 	isUsed bool      // a write has been tried since then, and even one that failed may take space
 	err    error     // the first failure to read it
 
-	lastRead paging
-	lastPage heldPage
+	passed Index // pageOut has looked at every operation up to here
+
+	// These are of the last read, whose memory the next uses again.
+	lastRead  paging
+	lastPage  heldPage
+	lastBytes []byte
 }
 
 // A paging says where an operation is in the file. It is zero for one that is all in memory.
@@ -72,10 +76,12 @@ func (h *History) pageOut() {
 	var chosen []*waiting
 	var ends []int
 	var b []byte
-	for _, w := range window.unstaged {
-		if excess <= 0 || len(b) >= mostBatchBytes {
+	passed := p.passed
+	for _, w := range window.unstagedAfter(passed) {
+		if excess <= 0 || len(b) >= mostBatchBytes || w.index > window.judged {
 			break
 		}
+		passed = w.index
 		if w.mayPageOut() {
 			b = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents, w.op.AppendGist(nil)}.appendTo(b)
 			chosen, ends = append(chosen, w), append(ends, len(b))
@@ -85,6 +91,7 @@ func (h *History) pageOut() {
 	if len(b) == 0 || p.end > limit.HeldFileBytes || p.write(b) != nil {
 		return
 	}
+	p.passed = passed
 	start := 0
 	for n, w := range chosen {
 		h.indexes = w.parents.AppendTo(h.indexes[:0])
@@ -145,14 +152,14 @@ func (h *History) stopPaging() {
 		if h.pageIn(w) != nil {
 			return
 		}
-		w.parents, w.paging = h.parentSetOf(w), paging{}
+		w.parents, w.paging = slices.Clone(h.parentSetOf(w)), paging{}
 		h.window.resize(w, sizeOf(w.valid.Op(), w.parents))
 		h.window.paged--
 	}
 	h.pager.empty()
 }
 
-// parentSetOf is a waiting operation's parents. It is empty after a failure to read.
+// parentSetOf is a waiting operation's parents, which are valid until the next call. It is empty after a failure to read.
 func (h *History) parentSetOf(w *waiting) bitmap.Sparse[Index] {
 	if w.isPagedOut() {
 		return h.pager.read(w.paging).parents
@@ -182,13 +189,14 @@ func (p *pager) write(b []byte) (err error) {
 	return err
 }
 
+// read returns a page, which is valid until the next read.
 func (p *pager) read(at paging) (page heldPage) {
-	const leastWordBytes = 9
 	if at == p.lastRead { // Staging asks for the operation, and then for its parents.
 		return p.lastPage
 	}
 	defer func() { p.lastRead, p.lastPage = at, page }()
-	b := make([]byte, at.length)
+	b := slices.Grow(p.lastBytes[:0], int(at.length))[:at.length]
+	p.lastBytes, page.parents = b, p.lastPage.parents[:0]
 	if n, err := p.file.ReadAt(b, at.offset); n < len(b) {
 		p.fail(err)
 		return page
@@ -201,7 +209,6 @@ func (p *pager) read(at paging) (page heldPage) {
 	r.Fill(page.catalog[:])
 	page.rest = r.Bytes(limit.OpBytes, "an operation's length")
 	page.gist = r.Bytes(limit.OpBytes, "the length of an operation's gist")
-	page.parents = make(bitmap.Sparse[Index], 0, r.Len()/leastWordBytes)
 	for r.Len() > 0 && r.Err() == nil {
 		page.parents = append(page.parents, bitmap.Word[Index]{First: Index(r.Uvarint()), Bits: r.Uint64()})
 	}
@@ -219,7 +226,7 @@ func (p *pager) fail(err error) {
 // empty is for when nothing is paged out.
 func (p *pager) empty() {
 	if p.isUsed {
-		p.end, p.isUsed, p.lastRead, p.lastPage = 0, false, paging{}, heldPage{}
+		*p = pager{folder: p.folder, file: p.file, err: p.err}
 		_ = p.file.Truncate(0) // only to give the space back
 	}
 }

@@ -36,7 +36,7 @@ func (h *History) warmForStage(unstaged []*waiting) int {
 	unstaged = unstaged[:min(len(unstaged), WarmedOps)]
 	valids := make([]*ledger.Valid, 0, WarmedOps)
 	for _, w := range unstaged {
-		if (w.chosen || !w.held) && w.valid.Op() != nil {
+		if w.valid.Op() != nil {
 			flat.Touch(w)
 			valids = append(valids, &w.valid)
 			flat.TouchSlice(w.parents)

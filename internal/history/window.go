@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -15,15 +16,15 @@ import (
 
 // A waiting operation is admitted, and not saved yet.
 type waiting struct {
-	// Each Stage reads these fields of every operation that is held, so they share a cache line.
+	// A child that is chosen or held reads these fields, so they share a cache line.
 	index    Index
 	admitted time.Time
 	pos      Pos // where it is staged in the log, or zero
 
-	chosen        bool // the next Stage appends it, as it does all its ancestors
-	held          bool // the frontier had no room for it
-	hasHeldChild  bool // so it will be shown along with that child
-	hasPagedChild bool // so it is no head
+	chosen        bool  // the next Stage appends it, as it does all its ancestors
+	held          bool  // the frontier had no room for it
+	hasPagedChild bool  // so it is no head
+	tip           int32 // 1 more than its place in choice.tips, or zero
 
 	Entry
 	prev    Index // zero if Seq is 1
@@ -80,6 +81,7 @@ type window struct {
 	rolledBack bool
 	// holding is set while operations that are due wait for room in the frontier.
 	holding bool
+	choice
 }
 
 func newWindow(base Index) window { return window{base: base} }
@@ -151,6 +153,26 @@ func (w *window) add(o *waiting) {
 func (w *window) resize(o *waiting, size int) {
 	w.bytes += size - o.size
 	o.size = size
+}
+
+// unstagedAfter is the unstaged operations that came after i.
+func (w *window) unstagedAfter(i Index) []*waiting {
+	return w.unstaged[sort.Search(len(w.unstaged), func(n int) bool { return w.unstaged[n].index > i }):]
+}
+
+// forgetStaged takes operations out of the unstaged ones, in whose order they are. They may be a prefix of that very slice.
+func (w *window) forgetStaged(ops []*waiting) {
+	w.unstaged = slices.DeleteFunc(w.unstaged, func(o *waiting) bool {
+		if len(ops) == 0 || o != ops[0] {
+			return false
+		}
+		w.dropTip(o)
+		ops = ops[1:]
+		return true
+	})
+	if len(w.unstaged) == 0 {
+		w.queue = w.queue[:0]
+	}
 }
 
 // noteStaged puts an operation among the staged ones. Its place is nearly always the last, but
