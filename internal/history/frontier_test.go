@@ -171,8 +171,8 @@ func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
 	const rounds = 24
 	f := newFixture(t)
 	indexes := f.admitRounds(rounds, 2*limit.ShownHeads, time.Minute)
-	if heads := len(f.replica.Heads()); heads > limit.ShownHeads {
-		t.Errorf("it shows %d heads, want at most %d", heads, limit.ShownHeads)
+	if heads := len(f.replica.Heads()); heads > limit.BehindHeads {
+		t.Errorf("it shows %d heads, want at most %d", heads, limit.BehindHeads)
 	}
 	f.wantSaved(0, true, indexes[rounds-5]...)             // it keeps up nonetheless
 	f.wantSaved(2*time.Second, true, indexes[rounds-1]...) // the backlog has ended
@@ -322,9 +322,8 @@ func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {
 	apart := f.admit(f.others[0].Next(report()))
 	inTouch := f.admit(f.others[1].Next(report(), aHead))
 	attack(2 * limit.LongestRest)
-	f.wantSaved(0, true, inTouch)
-	f.wantSaved(0, false, apart) // or the attack has no effect, and proves nothing
-
-	attack(limit.HoldTime + limit.LongestRest)
-	f.wantSaved(0, true, apart)
+	f.wantSaved(0, true, inTouch, apart)
+	if f.Lag(f.now) == 0 {
+		t.Error("the replica does not count as behind, so the attack proves nothing")
+	}
 }
