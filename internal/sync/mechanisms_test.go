@@ -52,6 +52,10 @@ var mechanisms = []mechanism{
 		"engine/serve.go", "return l.out.sentAt.Add(l.listDelay(now))", "return now"},
 
 	// Pulling.
+	{"no list is choked while the whole network is behind", "engine", "TestListsAreNotChokedWhileTheirSendersAreBehindToo",
+		"fetch/choke.go", " || l.Interleaved", ""},
+	{"and every reader then has a window", "uplink", "TestEveryReaderHasAWindowWhileTheNetworkIsBehind",
+		"uplink/backlog.go", "case u.Interleaved &&", "case false &&"},
 	{"a link may owe more as it delivers", "engine", "TestARejoinFillsALossyLinkBothWays",
 		"fetch/pipeline.go", "limit.OwedFactor*d.delivered", "0"},
 	{"a link may owe only so much", "fetch", "TestALinkMayOweMoreOnlyAsItDelivers",

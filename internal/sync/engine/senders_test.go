@@ -54,6 +54,39 @@ func TestLiarsWhoWriteCannotKeepAnHonestSenderWaiting(t *testing.T) {
 	atMost(t, "the backlog", net.Spread(time.Minute, last(ops), reader), 30*time.Second)
 }
 
+func TestListsAreNotChokedWhileTheirSendersAreBehindToo(t *testing.T) {
+	t.Parallel()
+	const chains, claimed = 10_000, limit.LongBacklog + 1000
+	ops := weave("member", chains, chains)
+	for _, areBehind := range []bool{false, true} {
+		net := syncnet.New(t, syncnet.Lossless)
+		reader, peers := net.Add(ops...), add(net, 2*limit.MostSenders, ops[0])
+		for _, peer := range peers {
+			peer.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+				switch m := m.(type) {
+				case *wire.Level:
+					return nil
+				case *wire.Entries:
+					m.Backlog = claimed
+				case *wire.Credit:
+					if areBehind {
+						return nil
+					}
+				}
+				return []wire.Message{m}
+			}
+			if !areBehind {
+				peer.Import(ops[1:]...)
+			}
+		}
+		net.Link(reader, peers...)
+		net.Run(2 * limit.InterleavedTime)
+		if choked := reader.Metric("choked_links"); (choked == 0) != areBehind {
+			t.Errorf("the peers are behind: %t; %d lists are choked", areBehind, choked)
+		}
+	}
+}
+
 func TestALongCancelledChainCrossesTwoLosslessHops(t *testing.T) {
 	t.Parallel()
 	thief := syncnet.NewAuthor("thief")

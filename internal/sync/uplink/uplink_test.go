@@ -228,3 +228,15 @@ func TestLargeOperationsFillANarrowUplink(t *testing.T) {
 		t.Errorf("the reader got %d bytes of %d", got, rate*seconds)
 	}
 }
+
+func TestEveryReaderHasAWindowWhileTheNetworkIsBehind(t *testing.T) {
+	var u Uplink
+	now, slow, last := time.Unix(1, 0), u.Add(), u.Add()
+	u.Received(now, limit.NarrowBytes)
+	u.Sent(slow, 1<<20, true)
+	for _, u.Interleaved = range []bool{false, true} {
+		if room := u.BacklogRoom(now, last); (room > 0) != u.Interleaved || u.BacklogRoom(now, slow) > 0 {
+			t.Errorf("interleaved: %t; the last reader has room for %d bytes", u.Interleaved, room)
+		}
+	}
+}

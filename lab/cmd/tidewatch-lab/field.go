@@ -72,6 +72,9 @@ func overloadCommand() *cobra.Command {
 		if s.Length == 0 {
 			f.schedule()
 			s.Length = max(f.stall.at, max(s.Starvation.To, s.Surge.To, s.Stall.To, s.Partition.To)-s.Warmup) + afterwards
+			if s.Writers > 0 && (s.SurgeFactor > 0 || f.partition.length > 0) {
+				s.Length += 3 * afterwards // The processors have no room to recover sooner.
+			}
 		}
 		return f.execute(cmd.Context())
 	}
