@@ -111,6 +111,12 @@ What is left: signatures 31%, AES for the state hash 8%, Go's runtime 8%, flushe
 
 The smaller windows and fewer batches took the engine's memory from 142 to 121 MB, and a smaller cache of the log's entries from 119 to 109. Collecting at 20% of garbage in place of 40% gave 97 MB, for 4% more time, and was not kept.
 
+### Absent peers
+
+In a long run among liars, a browser stopped making links. Chromium remembers each failed WebTransport handshake of a page, and doubles its delay of all later ones.
+In a bare page the tenth attempt waited 3.7 s, and every later one outlasted our four seconds, and so failed too. A replica calls an absent peer every two seconds, so a minute out of reach shut it out for as long as it kept calling.
+The Worker now allows itself ten failures in five minutes, of which two are kept for addresses that have not failed. Waiting out the delays would allow more attempts, but each would be slow.
+
 ### A browser as a founder
 
 Whoever names a founder has only its public key, and perhaps no replica. Remembering which peers came through a tunnel would protect only the laptop that they called.

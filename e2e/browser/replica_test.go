@@ -5,6 +5,7 @@ package browser_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strconv"
 	"strings"
 	"testing"
@@ -140,6 +141,20 @@ func TestAPauseOutlastsTheWorker(t *testing.T) {
 	second.expect("true,true", network)
 	second.Eval(`stock("offline").then(() => db.setPaused(false))`)
 	l.agreeWith(second)
+}
+
+func TestCallsOfAbsentPeersDoNotKeepABrowserFromItsLaptop(t *testing.T) {
+	l := newLaptop(t)
+	p := l.enrol("webtransport")
+	for range 6 {
+		silent := must(net.ListenPacket("udp", "127.0.0.1:0"))
+		defer silent.Close()
+		p.Eval(`db.addPeer(%s)`, silent.LocalAddr().String())
+	}
+	for round := range 4 { // Each round would call them all again.
+		p.Eval(`db.setPaused(true).then(() => stock(%s)).then(() => db.setPaused(false))`, strconv.Itoa(round))
+		l.agreeWith(p)
+	}
 }
 
 func TestABrowserObeysPoliciesAndRevocations(t *testing.T) {

@@ -2,6 +2,7 @@ package field_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 )
@@ -179,4 +180,24 @@ func TestTheSheltersRefuseNonsenseAndAllCanBeFound(t *testing.T) {
 	must(0, phone.Resume())
 	tab.Press("Close")
 	tab.See("Offline")
+}
+
+func TestAVolunteerDecidesOnStockThatWasEnteredTwice(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	const enter = "INSERT INTO supplies (org, shelter_org, shelter, item, quantity) VALUES ('north', 'north', 'gym', 'Soap', 30)"
+	must(w.hq.Exec(t.Context(), enter))
+	time.Sleep(2 * time.Millisecond) // The later entry is the one in doubt.
+	must(vera.Exec(t.Context(), enter))
+	w.carry(w.hq, vera)
+	phone := w.pickUp(b, vera, dir)
+	phone.See("Your change at Riverside Gym may be counted twice")
+	phone.Press("Decide")
+	phone.Press("It was a count of everything")
+	phone.Press("Make it 30")
+	phone.See("Nothing needs a decision")
+	phone.Press("Close")
+	phone.Press("Riverside Gym")
+	phone.See("Soap 30")
 }

@@ -2,6 +2,7 @@
 
 import type { TunnelKind } from "../replica/messages.js";
 import { sleep } from "../transport.js";
+import { Ration } from "./ration.js";
 
 type Bytes = Uint8Array<ArrayBuffer>;
 type Streams = ReadableWritablePair<Bytes, Bytes>;
@@ -53,18 +54,23 @@ const openWebSocket: Opener = (address, signal) => new Promise((resolve, reject)
   socket.onopen = () => resolve({ readable, writable: new WritableStream({ write: send, close: () => send(new Uint8Array()) }) });
 });
 
+const isChromium = "userAgentData" in navigator, ration = new Ration();
+
 const openWebTransport: Opener = async (address, signal, certificateHashes) => {
+  const succeed = isChromium ? ration.begin(address, performance.now()) : () => {};
+  if (!succeed) throw new Error("WebTransport has failed too often lately");
   const session = new WebTransport(`https://${address}/`, { serverCertificateHashes: certificateHashes.map((value) => ({ algorithm: "sha-256", value })) });
   session.closed.catch(() => {}); // The streams fail too.
   signal.addEventListener("abort", () => session.close());
   await session.ready;
+  succeed();
   return session.createBidirectionalStream();
 };
 
 const openers: Record<TunnelKind, Opener> = { websocket: openWebSocket, webtransport: openWebTransport };
 
-/** How long one kind of tunnel is tried before the next, which is as long as the engine waits for TCP. */
-const connectMs = 4000;
+/** How long one kind of tunnel is tried before the next. After many failures, Chromium delays a WebSocket by up to five seconds. */
+const connectMs = 6000;
 
 /** A tunnel of the first kind that works, as the engine sees it. Only `close` may be called before `opened` has resolved. */
 export class Tunnel {
