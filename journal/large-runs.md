@@ -94,3 +94,31 @@ None gained more than the noise, so none was kept. The code of the stamps and th
 
 **The questions.** One thread and longer steps suit a hundred replicas on one machine. What do they cost where a write takes four hops?
 Does the network now recover from starving, a partition and a power cut, which it never has at this size? And how does 4376b9f1 do on the same machines?
+
+**The runs** were cc84053c and 4376b9f1, each with its own lab, one after another on the same 80 machines. One machine lost 40 to 48% of its time for minutes together, and decided the first two p99s.
+
+| run | p50, ms | p99 | µs an operation | parents | bytes | `ok` |
+| --- | --- | --- | --- | --- | --- | --- |
+| cc84053c for 135 s, with the settings below in turn | 449 | 1,365 | 115 | 120 | 982 | no: one replica needed more than the 8 s that it had to settle |
+| 4376b9f1 for 60 s | 622 | 1,745 | 164 | 305 | 499 | yes |
+| cc84053c, in the minute before the faults | about 440 | 820 | 103 | 119 | 980 | yes |
+
+| setting, for 20 s or more | p50, ms | µs an operation |
+| --- | --- | --- |
+| one thread; steps of 30 ms, and saves of 64 | 457 to 485 | 106 to 112 |
+| one thread; steps of 20 ms and saves of 25, until the processor is short | 411 to 432 | 116 to 120 |
+| two threads; the longer steps | 468 | 110 |
+| two threads; the shorter steps | 412 | 120 |
+
+So the longer steps cost 50 ms and save a tenth of the processor, and they stay, since the slowest machine decides the p99. The second thread makes no difference here.
+
+**The faults** came in one run of 290 s, which was `ok`, so nothing that had been confirmed was lost.
+
+| fault | result | bar |
+| --- | --- | --- |
+| a tenth of the machines get a quarter of their time, for 30 s | the healthy replicas' p99 is 875 ms, and the starved are level 34 s after their release | 1,000 ms |
+| a partition in halves, for 30 s | the median is under a second after 45 s, but 150 replicas were still behind at the next fault, 55 s after the healing | 30 s |
+| a power cut on a tenth of the machines, 55 s before the end | one hash 21 s after the last write | 10 s |
+
+The starving was shorter than the 60 s of the release's run, so those two do not compare. After the partition an operation took 156 to 192 µs, and the machines were full.
+The first ten seconds of every run are its slowest calm ones, with a median of about 700 ms.
