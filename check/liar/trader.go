@@ -88,11 +88,12 @@ type Trader struct {
 	lies, asked uint64
 	years       uint64
 	heardOf     map[Handle]bool
+	dismissals  []Dismissal
 }
 
 // Trade links a Trader to a replica. The caller closes it.
 func Trade(ctx context.Context, self wire.Key, db wire.ID, target Target) (t *Trader, err error) {
-	t = &Trader{answers: make(chan []byte, 1), heardOf: map[Handle]bool{}}
+	t = &Trader{answers: make(chan []byte, 1), heardOf: map[Handle]bool{}, dismissals: []Dismissal{Unnamed, Spare}}
 	if t.link, err = connect(ctx, self, &app.World{DB: db}, target, t); err != nil {
 		return nil, err
 	}
@@ -142,8 +143,7 @@ func (t *Trader) hear(l *link, note wire.Reader) {
 			l.sendValue(valueNote{kind: valueData, number: n.number, data: lie})
 		}
 	case valueOffer:
-		l.sendValue(valueNote{kind: valueUnnamed, handle: h})
-		l.sendValue(valueNote{kind: valueSpare, handle: h})
+		t.dismiss(l, h)
 	case valueAskTime:
 		t.years++
 		l.sendValue(valueNote{kind: valueTime, number: t.years * 365 * 24 * 3600 * 1000})
@@ -153,10 +153,29 @@ func (t *Trader) hear(l *link, note wire.Reader) {
 // Disown tells the replica, unasked, that it need not keep a value.
 func (t *Trader) Disown(h Handle) {
 	t.link.locked(func() {
-		for _, kind := range []byte{valueHave, valueUnnamed, valueSpare} {
-			t.link.sendValue(valueNote{kind: kind, handle: h})
-		}
+		t.link.sendValue(valueNote{kind: valueHave, handle: h})
+		t.dismiss(t.link, h)
 	})
+}
+
+// A Dismissal is a reason why a replica need not keep a value.
+type Dismissal byte
+
+// The sender says that no row names the value, or that the sender keeps it.
+const (
+	Unnamed Dismissal = valueUnnamed
+	Spare   Dismissal = valueSpare
+)
+
+// SayOnly has the trader give only some reasons from now on.
+func (t *Trader) SayOnly(dismissals ...Dismissal) {
+	t.link.locked(func() { t.dismissals = dismissals })
+}
+
+func (t *Trader) dismiss(l *link, h Handle) {
+	for _, reason := range t.dismissals {
+		l.sendValue(valueNote{kind: byte(reason), handle: h})
+	}
 }
 
 // Get offers a value in a group, and then asks for the start of its body. It gives no bytes if the replica refuses.

@@ -25,7 +25,7 @@ var Values = slices.Concat([]Story{
 	{"a quota holds a thief's values back, and nobody else's", []int{174}, valueQuota},
 	{"a device that leaves a group hands its values over", []int{176}, leavingWithValues},
 	{"two devices that leave a group keep its only values", []int{176}, bothLeaveWithValues},
-	{"a liar cannot make an author that has left give up a value", []int{175, 176}, liarAfterLeaving},
+	{"no liar can make an author that has left give up a value", []int{175, 176}, liarAfterLeaving},
 	{"a backup has the values, and verify finds a damaged one", []int{177}, backupOfValues},
 	{"an erasure reaches every file, and comes no sooner than it may", []int{178, 179}, erasure},
 	{"an erasure reaches a part of a value, and a dropped column", []int{26, 178}, erasureOfLeftovers},
@@ -37,7 +37,7 @@ var Values = slices.Concat([]Story{
 var shortValueStories = []Story{
 	{"a liar gets no value of another group", []int{173}, valuesOfAnotherGroup},
 	{"a value that status calls shared outlasts its author", []int{175}, sharedValue},
-	{"an author that has left a group erases its values there", []int{178}, erasureAfterLeaving},
+	{"a device that has left a group erases its own values only once it sees the rows", []int{175, 178}, erasureAfterLeaving},
 	{"a handle keeps its value only in an erasable column of its own group", []int{173, 178, 179}, handlesInOtherColumns},
 }
 
@@ -353,25 +353,37 @@ func erasureAfterLeaving(s *stage) {
 	hub.enrolWith("northerner", "north")
 	leaver := hub.enrolWith("leaver", "*", soon...)
 	gone, kept := leaver.photograph("north", "a", smallValue), leaver.photograph("north", "b", smallValue)
+	theirs := hub.photograph("north", "c", smallValue)
 	hub.holds(gone, kept)
+	leaver.holds(theirs)
 	leaver.leaveNorth(hub)
-	hub.write(deleteEvacuee("a"))
-	hub.erases(gone)
+	hub.write(deleteEvacuee("a"), deleteEvacuee("c"))
+	hub.erases(gone, theirs)
+	leaver.erases(theirs)
+	leaver.reads(gone, kept)
+	leaver.restart("--follow", "north", "--peer", hub.Listen)
 	leaver.erases(gone)
 	leaver.reads(kept)
 }
 
+// liarAfterLeaving has a member of the north and a reader of every group lie to the holder of the only copy.
 func liarAfterLeaving(s *stage) {
 	hub := s.foundEvacuees()
+	hub.grant(s.device("stolen hub"), "member", "*")
 	leaver := hub.enrol("leaver", "member", "*")
 	only := leaver.photograph("north", "a", largeValue)
 	leaver.restart(append(soon, "--follow", "south")...)
-	trader := leaver.lieAs("north")
-	defer trader.Close()
-	for range 3 {
-		trader.Disown(liar.ParseHandle(only.handle))
-		time.Sleep(eraseAfter)
+	lie := func(name string, dismissals ...liar.Dismissal) {
+		trader := leaver.lieAs(name)
+		defer trader.Close()
+		trader.SayOnly(dismissals...)
+		for range 3 {
+			trader.Disown(liar.ParseHandle(only.handle))
+			time.Sleep(eraseAfter)
+		}
 	}
+	lie("stolen hub", liar.Unnamed)
+	lie("north", liar.Unnamed, liar.Spare)
 	leaver.restart("--peer", hub.Listen)
 	hub.holds(only)
 }

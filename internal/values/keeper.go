@@ -144,10 +144,9 @@ type Keeper struct {
 	// sent is how far peers have fetched each of the device's own values that is not shared yet.
 	sent map[value.Handle]int
 	// leftBehind has the values in groups that the device has left, as of the last sweep. Of those, disowned has the ones
-	// that a follower has called unnamed, and keptAt says when one last said that it keeps a value of the device's own.
+	// that a follower has called unnamed, and that therefore wait for no peer to take them.
 	leftBehind []value.Handle
 	disowned   map[value.Handle]bool
-	keptAt     map[value.Handle]time.Time
 	countdown  erasure.Countdown
 	// hasEndedWait is set if a review has changed the countdown since the last sweep.
 	hasEndedWait bool
@@ -183,7 +182,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 		reviewing: make(chan struct{}, 1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
 		named: map[value.Handle]Naming{}, wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
 		pulled: map[value.Handle]bool{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{},
-		disowned: map[value.Handle]bool{}, keptAt: map[value.Handle]time.Time{},
+		disowned: map[value.Handle]bool{},
 	}
 	k.sessions.Store(new(map[Link]*session))
 	k.loadCountdown()

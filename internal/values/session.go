@@ -73,6 +73,8 @@ type session struct {
 	reminded chan struct{}
 	// opened is closed once the peer has said that it listens.
 	opened chan struct{}
+	// declined has the device's own values, in groups that it has left, that the peer has no need of. Only answer uses it.
+	declined map[value.Handle]bool
 
 	// queue has the values to ask the peer for. Keeper.mu guards it.
 	queue queue
@@ -88,7 +90,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		if isNew {
 			s = &session{
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
-				reminded: make(chan struct{}, 1), opened: make(chan struct{}), queue: newQueue(),
+				reminded: make(chan struct{}, 1), opened: make(chan struct{}), declined: map[value.Handle]bool{}, queue: newQueue(),
 			}
 			s.life, s.end = context.WithCancel(ctx)
 		}
@@ -232,7 +234,7 @@ func (s *session) listOffers() []value.Handle {
 	k.mu.Unlock()
 	return slices.DeleteFunc(offers, func(h value.Handle) bool {
 		e, _ := k.vault.Entry(h)
-		return !s.peer.Load().mayRead(e.Group)
+		return s.declined[h] || !s.peer.Load().mayRead(e.Group)
 	})
 }
 
@@ -273,7 +275,7 @@ func (s *session) handle(m message) {
 		s.answerOffer(h, string(m.data))
 	case kindSpare, kindUnnamed:
 		if isReadable && k.hasLeft(e.Group) {
-			k.hearOfLeft(m, e.Author == k.self, peer)
+			s.hearOfLeft(m, e.Author == k.self)
 		}
 	case kindFetch:
 		s.runErrand(h)
@@ -288,20 +290,19 @@ func (s *session) handle(m message) {
 	}
 }
 
-// hearOfLeft takes in a peer's word on a value in a group that the device has left, whose rows it no longer sees. Any reader
-// can release another's value. The device's own may be the only copy, so it begins the wait for an erasure only on
-// the word of a peer that may read every group, and ends the wait on anybody's.
-func (k *Keeper) hearOfLeft(m message, isOwn bool, peer *Peer) {
+// hearOfLeft takes in the peer's word on a value in a group that the device has left, whose rows it no longer sees.
+// That word can release another author's value. For one of the device's own, it only ends the offers on this link.
+func (s *session) hearOfLeft(m message, isOwn bool) {
+	k, h := s.keeper, m.handle
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	switch h := m.handle; {
-	case m.kind == kindSpare && isOwn:
-		k.keptAt[h] = time.Now()
-		delete(k.disowned, h)
-	case m.kind == kindSpare:
-		_ = k.remove(h) // If that fails, the value is offered again.
-	case !isOwn || peer.MayRead.Equal(wire.Everything):
+	if m.kind == kindUnnamed {
 		k.disowned[h] = true
+	}
+	if isOwn {
+		s.declined[h] = true
+	} else if m.kind == kindSpare {
+		_ = k.remove(h) // If that fails, the value is offered again.
 	}
 }
 
@@ -329,7 +330,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	_, isNamed := k.naming(h)
 	isKept := e.IsWhole && !k.isCached(h, e.Label)
 	switch standing := k.host.Standing(group); {
-	case isKept && standing != Left && (isNamed || peer.Key != e.Author):
+	case isKept && standing != Left:
 		s.send(message{kind: kindSpare, handle: h})
 	case !isNamed && standing == Synced && k.sweptAt.Load() > 0:
 		s.send(message{kind: kindUnnamed, handle: h})

@@ -102,7 +102,9 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 		case isNamed:
 		case standings[e.Group] != Left:
 			unnamed[h] = standings[e.Group] >= Whole
-		case time.Since(k.keptAt[h]) > 2*k.EraseAfter/sweepsInWait:
+		case e.Author == k.self: // Only the device's own rows can condemn its own value, since a peer can lie.
+			k.leftBehind = append(k.leftBehind, h)
+		default:
 			k.leftBehind = append(k.leftBehind, h)
 			unnamed[h] = k.disowned[h] || !e.IsWhole // Nobody can be handed a part.
 		}

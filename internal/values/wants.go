@@ -230,7 +230,6 @@ func (k *Keeper) remove(handles ...value.Handle) error {
 		delete(k.readAt, h)
 		delete(k.sent, h)
 		delete(k.disowned, h)
-		delete(k.keptAt, h)
 		return k.wants[h] != nil && k.wants[h].isClaimed
 	})...)
 }
