@@ -43,6 +43,7 @@ type valueHost struct {
 	mentions   replica.Mentions
 	counted    *replica.Snapshot
 	unreported []value.Handle
+	edition    uint32
 }
 
 // WithValues is call for an f that uses a node's values. It fails with ErrNoValues if the node keeps none.
@@ -171,7 +172,12 @@ func (v *valueHost) Census(ctx context.Context, asked []value.Handle, known func
 			}
 		}
 		census.Covered, census.Mentioned = slices.Concat(v.unreported, asked), v.mentions.Handles
-		census.Position, census.IsRejudged = uint32(s.Position()), v.counted != nil && !s.IsJudgedLike(v.counted)
+		census.Written = v.mentions.Written(s, census.Covered)
+		census.IsRejudged = v.counted != nil && !s.IsJudgedLike(v.counted)
+		if v.counted == nil || census.IsRejudged || s.Position() != v.counted.Position() {
+			v.edition++
+		}
+		census.Edition = v.edition
 		v.counted, v.unreported = s, nil
 		return census, nil
 	})

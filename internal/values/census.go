@@ -95,6 +95,7 @@ func (k *Keeper) review(ctx context.Context, asked ...value.Handle) (Census, err
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	maps.Copy(k.named, census.Named)
+	maps.Copy(k.written, census.Written)
 	for _, h := range census.Covered {
 		if _, isNamed := census.Named[h]; isNamed {
 			if k.countdown.End(h) {

@@ -15,7 +15,12 @@ const (
 	mostErrands = 4
 	// A peer has as long for an errand as its value takes at errandRate, in bytes a second.
 	errandRate = 16 << 10
+	// Errands may take one part in errandShare of a cache at a time. What they bring is evicted first, so
+	// peers cannot crowd out more than that of what the owner has read.
+	errandShare = 4
 )
+
+var beforeAllReads = time.Time{}.Add(-time.Second)
 
 // An errand is one peer's attempt to fetch a value for this device.
 type errand struct {
@@ -79,19 +84,37 @@ func (s *session) endErrand(h value.Handle) {
 // runErrand fetches a value for the peer, if this device may, and tells the peer when it is done.
 func (s *session) runErrand(h value.Handle) {
 	k, done := s.keeper, message{kind: kindFetched, handle: h}
-	var w *want
-	if n, isNamed := k.naming(h); isNamed && s.currentPeer().Reads.Has(n.Group) && !k.host.IsThrifty() && s.errands.Load() < mostErrands {
-		w, _ = k.demand(h) // The peer asks for the value next, and so learns of a failure.
-	}
-	if w == nil {
+	n, isNamed := k.naming(h)
+	isWilling := isNamed && s.currentPeer().Reads.Has(n.Group) && !k.host.IsThrifty() && s.errands.Load() < mostErrands
+	if !isWilling || !k.reserveErrand(h) {
 		s.send(done)
 		return
 	}
 	s.errands.Add(1)
+	w, _ := k.demand(h) // The peer asks for the value next, and so learns of a failure.
 	go func() {
-		_ = k.await(s.life, w, 0)
-		k.endDemand(w)
+		if w != nil {
+			_ = k.await(s.life, w, 0)
+			k.endDemand(w)
+		}
+		k.mu.Lock()
+		k.errandBytes -= int64(h.Size)
+		k.mu.Unlock()
 		s.errands.Add(-1)
 		s.send(done)
 	}()
+}
+
+// reserveErrand counts a value among errandBytes, and reports whether the value is missing and fits there.
+func (k *Keeper) reserveErrand(h value.Handle) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.vault.Has(h) || k.CacheBytes > 0 && k.errandBytes+int64(h.Size) > k.CacheBytes/errandShare {
+		return false
+	}
+	k.errandBytes += int64(h.Size)
+	if k.readAt[h].IsZero() {
+		k.readAt[h] = beforeAllReads
+	}
+	return true
 }

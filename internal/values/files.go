@@ -58,9 +58,7 @@ func (k *Keeper) Import(ctx context.Context, h value.Handle, body []byte) (isNew
 		}
 	}
 	defer k.release(w)
-	label := w.label
-	label.IsShared = label.Author != k.self // A file is no peer.
-	if err := k.store(h, label, body); err != nil {
+	if err := k.store(h, w.label, body); err != nil {
 		return false, fmt.Errorf("the value %s: %w", h, err)
 	}
 	return true, nil

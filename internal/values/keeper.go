@@ -79,8 +79,10 @@ type Census struct {
 	Named   map[value.Handle]Naming
 	// Mentioned has every handle that was ever written, and so all that a row may name.
 	Mentioned []value.Handle
-	// Position is how much of the log the rows show.
-	Position uint32
+	// Written has those of Covered that some operation in the log writes. Each is true unless all such operations are cancelled.
+	Written map[value.Handle]bool
+	// Edition is above zero, and changes whenever the rows may have.
+	Edition uint32
 	// IsRejudged says that a revocation or the like may have changed any row since the last census.
 	IsRejudged bool
 }
@@ -117,7 +119,7 @@ type Keeper struct {
 
 	// savedAt is when the countdown was last saved. Only the goroutine that sweeps uses it.
 	savedAt time.Time
-	// sweptAt is the position up to which every value has been looked for, or zero.
+	// sweptAt is the last edition of the rows in which every value has been looked for, or zero.
 	sweptAt atomic.Uint32
 	// reviewing holds a token for the whole of a review. It comes before mu.
 	reviewing chan struct{}
@@ -131,6 +133,8 @@ type Keeper struct {
 	// mu guards the rest, and each session's queue.
 	mu    sync.Mutex
 	named map[value.Handle]Naming
+	// written gathers each Census.Written.
+	written map[value.Handle]bool
 	// wants has the values that are being sought or stored. Only its writer may write a value's file.
 	wants map[value.Handle]*want
 	// used has the bytes that each account is charged, for values that are held or wanted.
@@ -139,8 +143,10 @@ type Keeper struct {
 	overQuota map[value.Handle]bool
 	// pulled has the large values of which a part has come since the rows were last asked about them.
 	pulled map[value.Handle]bool
-	// readAt is when each cached value was last read in this run.
+	// readAt is when a client last read each cached value in this run. It is beforeAllReads for a value that only a peer has asked for.
 	readAt map[value.Handle]time.Time
+	// errandBytes is the size of the values that are being fetched for peers.
+	errandBytes int64
 	// sent is how far peers have fetched each of the device's own values that is not shared yet.
 	sent map[value.Handle]int
 	// leftBehind has the values in groups that the device has left, as of the last sweep. Of those, disowned has the ones
@@ -180,7 +186,8 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 	k := &Keeper{
 		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(),
 		reviewing: make(chan struct{}, 1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
-		named: map[value.Handle]Naming{}, wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
+		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
+		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
 		pulled: map[value.Handle]bool{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{},
 		disowned: map[value.Handle]bool{},
 	}
@@ -247,6 +254,7 @@ func (k *Keeper) store(h value.Handle, label vault.Label, body ...[]byte) error 
 
 // Get returns a value's contents. If a row names the value and it is not here, Get fetches it.
 func (k *Keeper) Get(ctx context.Context, h value.Handle) ([]byte, error) {
+	defer k.noteRead(h)
 	contents, err := k.read(h, h.ManifestBytes(), h.BodyBytes())
 	if !errors.Is(err, vault.ErrAbsent) && !errors.Is(err, value.ErrMismatch) {
 		return contents, err
@@ -318,18 +326,25 @@ func (k *Keeper) await(ctx context.Context, w *want, idleTime time.Duration) err
 	}
 }
 
-// read is vault.Read, but also notes the use of a cached value, and seeks a value again that turns out to be damaged.
+// read is vault.Read, but seeks a value again that turns out to be damaged.
 func (k *Keeper) read(h value.Handle, from, to int) ([]byte, error) {
 	b, err := k.vault.Read(h, from, to)
-	k.mu.Lock()
-	defer k.mu.Unlock()
 	if errors.Is(err, value.ErrMismatch) {
 		k.logger.Error("a value is damaged; fetching it again from peers", "value", h.String())
+		k.mu.Lock()
+		defer k.mu.Unlock()
 		k.seekMissing([]value.Handle{h})
-	} else if err == nil && from == h.ManifestBytes() && k.CacheBytes > 0 && !h.IsSmall() {
-		k.readAt[h] = time.Now()
 	}
 	return b, err
+}
+
+// noteRead makes a cached value the last to be evicted.
+func (k *Keeper) noteRead(h value.Handle) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if e, isHeld := k.vault.Entry(h); isHeld && k.isCached(h, e.Label) {
+		k.readAt[h] = time.Now()
+	}
 }
 
 // Contents returns a value's contents if they are here, and otherwise nil.

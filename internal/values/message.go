@@ -16,7 +16,7 @@ const (
 	kindData                // Here is the answer to the request with that number. No data means that I cannot give it.
 	kindHave                // I hold this value. I keep it, unless the number is mayEvict.
 	kindSpare               // I follow this value's group and keep the value, so you need not.
-	kindUnnamed             // I am synced in this value's group, and no row names the value.
+	kindUnnamed             // I am synced in this value's group, and no row names the value. The number is hasWrite if one did.
 	kindOffer               // I hold this value of the group in the data, and want to know when you do.
 	kindAskTime             // Tell me your running time.
 	kindTime                // My running time is that number of milliseconds.
@@ -24,7 +24,7 @@ const (
 	kindFetched             // I am done with that, whether or not I have the value.
 )
 
-const mayEvict = 1
+const mayEvict, hasWrite = 1, 1
 
 // A message is a kind, three varints, a handle unless it is a kindData, and then any data.
 type message struct {

@@ -54,10 +54,18 @@ type device struct {
 
 	generation atomic.Uint64
 	isThrifty  bool
+	// A device that has left sees no row. One that is behind has no write either.
+	hasLeft, isBehind atomic.Bool
 }
 
-func (d *device) Standing(string) Standing { return Synced }
-func (d *device) Changed()                 {}
+func (d *device) Standing(string) Standing {
+	if d.hasLeft.Load() {
+		return Left
+	}
+	return Synced
+}
+
+func (d *device) Changed() {}
 
 func (d *device) Peers() []Peer {
 	d.net.mu.Lock()
@@ -73,7 +81,17 @@ func (d *device) Census(context.Context, []value.Handle, func(value.Handle) (Nam
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
 	all := slices.AppendSeq(slices.Clone(d.net.deleted), maps.Keys(d.net.named))
-	return Census{Covered: all, Named: maps.Clone(d.net.named), Position: uint32(len(all) + 1)}, nil
+	census := Census{Covered: all, Written: map[value.Handle]bool{}, Edition: uint32(len(all) + 1)}
+	if d.isBehind.Load() {
+		return census, nil
+	}
+	for _, h := range all {
+		census.Written[h] = true
+	}
+	if !d.hasLeft.Load() {
+		census.Named = maps.Clone(d.net.named)
+	}
+	return census, nil
 }
 
 func (n *network) add() *device {
@@ -102,6 +120,13 @@ func (d *device) name(h value.Handle, group string) value.Handle {
 	defer d.net.mu.Unlock()
 	d.net.named[h] = Naming{group, d.self, d.self, uint32(len(d.net.named) + 1)}
 	return h
+}
+
+func (n *network) deleteRow(h value.Handle) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.named, h)
+	n.deleted = append(n.deleted, h)
 }
 
 var photo = bytes.Repeat([]byte("a photo"), 150_000)
@@ -143,7 +168,11 @@ func (n *network) connect(from, to *device, alter func(*message) bool) *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i, l := range links {
-		ends[i].peers = append(ends[i].peers, Peer{Link: l, Key: ends[1-i].self, Reads: wire.Scope{Groups: []string{"north"}}})
+		peer := Peer{Link: l, Key: ends[1-i].self, Reads: wire.Scope{Groups: []string{"north"}}}
+		if from.hasLeft.Load() {
+			peer.Reads, peer.MayRead = wire.Scope{}, wire.Everything
+		}
+		ends[i].peers = append(ends[i].peers, peer)
 		go func() {
 			for ctx := n.t.Context(); ctx.Err() == nil; {
 				select {
@@ -369,10 +398,7 @@ func TestARowThatLastsASecondBeginsTheWaitAfresh(t *testing.T) {
 		time.Sleep(15*time.Minute + 30*time.Second)
 		phone.name(h, "north")
 		time.Sleep(1500 * time.Millisecond)
-		n.mu.Lock()
-		delete(n.named, h)
-		n.deleted = append(n.deleted, h)
-		n.mu.Unlock()
+		n.deleteRow(h)
 		if time.Sleep(19 * time.Minute); !phone.vault.Has(h) {
 			t.Error("the value is erased early")
 		}

@@ -307,6 +307,8 @@ func (p *puller) save(t *transfer) {
 	if err != nil {
 		p.saveErr.Store(&err)
 		p.askFor(t.handle)
+	} else if !t.label.IsShared {
+		p.remind(false)
 	} else if !p.peer.Load().Reads.Has(t.label.Group) { // The peer has left the group, and hears no announcements.
 		p.answerOffer(t.handle, t.label.Group)
 	}

@@ -297,6 +297,9 @@ func (s *session) hearOfLeft(m message, isOwn bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if m.kind == kindUnnamed {
+		if mayLackRow := m.number != hasWrite && (k.written[h] || k.sweptAt.Load() == 0); mayLackRow {
+			return
+		}
 		k.disowned[h] = true
 	}
 	if isOwn {
@@ -327,12 +330,18 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	if isMember := peer.Link != nil; !isMember || peer.Reads.Has(group) || !h.IsOf(group) {
 		return
 	}
-	_, isNamed := k.naming(h)
+	unnamed := message{kind: kindUnnamed, handle: h}
+	k.mu.Lock()
+	_, isNamed := k.named[h]
+	if _, isWritten := k.written[h]; isWritten {
+		unnamed.number = hasWrite
+	}
+	k.mu.Unlock()
 	isKept := e.IsWhole && !k.isCached(h, e.Label)
 	switch standing := k.host.Standing(group); {
 	case isKept && standing != Left:
 		s.send(message{kind: kindSpare, handle: h})
 	case !isNamed && standing == Synced && k.sweptAt.Load() > 0:
-		s.send(message{kind: kindUnnamed, handle: h})
+		s.send(unnamed)
 	}
 }

@@ -77,7 +77,7 @@ func (k *Keeper) sweep(ctx context.Context) error {
 // ReviewAll looks for every value in the rows, unless the rows are as at the last call.
 func (k *Keeper) ReviewAll(ctx context.Context) error {
 	census, err := k.review(ctx)
-	if err != nil || census.Position == k.sweptAt.Load() {
+	if err != nil || census.Edition == k.sweptAt.Load() {
 		return err
 	}
 	for some := range slices.Chunk(census.Mentioned, sweptAtOnce) {
@@ -85,7 +85,7 @@ func (k *Keeper) ReviewAll(ctx context.Context) error {
 			return err
 		}
 	}
-	k.sweptAt.Store(census.Position)
+	k.sweptAt.Store(census.Edition)
 	return nil
 }
 
@@ -98,7 +98,7 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 	for h, e := range held {
 		switch n, isNamed := k.named[h]; {
 		case isNamed && e.Author == (op.Key{}) && e.IsWhole:
-			_ = k.vault.Relabel(h, n.label()) // This mends a damaged label.
+			_ = k.vault.Relabel(h, k.labelOf(h, n)) // This mends a damaged label.
 		case isNamed:
 		case standings[e.Group] != Left:
 			unnamed[h] = standings[e.Group] >= Whole

@@ -46,8 +46,13 @@ func (k *Keeper) tryCharge(h value.Handle, label vault.Label) bool {
 	return fits
 }
 
-func (n Naming) label() vault.Label {
-	return vault.Label{Group: n.Group, Author: n.Author, Sponsor: n.Sponsor, IsShared: true}
+// labelOf is the label under which a named value is stored. A file keeps the label that it has, also while it is mended.
+// A value of the device's own is not shared just because it has come back, since it may have come from a cache or a file.
+func (k *Keeper) labelOf(h value.Handle, n Naming) vault.Label {
+	if e, _ := k.vault.Entry(h); e.Author != (op.Key{}) {
+		return e.Label
+	}
+	return vault.Label{Group: n.Group, Author: n.Author, Sponsor: n.Sponsor, IsShared: n.Author != k.self}
 }
 
 // recount works out afresh what each account uses, and seeks the values that now fit. A value
@@ -71,13 +76,13 @@ func (k *Keeper) seekMissing(handles []value.Handle) {
 	var missing []value.Handle
 	for _, h := range handles {
 		delete(k.overQuota, h)
-		if n, isNamed := k.named[h]; isNamed && !k.vault.Has(h) && !k.isCached(h, n.label()) {
+		if n, isNamed := k.named[h]; isNamed && !k.vault.Has(h) && !k.isCached(h, k.labelOf(h, n)) {
 			missing = append(missing, h)
 		}
 	}
 	slices.SortFunc(missing, func(a, b value.Handle) int { return cmp.Compare(k.named[a].Written, k.named[b].Written) })
 	for _, h := range missing {
-		switch label := k.named[h].label(); {
+		switch label := k.labelOf(h, k.named[h]); {
 		case k.wants[h] != nil:
 		case k.admit(h, label):
 			k.seek(k.addWant(h, label))
@@ -143,10 +148,10 @@ func (k *Keeper) demand(h value.Handle) (*want, error) {
 		return nil, nil
 	case !isNamed:
 		return nil, ErrUnnamed
-	case !k.admit(h, n.label()):
+	case !k.admit(h, k.labelOf(h, n)):
 		return nil, fmt.Errorf("%w: this device takes no more from %s", ErrQuota, n.Author.Short())
 	default:
-		w = k.addWant(h, n.label())
+		w = k.addWant(h, k.labelOf(h, n))
 		k.makeRoom()
 	}
 	if w.getters++; w.getters == 1 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -123,6 +124,17 @@ func (s *Snapshot) erasableDefaults() (cells []op.Value) {
 
 // Has reports whether some change has written a handle.
 func (m *Mentions) Has(h value.Handle) bool { return m.changes[h] != nil }
+
+// Written has those of some handles that a change has written. Each is true unless all such changes are cancelled.
+func (m *Mentions) Written(s *Snapshot, handles []value.Handle) map[value.Handle]bool {
+	written := map[value.Handle]bool{}
+	for _, h := range handles {
+		if _, isDone := written[h]; !isDone && m.Has(h) {
+			written[h] = slices.ContainsFunc(m.changes[h], func(at mention) bool { return !s.view.Cancelled.Has(at.pos) })
+		}
+	}
+	return written
+}
 
 // IsJudgedLike reports whether two snapshots have the same verdicts, schema and groups. It may be called after Release.
 func (s *Snapshot) IsJudgedLike(other *Snapshot) bool {

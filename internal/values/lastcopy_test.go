@@ -1,0 +1,123 @@
+package values
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/value"
+)
+
+// These tests try to make a device give up a value, or believe that a peer keeps it.
+
+func TestAnAuthorThatHasLeftErasesNothingOnAPeersWord(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub := n.add(), n.add()
+		h := author.addPhoto()
+		author.hasLeft.Store(true)
+		n.deleteRow(h)
+		time.Sleep(5 * time.Second)
+		uplink := n.connect(author, hub, nil)
+		time.Sleep(3 * author.EraseAfter)
+		if s := author.Status(t.Context()); s.Held != 1 || s.Unshared != 0 || uplink.bytes.Load() > 500 {
+			t.Errorf("the author has %+v, and has sent %d bytes", s, uplink.bytes.Load())
+		}
+	})
+}
+
+func TestAValueStaysUnsharedWhileAFollowerLacksItsRow(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub := n.add(), n.add()
+		hub.isBehind.Store(true)
+		h := author.addPhoto()
+		author.hasLeft.Store(true)
+		n.connect(author, hub, nil)
+		if time.Sleep(10 * time.Second); author.Status(t.Context()).Unshared != 1 {
+			t.Error("the author does not count the only copy")
+		}
+		hub.isBehind.Store(false)
+		hub.expectWithin(2*time.Minute, h, photo)
+	})
+}
+
+func TestAValueThatWasMisreadStaysItsAuthorsAndUnshared(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		n.cacheBytes = 64 << 20
+		author, copier := n.add(), n.add()
+		h := copier.name(author.addPhoto(), "north")
+		time.Sleep(5 * time.Second)
+		file, last := must(author.disk.Open(strings.TrimPrefix(h.String(), value.Prefix))), photo[len(photo)-1:]
+		defer file.Close()
+		must(file.WriteAt([]byte{0}, must(file.Size())-1))
+		if author.Contents(h) != nil {
+			t.Fatal("wrong bytes are given out")
+		}
+		must(file.WriteAt(last, must(file.Size())-1))
+		n.connect(author, copier, nil)
+		must(author.Get(t.Context(), h))
+		if s := author.Status(t.Context()); s.Unshared != 1 || author.Evict(h) == nil {
+			t.Errorf("the author had %+v, and has %v after an eviction", s, author.vault.Entries())
+		}
+	})
+}
+
+func TestErrandsCrowdLittleOutOfACache(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		n.cacheBytes = 8 * int64(len(photo))
+		thief, phone := n.add(), n.add()
+		toThief := n.connect(phone, thief, nil)
+		time.Sleep(time.Second)
+		var read []value.Handle
+		for range 8 {
+			read = append(read, thief.addPhoto())
+			must(phone.Get(t.Context(), read[len(read)-1]))
+		}
+		for range 8 {
+			handles := []value.Handle{thief.addPhoto(), thief.addPhoto(), thief.addPhoto(), thief.addPhoto()}
+			time.Sleep(2 * time.Second)
+			for _, h := range handles {
+				phone.Receive(toThief, message{kind: kindFetch, handle: h}.encode())
+			}
+			time.Sleep(time.Minute)
+			for _, h := range handles {
+				phone.Receive(toThief, message{kind: kindGet, handle: h, offset: h.ManifestBytes(), length: 1}.encode())
+			}
+		}
+		if lost := slices.DeleteFunc(read, phone.vault.Has); len(lost) != 8/errandShare {
+			t.Errorf("the phone has lost %d of the 8 photos that it had read", len(lost))
+		}
+	})
+}
+
+func TestNeitherAWrongClockNorALiarHastensAnErasure(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for name, c := range map[string]struct{ jump, lie time.Duration }{
+		"the clock jumps ahead": {jump: year}, "the clock jumps back": {jump: -year, lie: year}, "the hub lies": {lie: year},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNetwork(t, func(t *testing.T, n *network) {
+				hub, phone := n.add(), n.add()
+				h := must(phone.Put("north", photo))
+				var claimed time.Duration
+				n.connect(hub, phone, func(m *message) bool {
+					if m.kind == kindTime {
+						claimed += c.lie
+						m.number += uint64(claimed.Milliseconds())
+					}
+					return true
+				})
+				time.Sleep(time.Minute)
+				phone.mu.Lock()
+				phone.countdown.Cohorts[0].Began.CalendarMs -= c.jump.Milliseconds()
+				phone.mu.Unlock()
+				if time.Sleep(phone.EraseAfter - time.Minute); !phone.vault.Has(h) {
+					t.Error("the value is erased early")
+				}
+				if time.Sleep(3 * time.Minute); phone.vault.Has(h) {
+					t.Error("the value is not erased")
+				}
+			})
+		})
+	}
+}
