@@ -360,6 +360,7 @@ func erasureAfterLeaving(s *stage) {
 	hub.write(deleteEvacuee("a"), deleteEvacuee("c"))
 	hub.erases(gone, theirs)
 	leaver.erases(theirs)
+	time.Sleep(eraseAfter)
 	leaver.reads(gone, kept)
 	leaver.restart("--follow", "north", "--peer", hub.Listen)
 	leaver.erases(gone)
