@@ -76,12 +76,35 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // review takes a census of some values and of the newly written ones, and seeks those that are named and missing.
 func (k *Keeper) review(ctx context.Context, asked ...value.Handle) (Census, error) {
-	select {
-	case k.reviewing <- struct{}{}:
-		defer func() { <-k.reviewing }()
-	case <-ctx.Done():
-		return Census{}, ctx.Err()
+	if err := k.reviewing.Acquire(ctx, 1); err != nil {
+		return Census{}, err
 	}
+	defer k.reviewing.Release(1)
+	return k.takeCensus(ctx, asked...)
+}
+
+// findNaming fails with ErrUnnamed unless a row names a value. Its caller may have read a row that is newer than the last census.
+func (k *Keeper) findNaming(ctx context.Context, h value.Handle) error {
+	if _, isNamed := k.naming(h); isNamed {
+		return nil
+	}
+	if err := k.reviewing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer k.reviewing.Release(1)
+	// A census holds up saves, so those who wait for many new values share one.
+	if _, isNamed := k.naming(h); isNamed {
+		return nil
+	}
+	census, err := k.takeCensus(ctx, h)
+	if _, isNamed := census.Named[h]; err == nil && !isNamed {
+		return ErrUnnamed
+	}
+	return err
+}
+
+// takeCensus is review for a caller that holds k.reviewing.
+func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census, error) {
 	census, err := k.host.Census(ctx, asked, k.naming)
 	if census.IsRejudged {
 		signal(k.rejudged)

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
@@ -121,8 +123,8 @@ type Keeper struct {
 	savedAt time.Time
 	// sweptAt is the last edition of the rows in which every value has been looked for, or zero.
 	sweptAt atomic.Uint32
-	// reviewing holds a token for the whole of a review. It comes before mu.
-	reviewing chan struct{}
+	// reviewing is held for the whole of a review. It comes before mu.
+	reviewing *semaphore.Weighted
 	// traffic counts the bytes of values that have been sent or received.
 	traffic atomic.Int64
 	// nudged holds a token if a review is due, and rejudged if a sweep is.
@@ -185,7 +187,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 	}
 	k := &Keeper{
 		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(),
-		reviewing: make(chan struct{}, 1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
+		reviewing: semaphore.NewWeighted(1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
 		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
 		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
 		pulled: map[value.Handle]bool{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{},
@@ -287,18 +289,6 @@ func (k *Keeper) naming(h value.Handle) (n Naming, isNamed bool) {
 	defer k.mu.Unlock()
 	n, isNamed = k.named[h]
 	return n, isNamed
-}
-
-// findNaming fails with ErrUnnamed unless a row names a value. Its caller may have read a row that is newer than the last census.
-func (k *Keeper) findNaming(ctx context.Context, h value.Handle) error {
-	if _, isNamed := k.naming(h); isNamed {
-		return nil
-	}
-	census, err := k.review(ctx, h)
-	if _, isNamed := census.Named[h]; err == nil && !isNamed {
-		return ErrUnnamed
-	}
-	return err
 }
 
 // await waits for a wanted value for as long as some of it keeps coming. It gives up sooner if it has no peer to ask for a time.
