@@ -31,6 +31,7 @@ var Values = slices.Concat([]Story{
 	{"an erasure reaches a part of a value, and a dropped column", []int{26, 178}, erasureOfLeftovers},
 	{"a revocation and a conflict keep values", []int{179}, valuesOfUndoneDeletes},
 	{"a restored or damaged replica erases nothing that a row names", []int{179}, noErasureWhileRowsLack},
+	{"migrations, a rebuild and a drop erase nothing that a row names", []int{179}, noErasureByUpkeep},
 	{"a full disk refuses a value, and loses none", []int{26, 169, 171}, valuesOnAFullDisk},
 }, shortValueStories, encryptionStories)
 
@@ -542,6 +543,41 @@ func noErasureWhileRowsLack(s *stage) {
 	outwait()
 	hub.start("--peer", phone.Listen)
 	phone.holds(photo)
+}
+
+// noErasureByUpkeep moves the rows of a phone's photos in the schema, in the tables and in the log. No other device has the photos.
+func noErasureByUpkeep(s *stage) {
+	hub := s.foundEvacuees("--value-cache", "1")
+	hub.write("ALTER TABLE evacuees ADD COLUMN scan ERASABLE TEXT")
+	hub.write("INSERT INTO evacuees (org, id) VALUES ('south', 'gone')")
+	phone := hub.enrol("phone", "member", "*")
+	northern, southern := phone.photograph("north", "a", largeValue), phone.photograph("south", "b", largeValue)
+	scan, stranded := phone.put("south", largeValue), phone.put("south", largeValue)
+	phone.write("UPDATE evacuees SET scan = '" + scan.handle + "' WHERE id = 'b'")
+	phone.write("INSERT INTO visits VALUES ('south', 'a', 'gone', NULL)")
+	phone.write("UPDATE visits SET photo = '" + stranded.handle + "'")
+	hub.write(deleteEvacuee("gone"))
+	for _, change := range []string{"DROP COLUMN note", "RENAME COLUMN photo TO picture", "RENAME TO guests"} {
+		hub.write("ALTER TABLE evacuees " + change)
+	}
+	keepsAll := func(flags ...string) {
+		phone.kill()
+		phone.start(append(flags, soon...)...)
+		outwait()
+		phone.holds(northern, southern, scan, stranded)
+	}
+	keepsAll("--peer", hub.Listen)
+	phone.expect("SELECT count(*) FROM guests", "[[2]]")
+	phone.leaveNorth(hub)
+	outwait()
+	hub.kill()
+	keepsAll() // The phone follows the north again, and lacks its rows.
+	phone.kill()
+	must(os.RemoveAll(phone.path("tables.db")))
+	phone.encrypt()
+	keepsAll()
+	hub.start("--value-cache", "-1", "--peer", phone.Listen)
+	hub.holds(northern, southern, scan, stranded)
 }
 
 func valuesOnAFullDisk(s *stage) {
