@@ -72,7 +72,8 @@ func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome
 	if t.stratum.cyclic { // committing one row may change the state of another
 		return 0
 	}
-	if len(rows) < f.options.ParallelRows || !f.rows.notesDrops || runtime.GOMAXPROCS(0) == 1 {
+	isWorthwhile := len(rows) >= f.options.ParallelRows || len(p.workers) > 0 && len(rows) > blockRows // Starting them is what costs.
+	if !isWorthwhile || !f.rows.notesDrops || runtime.GOMAXPROCS(0) == 1 {
 		return 0
 	}
 	for len(p.workers) < min(poolSize, runtime.GOMAXPROCS(0)-1) { // A process that turns busy is given more threads.
