@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -195,6 +196,7 @@ func (s *speculator) awaitOtherReplicas(ctx context.Context, speculation *replic
 // speculate applies a change to a copy of the tables. If it cannot, it returns nil. The
 // tables will then do the work themselves, and meet any error that matters.
 func (s *speculator) speculate(ctx context.Context, c *change) *replica.Speculation {
+	tuning.ExpectBurst()
 	var speculation *replica.Speculation
 	err := s.speculateOnVerdicts(ctx, c)
 	if err == nil {

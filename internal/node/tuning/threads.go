@@ -65,6 +65,18 @@ func (g *governor) needed(cores float64) width {
 	return twoThreads
 }
 
+var bursts = make(chan struct{}, 1)
+
+// ExpectBurst says that work for several cores is beginning. Two looks would take a third of its time to find that out.
+// It does nothing unless the settings have been applied.
+func ExpectBurst() {
+	select {
+	case bursts <- struct{}{}:
+		runtime.Gosched()
+	default:
+	}
+}
+
 // govern sets GOMAXPROCS, and perhaps GOGC, for as long as the process runs. It returns at once on a
 // system that does not say how much processor time a process has used.
 func govern(tunesGarbage bool) {
@@ -75,10 +87,19 @@ func govern(tunesGarbage bool) {
 	g, looked := governor{width: twoThreads}, time.Now()
 	runtime.GOMAXPROCS(int(g.width))
 	garbage := collector{percent: leastGCPercent}
-	for range looks() {
+	for ticks := looks(); ; {
+		isBurst := false
+		select {
+		case <-bursts:
+			isBurst = true
+		case <-ticks:
+		}
 		now, was := time.Now(), g.width
 		usedNow, _ := processorTime()
 		g.look(usedNow-used, now.Sub(looked))
+		if isBurst {
+			g = governor{width: everyCore}
+		}
 		if tunesGarbage {
 			garbage.look(usedNow-used, now.Sub(looked))
 		}
