@@ -42,6 +42,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [page-store.md](page-store.md): SQLite on copy-on-write snapshots
 - [tables-speed.md](tables-speed.md): where the time goes in folding operations into tables
 - [tables-at-12-million.md](tables-at-12-million.md): page patches against Pebble, merge states in an LSM tree, and which statistics help the planner
+- [guides-and-removals.md](guides-and-removals.md): descending without interior pages, removing without reading a leaf, and what is left of a late revocation's time
 - [editing-leaves.md](editing-leaves.md): writing rows into SQLite's B-trees without SQLite, and without reading their leaves
 - [giving-room-back.md](giving-room-back.md): why deleted values stayed in `tables.db` three times over, and shrinking the file
 - [tables-flips.md](tables-flips.md): making a revocation cost only what it flips

@@ -102,4 +102,4 @@ In a profile the step's own goroutine spent over half of its time in the trees. 
 | checkpoints, estimates and the live query's reads | 2.7 |
 
 Half of the fold's garbage, 1.2 KB an operation, is the standard library's AES, which allocates for each key. There is no way round that without assembly of our own, or another hash.
-The next things to try are edits for tables with a `UNIQUE`, and deletes that do not read their leaf.
+The next things to try are edits for tables with a `UNIQUE`, and deletes that do not read their leaf. The second [has been built](guides-and-removals.md).

@@ -73,3 +73,30 @@ Saving the trial's own edits would spare the second run and leave about 21, whic
 whenever another write came between. It was not built.
 
 A script of `UPDATE`s or `DELETE`s with literals is still compiled line by line. There a literal can decide which index is used, so it is not made a parameter.
+
+## A second attempt
+
+An import made 10.9 KB of garbage for each row, in some thirty places, none with more than a fifteenth. Three alternating runs of `bench calls`, on a machine with other work, gave these medians and ranges.
+The later build also has the cheaper saves of the same days.
+
+| | 96742fc5 | 78bcbc48 | over `sqlite3` | bar |
+| --- | --- | --- | --- | --- |
+| import of CSV, s | 2.55 (2.32 to 2.75) | 2.14 (2.14 to 2.51) | 10 (9.2 to 11.6) | 5, **missed** |
+| insert over HTTP, s | 1.86 (1.83 to 2.09) | 1.68 (1.62 to 2.92) | 2.8 (2.6 to 3.5) | 3, met in two runs of three |
+| insert by the command line, s | 2.49 (1.86 to 3.38) | 1.73 (1.72 to 1.81) | 2.8 (2.1 to 2.9) | 3 |
+| a write with a request id, µs | 542 (512 to 592) | 450 (436 to 450) | | half, **missed** |
+
+On this machine the earlier build's inserts over HTTP were within their bar too.
+
+| change | garbage for each row, KB | processor time |
+| --- | --- | --- |
+| [a smaller step in the fold](guides-and-removals.md), and a transaction's edits and stamps are not copied (5ad8e7af) | 10.9 to 9.1 | not timed side by side |
+| a record's fields and a row's values are used again, and an operation's buffer doubles (38981a64) | 9.1 to 7.9 | 25.2 to 24.1 µs |
+
+**What failed.** Each statement arranges to be halted when its context ends, which takes 0.45 µs. Keeping that arrangement for the next statement left it in place when the write ended,
+so every write started a goroutine that slept for 20 ms. The stories caught those, and it was taken out (1613def5).
+
+**Why the import's bar was left.** Five times `sqlite3` is 11 µs a row. The one goroutine takes 20: parsing 2.8, the trial 5.8, the same SQL again 5.3, stamping, encoding and validating 2.9, and the fold 3.4.
+Without the second run it would take 14, and without the trial 13. So the bar needs SQL that runs once, and also a pipeline whose batches are stamped before the last ones are folded. That is a second way to save a write, and it was not built.
+
+A small write through the Go API, in µs of 400: the save 100, of which renewing `origin-pulse` is 25; beginning and undoing the fork's transaction 50; its SQL 45; signing and validating 60; the fold 35.
