@@ -58,7 +58,7 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 // reviewCadence ends a step.
 func (e *Engine) reviewCadence(now time.Time) {
 	e.traffic.endStep(now, e.feeds.Served)
-	e.cadence = e.traffic.cadence(len(e.links), e.longestStep(now))
+	e.cadence = e.traffic.cadence(len(e.links), e.longestStep(now), e.isLeaf(now))
 }
 
 // longestStep is short while the replica is in an exchange with a peer, since each turn of that waits for a step.
@@ -86,8 +86,11 @@ func (l *link) isOpening() bool { return !l.caughtUp || !l.feed.Levelled() }
 
 // cadence is for a replica with that many links, which must not leave more than longest between steps.
 // One with few links has few frames to gather, and no second path that could make up for a wait.
-func (t *traffic) cadence(links int, longest time.Duration) Cadence {
+func (t *traffic) cadence(links int, longest time.Duration, isLeaf bool) Cadence {
 	dearness := max(1, float64(links)/limit.StepLinks)
+	if isLeaf { // It pulls every operation, which so waits for two steps.
+		dearness /= 2
+	}
 	byRate := time.Duration(float64(limit.Step) * math.Sqrt(dearness*limit.StepRate/max(t.rate, 1)))
 	byLinks := time.Duration(1+links) * limit.Step
 	unhurried := max(min(byRate, byLinks, limit.QuietStep), limit.Step)

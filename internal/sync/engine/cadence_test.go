@@ -21,7 +21,7 @@ func TestStepsAndSavesAreSpacedOutOnlyWhileLittleComesOrGoes(t *testing.T) {
 	links, longest := 16, limit.QuietStep
 	want := func(when string, wanted, save time.Duration) {
 		t.Helper()
-		got := measured.cadence(links, longest)
+		got := measured.cadence(links, longest, false)
 		if got.Step.Round(time.Millisecond) != wanted || got.Save != save {
 			t.Errorf("%s, the cadence is %+v, want steps %v apart and saves %v", when, got, wanted, save)
 		}
@@ -31,7 +31,7 @@ func TestStepsAndSavesAreSpacedOutOnlyWhileLittleComesOrGoes(t *testing.T) {
 	want("with no operations", limit.QuietStep, limit.UnhurriedShowEvery)
 	run(3*time.Second, 200, 0)
 	want("three seconds into the peak", limit.Step, limit.ShowEvery)
-	if hub := measured.cadence(4*limit.StepLinks, longest).Step; hub.Round(10*time.Millisecond) != 2*limit.Step {
+	if hub := measured.cadence(4*limit.StepLinks, longest, false).Step; hub.Round(10*time.Millisecond) != 2*limit.Step {
 		t.Errorf("a hub's steps are %v apart at the peak", hub)
 	}
 	run(20*time.Second, limit.StepRate/90, 5)
@@ -43,7 +43,7 @@ func TestStepsAndSavesAreSpacedOutOnlyWhileLittleComesOrGoes(t *testing.T) {
 
 	longest = limit.FetchingStep
 	want("while an operation is fetched", limit.FetchingStep, limit.UnhurriedShowEvery)
-	if many, few := measured.cadence(16, longest).List, measured.cadence(2, longest).List; many != limit.LazyListDelay || few != limit.ListDelay {
+	if many, few := measured.cadence(16, longest, false).List, measured.cadence(2, longest, false).List; many != limit.LazyListDelay || few != limit.ListDelay {
 		t.Errorf("bare entries wait for %v with 16 links, and %v with 2", many, few)
 	}
 	links, longest = 1, limit.QuietStep

@@ -81,6 +81,30 @@ func TestALeafGoesOnFeedingAPeerThatHasNoOther(t *testing.T) {
 	atMost(t, "p99", p99(load(net, 300, 10*time.Second, peers, []*replica{dependent})), 1200*time.Millisecond)
 }
 
+func TestLeavesCarryAPhoneThatHasNoRelay(t *testing.T) {
+	t.Parallel()
+	const warmUp, length = 8 * time.Second, 8 * time.Second
+	net := syncnet.New(t, simnet.FieldPath)
+	phone, leaves, relays := net.Add(), add(net, 8), add(net, 12)
+	for _, leaf := range append(leaves, phone) {
+		leaf.Line = simnet.PhoneLine
+		leaf.Engine.SetLeaf(true)
+	}
+	for _, leaf := range leaves {
+		net.Link(leaf, append(relays, phone)...)
+	}
+	mesh(net, relays, 3)
+	net.Poisson(300, net.Now().Add(warmUp+length), func() { relays[net.Rand.IntN(len(relays))].Write() })
+	net.Run(warmUp)
+	var took struct{ in, out []time.Duration }
+	timeWrites(net, 50, length, relays, []*replica{phone}, &took.in)
+	timeWrites(net, 5, length, []*replica{phone}, relays, &took.out)
+	net.Run(length + 10*time.Second)
+	median := func(delays []time.Duration) time.Duration { return slices.Sorted(slices.Values(delays))[len(delays)/2] }
+	atMost(t, "the median to it", median(took.in), 520*time.Millisecond)
+	atMost(t, "the median from it", median(took.out), 350*time.Millisecond)
+}
+
 func TestOnlyANarrowLineMakesALeaf(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]func(*syncnet.Net, *replica, []*replica){

@@ -51,6 +51,7 @@ type sending struct {
 	listedAt   time.Time // when the list last had something new
 	quietSent  bool      // since then
 	pulledAt   time.Time // when the peer last pulled from the list
+	pulls      float64   // pullRate, as it was then
 	pushOwnTo  dag.Index // an own write that a leaf is to list and push on this link at once
 	levelledAt time.Time // when the list was last made to end with its heads again
 
@@ -80,8 +81,9 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 		return l.feed.OnCredit(m)
 	case *wire.Pull:
 		l.earned += 4 * len(m.Runs)
-		l.pulledAt = now
+		l.pulls, l.pulledAt = l.pullRate(now), now
 		for _, run := range m.Runs {
+			l.pulls += float64(run.Count)
 			if err := l.feed.OnPull(run, false); err != nil {
 				return err
 			}
