@@ -20,7 +20,6 @@ func TestBugLiarsCutOffManyDevicesOfSmallGroups(t *testing.T) {
 			all[size].cutOff += row.cutOff
 		}
 	}
-	t.Log(all)
 	for size, row := range all {
 		if float64(row.cutOff) > liars*liars*float64(row.members) {
 			t.Errorf("in groups of 4^%d, %d of %d are cut off", size, row.cutOff, row.members)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -27,13 +25,8 @@ import (
 type Interest struct {
 	Partitioned bool
 	All         bool     // the replica is a hub
-	Size        int      // how many members the root lists for the first of Groups
 	Groups      []string // otherwise, the groups that it follows
 }
-
-var trial = os.Getenv("TRIAL")
-
-func (in Interest) isSmall() bool { return in.Size > 0 && in.Size < 128 }
 
 type kind int
 
@@ -111,18 +104,8 @@ func (in Interest) quotas(links []Peer, secret string) []quota {
 	if fellows < fewFellows && len(in.Groups) > 0 {
 		hubs.meeting = in.Groups[0]
 	}
-	own := quota{kind: fellow, wanted: ownFellows, spare: 1}
-	if in.isSmall() && strings.Contains(trial, "choose") {
-		own.meeting = secret
-	}
-	if in.isSmall() && strings.Contains(trial, "more") {
-		own.wanted = Own
-	}
-	if in.isSmall() && strings.Contains(trial, "hubs") {
-		hubs.wanted, hubs.meeting = 2, cmp.Or(hubs.meeting, secret)
-	}
 	return []quota{
-		own,
+		{kind: fellow, wanted: ownFellows, spare: 1},
 		hubs,
 		{kind: outsider, wanted: max(ownOutsiders, shortfall(Own-fellows-count(links, in.is(hub)), outsider)), spare: 1},
 	}

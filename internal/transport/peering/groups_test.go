@@ -72,13 +72,6 @@ func newSeededNetwork(seed uint64, size int, liars float64) *network {
 		n.devices = append(n.devices, d)
 		n.byKey[d.key] = d
 	}
-	sizes := map[int]int{}
-	for _, d := range n.devices {
-		sizes[groupNumber(d.key)]++
-	}
-	for _, d := range n.devices {
-		d.interest.Size = sizes[groupNumber(d.key)]
-	}
 	return n
 }
 

@@ -3,7 +3,6 @@ package peering
 import (
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -105,15 +104,6 @@ func (c *chooser[A]) fill(plan *Plan[A]) {
 	plan.Wanting = plan.Wanting || count(c.own, good) < c.wanted || badlySpread
 	lacksHub := c.kind == hub && count(c.own, good) < c.wanted
 	isHub := c.kind == fellow && c.interest.All
-	if c.kind == fellow && c.interest.isSmall() && strings.Contains(trial, "search") {
-		heard := map[op.Key]bool{}
-		for e := range c.entries {
-			if group, member := c.group(e.Key); c.interest.kindOf(group, member) == fellow {
-				heard[e.Key] = true
-			}
-		}
-		lacksHub = len(heard) < c.interest.Size-1
-	}
 	plan.Searching = plan.Searching || lacksHub || isHub
 }
 
