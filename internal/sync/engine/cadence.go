@@ -59,10 +59,6 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 func (e *Engine) reviewCadence(now time.Time) {
 	e.traffic.endStep(now, e.feeds.Served)
 	e.cadence = e.traffic.cadence(len(e.links), e.longestStep(now), e.isLeaf(now))
-	e.feeds.Hub = len(e.links) > limit.StepLinks
-	if limit.X().Slow > 0 && e.traffic.rate < 900 && e.strain >= Short {
-		e.cadence.Step, e.cadence.Save = max(e.cadence.Step, 90*time.Millisecond), 260*time.Millisecond
-	}
 }
 
 // longestStep is short while the replica is in an exchange with a peer, since each turn of that waits for a step.
