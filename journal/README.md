@@ -81,6 +81,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
 - [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [groups-under-load.md](groups-under-load.md): what a process costs when 156 share a machine, and why hubs starved
+- [forty-thousand.md](forty-thousand.md): rehearsing 180 members a machine, longer steps in middling groups, and checking a run that loses a machine
 - [changing-groups.md](changing-groups.md): gaining, losing, hiding and dropping a group
 - [link-cost.md](link-cost.md): what a frame costs on each transport
 - [where-the-delay-goes.md](where-the-delay-goes.md): the second round of pulls, lost packets, and when to show

@@ -42,3 +42,23 @@ A line that receives over 256 KB a second is now never narrow (07674a7).
 ## Open
 
 On 100 real replicas for two minutes (6596b7b) the p99 was 996 ms. It was about 940 for 70 s, and between 1,070 and 2,020 in each ten seconds after that. The cause is not known.
+
+## A device whose peers are all leaves
+
+With stripes, `field --rate 500 --phones 66` had a steady p99 of 620 ms on some seeds, and 950 to 1,400 on others. I first took that for a regression, but an older build did the same on the same seed.
+The delay by node showed the cause, which may be that of the open case above too. About one node in 75 has no link to a laptop. Every leaf choked its list, so its writes waited for a trial, up to 6 s. And it heard of everything a leaf's delay late.
+
+A leaf now takes a peer to be *stranded* if the peer pulls one operation in 32 from it, and lists late. The figures are medians from `TestLeavesCarryAPhoneThatHasNoRelay`.
+
+| | to the phone, ms | from it |
+| --- | --- | --- |
+| before | 593 | 6,712 |
+| a leaf lists to a stranded peer at once, and never chokes it | 435 | 539 |
+| and pushes that peer's writes on, as it does its own, up to 16 a second | 443 | 196 |
+
+The first test for a stranded peer was the list's demand. A new list starts in demand, so a phone took relays for stranded, and pushed twice as much.
+A liar can pass for stranded. It then costs a leaf one list each way, and 64 pushes a second of 512 bytes at most.
+
+**A thrifty phone that is no leaf** goes on sending every list, with its uplink nearly full. In a busy network a narrow line now makes a leaf at once. In one run each of 15 or 20 s, that took the p99 from 1,152 to 1,047 ms,
+and from 1,181 to 1,047 with 400 replicas in groups. Becoming thrifty 300 ms sooner, for two seconds, changed little and was not kept.
+The first eight seconds of a sudden load are still slow: a phone with 25 links fills its uplink with entries alone, and needs two seconds to be sure of that.

@@ -40,7 +40,9 @@ func (l *link) pullRate(now time.Time) float64 {
 
 // handOn has a leaf push the operation at i, which has come straight from its author, if the author is stranded.
 func (e *Engine) handOn(now time.Time, i dag.Index, listed missing.Links) {
-	if slices.ContainsFunc(e.links, func(l *link) bool { return listed.Has(l.number) && l.isStranded(now) }) && e.young.HandOn(now) {
+	const mostBytes = 512 // so that a liar who passes for stranded cannot fill the uplink
+	isAuthor := func(l *link) bool { return listed.Has(l.number) && l.isStranded(now) }
+	if e.history.Entry(i).Size <= mostBytes && slices.ContainsFunc(e.links, isAuthor) && e.young.HandOn(now) {
 		e.written = i
 	}
 }
