@@ -33,6 +33,18 @@ Both leave nobody cut off among 1,200 devices with no liars. Both double the dia
 The second row would pass the test, and still misses the bound in a larger network. The first is a cure in the model, but its liars give no false addresses. In truth honest devices would pass those on, and so hide honest hubs
 and aim everyone's calls at a victim. It needs addresses that the hubs have signed, and a hub often does not know its own. That was not built, so neither was kept.
 
+A third attempt followed [membership in the root](../membership-in-the-root.md). The model had always taken every key's group as known, so all that is new is a group's size. In a group of under 128, each row adds to the last.
+The code, but for the last row's two lines, is in the history under "peering: try what a device can do with the size of its group".
+
+| a device | 1,200 devices, ten seeds: groups of 4 to 15; of 16 to 63 |
+| --- | --- |
+| goes on asking until it has heard of every fellow | 16%; 15% |
+| moves towards its own random choice of fellows (with eight links to fellows in place of five: 18%; 16%) | 17%; 14% |
+| always keeps two hubs, and moves towards its own choice of those | 9.1%; 7.8% |
+| keeps three in a group of under 32 | 8.4%; 7.6% |
+
+The last would pass the test. But among 8,000 devices it cut off 22% and 20%, and with no liars it made 2.6 times as many dials. So it was not kept. A device still cannot reach a hub of which it knows only the key.
+
 **Test.** `TestBugLiarsCutOffManyDevicesOfSmallGroups` in internal/transport/peering/bug_lying_hubs_cut_off_groups_test.go is expected to fail.
 
 **Cost.** None.
