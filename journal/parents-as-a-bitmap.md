@@ -7,13 +7,13 @@ The reader decoded them one after another. In `crowd` that took 4.4 µs an opera
 
 ## The options
 
-These are bytes for 128 parents, spread evenly over so many entries. The first two rows are from random sets, and the last two are worked out.
+These are bytes for 128 parents, spread evenly over so many entries. They are from random sets, but for the 95, which is worked out.
 
 | | 400 | 1,000 | 2,000 | 4,000 | 150 real parents among 14 replicas |
 | --- | --- | --- | --- | --- | --- |
 | gamma | 55 | 86 | 113 | 142 | 61 |
 | a bitmap without its zero bytes | 58 | 102 | 138 | 186 | 69 |
-| **a bitmap without its zero nibbles, with two levels of masks** | 55 | 88 | 114 | 142 | 66 |
+| **a bitmap without its zero nibbles, with two levels of masks** | 58 | 91 | 118 | 149 | 66 |
 | the best exponential Golomb code; not built | | | 95 | | 61 |
 
 | µs for 390 parents, at best | encoding | decoding |
@@ -24,8 +24,8 @@ These are bytes for 128 parents, spread evenly over so many entries. The first t
 
 The sender shifts and reverses each word of indexes into a word of distances, and the reader looks up a word's entries in one span of its list.
 
-Bytes came first, and are in the history up to bb8abca0. They took the sender's encoding in `crowd` from 3.9 µs to about 2, and the reader's decoding from 3.9 to 0.6.
-But 1,000 replicas then exceeded the bar on bytes. Nibbles cost about 0.5 µs more, and are as short as gamma where it matters.
+Bytes came first, and are in the history up to bb8abca0. They took the sender's encoding in `crowd` from 3.9 µs to 1.6, and the reader's decoding from 3.9 to 0.5.
+But 1,000 replicas then exceeded the bar on bytes. Nibbles cost about 0.5 µs more, and are within 7 bytes of gamma.
 
 ## Wrong guesses
 
