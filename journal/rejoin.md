@@ -48,3 +48,8 @@ Enlarging the buffer removes that cause. It does not move the mean, and we have 
 
 - **Fewer bytes.** DEFLATE takes 15 to 20% off these operations, or about a second. But a frame's length would then reveal something of its rows to an eavesdropper who can also write. Not built.
 - **A quicker start** needs several connections, or a congestion controller of our own. Not built.
+
+## Later: a trace at 172 bytes an operation
+
+One run on a busy machine took 8.9 s, with 3.3 round trips. The first 3 s brought 37,000 operations, and the socket had unsent bytes through most of them. The rest came at 33,000 a second, and the last was saved at once.
+At 172 bytes the line alone needs 5.5 s, and the opening 0.4. So 7 s leaves TCP about a second to reach the line's rate, and it loses two. Nothing was changed.

@@ -1,0 +1,76 @@
+# Recovering from a stall, a partition and a surge
+
+## The problem
+
+[Stripes and a frontier of 128 heads](stripes.md) were meant to let 40,000 writers recover while they go on writing. A model and the simulator said that they would. On real processes they did not:
+40 replicas were 20 s behind, and falling further, half a minute after a stall of 5 s. A surge ended in a flood of merges.
+
+## The limit
+
+`overload --writers 40000` leaves each replica the processor time for 3,077 operations a second, at what one costs in the calm, and 2,000 keep coming.
+
+| fault | backlog | seconds, at the calm's cost | bar | what an operation may then cost, against the calm |
+| --- | --- | --- | --- | --- |
+| a stall of 5 s | 10,000 | 9 | 15 | 115% |
+| a partition of 30 s | 30,000 | 28, and 1 to 2 to link again | 30 | 100% |
+| four times the rate for 20 s | 98,500 | 91 | 60 | 88% |
+
+At 154% a network never recovers. So all depends on what an operation of a backlog costs.
+
+## The lab
+
+A writer without a replica used to name the heads that its replica showed. Thirty replicas thus chose for 40,000 writers, and a bitmap of each write's parents reached back to its prev.
+Now a gateway reads its replica's list, and each writer replays the product's rule with its own random choices (`testing/liar/writers.go`). The surge takes 2.4 GB, where it took over 100.
+A run ends once the writers have needed 50,000 merges, which is under 7 GB.
+
+Two of the collapses below were the lab's own. It asked each replica to describe its writes, which took 12% of that replica's time and left the writers seconds behind. Gateways now pull those writes.
+And a gateway has one link, so it took a busy replica's silence for a quiet network. It no longer does while it is behind.
+
+The lab is still kinder than the field in one way: a writer hears of a thousand neighbours after one hop, so what is held is covered sooner.
+
+## What was wrong, in the order of finding
+
+Runs marked † shared the machine with other work. That changed what an operation cost by up to half within a run, so only their mechanisms count, and not their times. Each row is one run.
+
+| question | run | answer | change |
+| --- | --- | --- | --- |
+| Does the simulator recover? | stall, 12 replicas; partition, 8 | In 15 s; in about 35 s. A replica that was busy for half a second took that for a low rate, and showed up to 520 heads | |
+| Do real processes? | surge, 6 † | No. Two seconds without an admission showed every head | **A pause is no lower rate.** The rate is that of the last 4,096 admissions, and a pause counts only if it shows all |
+| What is dear in a backlog? | the simulator's own profile, surge of 12 s, 4 | Finding and hashing the parents of a paged operation again: 16% | **A page has the hash of its parents.** 20 s of the profile fell to 4, with the next change |
+| Why did that run stand idle for 8 s? | the same | Most likely a link's credit for records with old parents, 256, which is less than the pipeline holds. Not confirmed | It is 4,096 |
+| How many heads while behind? | the same, with 128, 32 and 12 | 54, 48 and 50 s, for 140, 112 and 97 s of real processor time | **32 heads while behind** |
+| Why was the frontier wide half of the time? | the same | Where all are behind, a replica's lists lag by about 1 s, which was the threshold | Behind until the lag is under 0.4 s |
+| Is that enough? | stall, surge and starving, at full size, quiet machine | No. 312 µs against 150 after the stall, and no recovery from any | |
+| What halves the rate 20 s into a surge? | surge, 12 †, three runs | At 32,768 entries lists were choked. Each was opened again at a guess, every guess was wrong, and the reader sent 400 KB of tips. 3,500 operations a second fell to 1,800 | **No choking while peers are behind each other** |
+| What is left? | surge, 12 †, with 16 and 32 heads | Parents older than 16,384 operations took a tenth. Both runs collapsed through the lab | The ring of ids grows to 131,072 while much is held. Not timed alone |
+| Is that enough? | stall, partition and surge, at full size, quiet machine | No. All but one replica recovered from the stall. After the partition 175 µs against 129. The surge collapsed | |
+| Who is last? | partition of 18 s, 24 † | The replicas that write | |
+| Why does the surge still collapse? | surge, 14 † | Late receipts from busy peers shrank the uplink's window. Pulls waited up to 27 s, and the last reader in line got nothing for 8 s | **Every reader keeps a window** then. The next run had 11 merges in place of 50,000, with the gateway's change too |
+| Why do writers take 1,600 a second, and others 2,600? | surge, 10 † | Each slice of 256 went three times through all that was held: 19%. And a write between two slices named up to 1,500 heads | **A stage costs what it stages,** and slices go depth first |
+
+RESULTS
+
+## Liars
+
+`--feign` has each liar push two fifths of its stripe, or all of it 600 ms late, or claim too few or too many hops. `--chains N` has N stolen keys extend their own chains 2,000 times a second, so as to keep every place in the frontier.
+Both `field` and `sim latency` take them. These are from the simulator, one seed each:
+
+| network | p99 with no liars, ms | 20% that never push | 20% that feign |
+| --- | --- | --- | --- |
+| 120 replicas, 500 writes a second | 241 | 274 | 268 |
+| 200 replicas, 2,000 a second | FEIGN0 | not run | 404 |
+
+Among 25 replicas the p99 was 324 and 377 ms against 200 and 1,500 chains, at 20 honest writes a second, and 453 against 200 and 3,000, at 500. So nothing needed a defence, but for one attack that a test already had.
+A liar who delivered most of a replica's operations and claimed a backlog held others' writes back for a minute, and 32 heads would have made that cheaper. Chains now make room whatever is claimed, unless over 1,000 tips are held.
+
+## A power cut of a whole small network
+
+Some writes had once taken over ten seconds to show after one. We could not reproduce that. Five replicas were killed at once, and started 2 to 7 s later. The slowest write showed 1.8 s after the last start, and 1.5 s with discovery.
+After cuts of the links for 8, 15, 29, 33 and 41 s, the p99 was under a second again in 4, 1, 1, 2 and 2 s. The first is TCP's own wait. A kill closes its connections and a power cut does not, so that difference is untested.
+
+## Wrong guesses
+
+- That the simulator would find the faults. It charges the same for every operation, and all but the first fault were costs.
+- That a backlog is cheaper than the calm, since it comes in one copy and in large batches. It saves on packets, and loses as much on memory: each list names an operation at another time, and each lookup misses the caches.
+- That fewer lists would be cheaper for a replica that is behind. That holds for one such replica, and not for a network of them.
+- That 20% of liars cost nothing, at 448 ms against 432. Those runs warmed up for 3 s, and the stripes had not begun.
