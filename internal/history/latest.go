@@ -53,9 +53,9 @@ func newLatest(end Index) latest {
 	}
 }
 
-// fit keeps more operations while the window is long, and for a while afterwards.
-func (l *latest) fit(windowOps int) {
-	if windowOps > latestOps/2 {
+// fit keeps more operations while the replica is behind, and for a while afterwards.
+func (l *latest) fit(isBehind bool) {
+	if isBehind {
 		l.wideUntil = l.end + backlogOps
 	}
 	most := Index(latestOps)

@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/turn"
+	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
 )
@@ -54,7 +55,9 @@ func (n *Node) step() *transport.Mesh {
 	cadence := n.engine.Cadence()
 	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
 	n.load.noteStep(now, more || n.pacer.isStarved())
-	n.engine.SetStrain(n.pacer.strain(now, more && n.history.Lag(now) > 0))
+	strain := n.pacer.strain(now, more && n.history.Lag(now) > 0)
+	n.engine.SetStrain(strain)
+	tuning.SetBehind(strain == engine.Behind)
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())
 	due = earlier(due, n.saveWhenDue(now))

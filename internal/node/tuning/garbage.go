@@ -3,6 +3,7 @@ package tuning
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,11 @@ const (
 	mostGCPercent = 400
 	percentStep   = 20
 )
+
+var isBehind atomic.Bool
+
+// SetBehind says whether a replica is behind for want of processor time. The process then counts as busy, however little it is run.
+func SetBehind(behind bool) { isBehind.Store(behind) }
 
 // A collector sets how much garbage may gather, by how busy the process is.
 type collector struct {
@@ -46,7 +52,7 @@ func (c *collector) suitable(cores float64, liveHeap func() uint64) int {
 	}
 	live := liveHeap() + 1
 	garbage := workingHeap - min(live, workingHeap)
-	if c.isBusy {
+	if c.isBusy || isBehind.Load() {
 		garbage = busyGarbage
 	}
 	percent := int(min(100*garbage/live, mostGCPercent))

@@ -45,6 +45,13 @@ func cacheOf(length, most int) Cache {
 	return Cache{slots: flat.Make[slot](length), newest: make([]uint32, hashesPerSlot*length), most: most}
 }
 
+// SetMost changes the size up to which the cache grows. The cache forgets all if that is another size.
+func (c *Cache) SetMost(most int) {
+	if most != c.most {
+		*c = cacheOf(min(c.slots.Len(), most), most)
+	}
+}
+
 func (c *Cache) newestLike(name *wire.Name) *uint32 {
 	const golden = 0x9e3779b97f4a7c15
 	hash := (uint64(name.Prefix>>32) + uint64(name.Seq)<<32) * golden
