@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -77,7 +76,9 @@ func (in *inbox) put(e event) {
 		for in.byLink[e.link] >= limit.InboxLinkBytes && !in.closed {
 			in.room.Wait()
 		}
-		in.charge(e)
+		cost := cap(e.frame) + limit.InboxFrameOverhead
+		in.byLink[e.link] += cost
+		in.bytes += cost
 	}
 	if !in.closed {
 		in.events = append(in.events, e)
@@ -87,12 +88,6 @@ func (in *inbox) put(e event) {
 			in.want(unhurried)
 		}
 	}
-}
-
-func (in *inbox) charge(e event) {
-	cost := cap(e.frame) + limit.InboxFrameOverhead
-	in.byLink[e.link] += cost
-	in.bytes += cost
 }
 
 // awaitTurn holds a call back until the next step, if many have come since the last. What a link
@@ -141,33 +136,20 @@ func (in *inbox) want(interval time.Duration) {
 	}
 }
 
-// take begins a step. It returns the queued events, and reuses spare. The step must then call putBack.
+// take begins a step. It returns the queued events, and reuses spare.
 func (in *inbox) take(spare []event) []event {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	events := in.events
-	in.events = spare[:0]
+	clear(in.byLink)
+	in.events, in.bytes = spare[:0], 0
 	in.wanted, in.inStep = 0, true
+	in.room.Broadcast()
 	if in.taken != nil {
 		close(in.taken)
 	}
 	in.calls, in.taken = 0, nil
 	return events
-}
-
-// putBack queues the events that the step has left, ahead of any later ones, and frees the room of the others.
-func (in *inbox) putBack(left []event) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.events, in.bytes = slices.Insert(in.events, 0, left...), 0
-	clear(in.byLink)
-	for _, e := range in.events {
-		in.charge(e)
-	}
-	in.room.Broadcast()
-	if len(left) > 0 {
-		in.want(limit.LeastStep)
-	}
 }
 
 // schedule ends a step. The next is at due, which may be zero, or sooner if one is wanted.

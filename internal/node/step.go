@@ -140,20 +140,10 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-// receive reports whether any frame had come. Once it has taken limit.LeastStep, it leaves large frames and
-// all that follows them for the next step. Live traffic has none, so a flood of them delays it little.
+// receive reports whether any frame had come.
 func (n *Node) receive(now time.Time) (heard bool) {
 	n.events = n.inbox.take(n.events)
-	var left []event
-	leftLinks := map[*transport.Link]bool{}
-	hasTakenLarge := false
 	for _, e := range n.events {
-		isLarge := len(e.frame) > limit.InboxLargeBytes
-		if leftLinks[e.link] || isLarge && hasTakenLarge && time.Since(now) > limit.LeastStep {
-			left, leftLinks[e.link] = append(left, e), true
-			continue
-		}
-		hasTakenLarge = hasTakenLarge || isLarge
 		id := engine.LinkID(e.link.ID())
 		switch e.kind {
 		case connected:
@@ -172,7 +162,6 @@ func (n *Node) receive(now time.Time) (heard bool) {
 		}
 	}
 	clear(n.events)
-	n.inbox.putBack(left)
 	return heard
 }
 
