@@ -84,13 +84,9 @@ func (c *Conn) Widen() {
 	})
 }
 
-// Narrow says whether to keep the receive window small. Left alone it grows to
+// Narrow keeps the receive window within so many bytes. Left alone it grows to
 // megabytes, which a peer may send however slowly they are read.
-func (c *Conn) Narrow(on bool) {
-	window := 1 << 30
-	if on {
-		window = 32 << 10
-	}
+func (c *Conn) Narrow(window int) {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, window) })
 }
 

@@ -20,7 +20,7 @@ func (c *Conn) Hold(bool) {}
 func (c *Conn) Widen() {}
 
 // Narrow does nothing here: the receive window stays as the system sized it.
-func (c *Conn) Narrow(bool) {}
+func (c *Conn) Narrow(int) {}
 
 // Serve runs the connection's reader.
 func (c *Conn) Serve(read func()) { read() }
