@@ -119,6 +119,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-light-load.md](a-light-load.md): fewer steps, one thread and smaller caches when little comes, and what a hub does for its groups
 - [a-quiet-member.md](a-quiet-member.md): steps by the square root of the rate, and fewer frames on many links
 - [links-at-peak.md](links-at-peak.md): entries and records made once for all links, and a hundred replicas on one machine
+- [a-hundred-on-one-machine.md](a-hundred-on-one-machine.md): what a commit waited for on a full machine, and why one thread is quicker than two
 - [a-full-disk.md](a-full-disk.md): what a replica says while it cannot save, and addresses across a long cut
 - [author-and-enrol.md](author-and-enrol.md): authoring leaves the ledger, and tickets leave the node
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them
@@ -148,6 +149,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [model.md](model.md): a second implementation to compare with
 - [simulator.md](simulator.md): the seeded simulator, and planted bugs that show whether the checks can fail
 - [sieges.md](sieges.md): liars of every known tactic beside one honest link, over 5,500 seeds
+- [the-delay-under-attack.md](the-delay-under-attack.md): thirty receive windows overflow one downlink
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs found by someone who wrote none of the code

@@ -89,3 +89,34 @@ Of the memory, 30 to 32 MB are pages of the program's file, which all processes 
 - That the empty reads mattered, and called for a poller of our own. All reads of all sockets take about 20 µs an operation in the kernel, once steps are few.
 - That the garbage came from operations. Much of it was the scrubber's, which took a new buffer for each 256 KB of the log.
 - That a quiet network should push less than a busy one.
+
+## A second pass
+
+At 96742fc5 the run cost 0.69 of the release, and 940 to 1,540 µs by its seed. A trace of every step and frame showed why the seed mattered: **one liar set the cadence.**
+It listed operations that never came, so steps stayed 40 ms apart, and its claim of a backlog brought five pings a second. Each new link also brought up to 3 s of the shortest steps.
+
+Whole networks ran side by side on a busy machine, with the same seed.
+
+| change | µs before | after | |
+| --- | --- | --- | --- |
+| short steps only for an exchange under 0.7 s old, and no pings for a claimed backlog that lists nothing | 941 | 807 | 11 steps a second, from 18.6. The median rose by 30 ms, to what it is with no such liar |
+| credit, notes and bare entries share a frame | 807 | 791 | with the above, 25 frames a second, from 36 |
+| a timerfd for the step, which leaves the runtime's monitor thread asleep | 833; 909 | 801; 875 | at 150 operations a second, 2% and a fifth of the context switches |
+| alerts count only the new operations' authors again; less garbage in the scrubber, scopes and a live query's difference | 801; 875 | 776; 837 | up to 2 MB on a quiet replica with 40,000 writers |
+| *not kept:* huge pages for the program's text | 1,009 | 1,034 | |
+| *not kept:* timers up to 8 ms late, not 2 | | | 0.5% at 150 a second |
+
+The release took 1,439 and 1,635 beside the fourth row, so **the cost is 0.52 of it, and the bar of 0.4 is still missed.**
+
+Before these changes, a member among 40 with discovery and 3 operations a second took 7 to 8 ms of each second. With no writes at all, one with 18 peers takes 1.7 ms in its first minute, of which half is steps and a sixth finding and linking to peers.
+
+**The rest** is flat: admitting 14%, saves 17, local writes 9, streams 6, `Flush` 9, frames 13, the review of peers 4, the scheduler 11 (before the timerfd) and the collector 5. Most samples are at the first instructions of a function, so the code itself is cold.
+These were reasoned about and not built.
+
+- Steps of 240 ms with a save at each, in a network where all hear the authors, would reach about 0.43. It would add 250 ms to each pull, and do nothing for a real group.
+- Skipping `Flush` in a step that has read only bare frames would save 3% here, and 6 to 9% at 3 operations a second.
+- One `poll` cannot replace the empty reads, since a held socket's low-water mark hides its bytes from that call too.
+
+**Memory is 54 MB, against 45.** Of that, 31 MB are pages of the program's file, which all processes share. The heap is 7 MB, and most of the rest is outside it, for 40,000 grants and SQLite. Unmapping the file's pages would meet the bar and save nothing, so that was not done.
+
+Moving credit to the front of a frame made a test with thirty liars fail. It had passed by luck: a full form was thrown away whenever another link's copy came in the same step, so an honest link could lose thirty times over. It now waits for that copy's verdict.

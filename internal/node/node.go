@@ -4,7 +4,7 @@
 //
 // Two things go on side by side, and neither waits for the other but briefly.
 //
-// A step (step.go) is the replica's dealing with its peers. Every 20 to 80 ms, one goroutine
+// A step (step.go) is the replica's dealing with its peers. Every 20 to 120 ms, one goroutine
 // reads the links, has the sync engine verify and admit what has come, and writes to each
 // link. It holds the step's lock (Node.mu), and never waits under it for an fsync, the tables or
 // a slow client. What it admits goes into the history's window, and is relayed from there.
