@@ -68,3 +68,27 @@ func TestALinkThatWaitsForItsAllowanceEndsWhenItIsClosed(t *testing.T) {
 	l.Close(nil)
 	eventually(t, "the link's end", func() bool { return r.current(stranger.key) != l })
 }
+
+func TestOnlyManyLinksThatDrawTogetherAreACrowd(t *testing.T) {
+	a, now := newAllowance(limit.UnearnedBytes), time.Now()
+	meters := make([]meter, 2*crowdLinks)
+	drawFor := func(length time.Duration, links int) (isCrowd bool) {
+		const gap = 100 * time.Millisecond
+		for range length / gap {
+			now = now.Add(gap)
+			for i := range links {
+				isCrowd = a.joinsCrowd(now, &meters[i])
+			}
+		}
+		return isCrowd
+	}
+	if drawFor(10*time.Second, crowdLinks) {
+		t.Error("a few links that draw often are taken for a crowd")
+	}
+	if !drawFor(time.Second, len(meters)) || !drawFor(10*time.Second, len(meters)) {
+		t.Error("many links are not")
+	}
+	if drawFor(3*time.Second, 1) {
+		t.Error("the last link is still taken for one")
+	}
+}
