@@ -147,12 +147,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 	err = stage(time.Now())
 	start := time.Now()
 	if err == nil {
-		gap := n.history.ShowEvery
-		if n.replica.Log.HasStaged() { // There is an fsync anyway.
-			n.history.ShowEvery = gap / 4
-		}
 		moreDue, err = n.history.StageUpTo(start, n.saveSize())
-		n.history.ShowEvery = gap
 	}
 	if err == nil {
 		n.load.beginSave(start)
