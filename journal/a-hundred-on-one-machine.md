@@ -55,6 +55,7 @@ its queue of goroutines or its part in a collection. So the governor takes a sec
 | | result |
 | --- | --- |
 | The folders in memory; no checkpoints of the journal; no pulse | The hosts stole 13 to 27% in those runs, and the commit p99 followed that, from 1.4 to 5.7 s. No setting stood out |
+| A write's save takes the peers' operations after a quarter of the usual gap | In two pairs among 20 replicas, the median fell by 9 and 24 ms, and the cost rose by 1 and 3%. Committed, and reverted |
 | A timerfd for the step | Kept. See [a-quiet-member.md](a-quiet-member.md#a-second-pass) |
 
 ## Where the rest goes

@@ -26,3 +26,14 @@ The meter already narrowed a window to 32 KB, but only once the shared allowance
 ## The choice
 
 A window opens only once its link has earned 16 KB. While more than four links draw on the allowance, each gets 16 KB at once. A lone link still brings a large operation at full speed, which narrowing every new link would have cost.
+
+The two builds ran side by side on the shared machine, with seeds 1 to 6. Every run was `ok`.
+
+| | before | after |
+| --- | --- | --- |
+| p99, ms | 870; 691; 644; 776; 803; 400 | 377; 727; 489; 333; 295; 445 |
+| over the calm p99 | 3.0; 1.8; 2.3; 2.6; 2.8; 1.4 | 1.3; 1.7; 1.7; 1.0; 1.1; 1.5 |
+| growth of memory, MB | 23 to 35 | 24 to 42 |
+
+The calm p99 was 272 to 432 ms in those short runs, so the ratios flatter both builds. The full run on a quiet machine has not been made.
+A join from twelve peers over the same links took 5.3 and 5.7 s, against 5.4 twice.
