@@ -61,4 +61,8 @@ A liar can pass for stranded. It then costs a leaf one list each way, and 64 pus
 
 **A thrifty phone that is no leaf** goes on sending every list, with its uplink nearly full. In a busy network a narrow line now makes a leaf at once. In one run each of 15 or 20 s, that took the p99 from 1,152 to 1,047 ms,
 and from 1,181 to 1,047 with 400 replicas in groups. Becoming thrifty 300 ms sooner, for two seconds, changed little and was not kept.
-The first eight seconds of a sudden load are still slow: a phone with 25 links fills its uplink with entries alone, and needs two seconds to be sure of that.
+
+**A queue that stayed hidden.** Some phones took seven seconds to notice a full uplink. Their links' quickest round trips were 150 to 300 ms on a path of 100, having been measured between quiet steps,
+so receipts that had queued for 200 ms passed for prompt. A busy device on a line that is not known to be broad now judges receipts by its nearest link.
+In `sim latency --groups 600 --nodes 400 --rate 2000 --phones 66 --warmup 5s --length 6s`, the p99 on three seeds went from 2,104, 1,576 and 877 ms to 652, 678 and 677.
+The first three seconds of a sudden load are still slow: a phone with 25 links fills its uplink with entries alone.

@@ -43,3 +43,19 @@ func TestThriftLastsLongerWhileQueuesKeepComingBack(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyPhoneJudgesReceiptsByItsNearestLink(t *testing.T) {
+	u, now := Uplink{Busy: true}, time.Unix(1e9, 0)
+	near, quiet, far := u.Add(), u.Add(), u.Add()
+	near.quickest, quiet.quickest, far.quickest = 100*time.Millisecond, 200*time.Millisecond, 600*time.Millisecond
+	if got := u.promptWithin(now, quiet); got != near.quickest+limit.UplinkQueue {
+		t.Errorf("a quiet link's receipt is prompt within %v", got)
+	}
+	if got := u.promptWithin(now, far); got <= far.quickest {
+		t.Errorf("a far link's receipt must come within %v, so none is ever prompt", got)
+	}
+	u.Received(now, 2*limit.NarrowBytes)
+	if got := u.promptWithin(now, quiet); got != quiet.quickest+limit.UplinkQueue {
+		t.Errorf("on a broad line, the quiet link's receipt is prompt within %v", got)
+	}
+}

@@ -256,6 +256,19 @@ func (u *Uplink) Pinged(now time.Time, l *Link, nonce uint32) {
 	l.unanswered, l.pinged = append(l.unanswered, r), l.sent
 }
 
+// promptWithin is how soon a link's receipt must come to show that the uplink has no queue. A link that has been
+// quiet overrates its round trip by the steps at both ends, which would hide the queue of a busy phone for seconds.
+func (u *Uplink) promptWithin(now time.Time, l *Link) time.Duration {
+	if !u.Busy || u.isBroad(now) {
+		return l.quickest + limit.UplinkQueue
+	}
+	nearest := l.quickest
+	for _, other := range u.links {
+		nearest = min(nearest, cmp.Or(other.quickest, nearest))
+	}
+	return max(nearest+limit.UplinkQueue, l.quickest+stepTime/2)
+}
+
 // OnPong takes in a receipt, which stands for the link's earlier ones too.
 func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	at := slices.IndexFunc(l.unanswered, func(r receipt) bool { return r.nonce == nonce })
@@ -268,7 +281,7 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	l.onReceipt(now, took-l.quickest)
 	// On a narrow line receipts trickle in. A gap is an outage, and what was late before it counts no more.
 	followsOutage := now.Sub(u.delivered.at) > 2*time.Second
-	if took < l.quickest+limit.UplinkQueue {
+	if took < u.promptWithin(now, l) {
 		u.timelyAt, u.lateSince = now, time.Time{}
 	} else if u.lateSince.IsZero() || followsOutage {
 		u.lateSince = now
