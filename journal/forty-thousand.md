@@ -30,6 +30,7 @@ Nor does one machine have the tunnels.
 2. On the same: which settings of the product, and which of the scheduler, make a member cheaper? Each holds for 20 s of one run.
 3. On 30 machines of members and 5 of hubs, which is the least at which a hub has its hundred members and the largest group a thousand: do the hubs keep up, and what do longer paths add?
 4. On 256: are all 40,000 right, do they agree within 30 s, and how long is the tail?
+5. On 8 and 3 again: does a crowded member take itself for a phone, now that [a narrow line is found sooner](leaves.md)?
 
 Each run had other machines.
 
