@@ -41,9 +41,10 @@ Each run had other machines.
 | 2, the scheduler's, with steps of 45 ms and saves of 150 | 1,470 | yes | 379 | 1,032 | 1.3 | none |
 | 3, with the cadence that was kept | 5,455 | yes | 658 | 9,996 | 4.9 | 13 of 30 |
 | 3, the hubs' settings, at 1,750 writes a second | 4,800 | no: one machine was ready 53 s late | 530 | 35,953; 3,300 in the last 40 s | 1.1 | 8 of 26 |
+| 5, with all that was kept: no member became a leaf | 1,494 | yes | 345 | 4,315 | 1.2 | 4 of 8 |
 
 **So the bar of a second is out of reach at this density.** The same work took 2.9 cores on one machine and 4.9 on another, and a signature 42 to 129 µs. Four machines of 35 had fsyncs of 300 to 500 ms.
-A full machine gives its whole shortfall to its members of the largest group, and their writes are then late everywhere. Between machines with 18% idle or more, the last run's p99 was 590 to 800 ms in most windows. That is only a diagnosis.
+A full machine gives its whole shortfall to its members of the largest group, and their writes are then late everywhere. Between machines with 18% idle or more, the p99 of the run of 4,800 was 590 to 800 ms in most windows. That is only a diagnosis.
 
 Setting up takes 50 s on most machines, and took 120 s on the slowest of a hundred.
 
@@ -65,7 +66,7 @@ and `field --rate 500 --phones 66` from 125 µs to 108. **Its price** was 40 ms 
 
 ## Hubs
 
-A hub with 135 to 160 links takes 0.22 to 0.47 of a core, by the machine, and sends 3 MB a second. The figures are of the last run, between machines with room.
+A hub with 135 to 160 links takes 0.22 to 0.47 of a core, by the machine, and sends 3 MB a second. The figures are of the run of 4,800, between machines with room.
 
 | setting | hubs' median, ms | the largest group's | ms of processor a second, for a hub |
 | --- | --- | --- | --- |
@@ -74,7 +75,7 @@ A hub with 135 to 160 links takes 0.22 to 0.47 of a core, by the machine, and se
 | and no young share down to members | 430 | 569 | 339 |
 
 In the run before, every hub pulled as many operations as it admitted, and their median was 620 ms on machines that were a quarter idle. A hub's steps are long, so probably all had taken themselves to be
-[short of time](a-slow-replica.md), and relayed nothing to each other. That spares a hub little, and a hub now does it only when behind. In the last run they pulled a third. But the rule made no difference within that run, so the cause is not proved.
+[short of time](a-slow-replica.md), and relayed nothing to each other. That spares a hub little, and a hub now does it only when behind. In the run of 4,800 they pulled a third. But the rule made no difference within that run, so the cause is not proved.
 
 A hub's list of one group has a run for nearly every entry, and finding each parent's took 4% of its time. The search now starts from the last parent's. Its gain was not measured.
 
