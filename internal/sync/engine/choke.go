@@ -6,7 +6,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
-	"tidewatch.example/tidewatch/internal/sync/missing"
 )
 
 // Package fetch decides which lists a replica reads, when it cannot afford to read them all. This
@@ -20,11 +19,6 @@ import (
 func (e *Engine) chokeLists(now time.Time) {
 	worthReading := e.entriesWorthReading(now)
 	e.uplink.Interleaved = worthReading > 0 && e.isShort()
-	if worthReading > 0 {
-		e.table.Held.SetMost(missing.BacklogNames)
-	} else {
-		e.table.Held.SetMost(missing.RecentNames)
-	}
 	for _, l := range e.links {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
 		l.list.WithoutRelay = l.isStranded(now)

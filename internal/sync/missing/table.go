@@ -106,12 +106,10 @@ type Table struct {
 	named [wire.MaxPrefix + 1]int
 }
 
-// These are the sizes of Table.Held. Lists are within two seconds of each other at the peak rate, unless they have backlogs.
-const RecentNames, BacklogNames = 4096, 1 << 16
-
 // NewTable makes an empty table.
 func NewTable() *Table {
-	return &Table{Held: names.NewCache(RecentNames), byID: map[op.ID]*Op{}}
+	const recentNames = 4096 // two seconds' worth at the peak rate
+	return &Table{Held: names.NewCache(recentNames), byID: map[op.ID]*Op{}}
 }
 
 // Len is about how many Ops there are.

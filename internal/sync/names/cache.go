@@ -16,10 +16,11 @@ import (
 // of a guess than View.Find's.
 type Cache struct {
 	// Each Put has a number, from 1, and uses the slot at that number modulo the length. Numbers may wrap around.
-	slots  flat.Array[slot] // as many as a power of two
-	newest []uint32         // for each hash, the number of the last Put that had it
-	puts   uint32           // since the cache last grew
-	most   int
+	slots   flat.Array[slot] // as many as a power of two
+	newest  []uint32         // for each hash, the number of the last Put that had it
+	puts    uint32           // since the length last changed
+	most    int
+	refills int // the Puts of this lap that came through Refill
 }
 
 type slot struct {
@@ -36,6 +37,8 @@ const (
 	longestChain = 4
 	// With so many hashes for each slot, most lookups of a name that is not cached read no slot.
 	hashesPerSlot = 4
+	// mostStretched is how many slots refills can earn a cache: half a minute at the peak rate, in 5 MB.
+	mostStretched = 1 << 16
 )
 
 // NewCache makes a cache that grows with use, up to that power of two.
@@ -43,13 +46,6 @@ func NewCache(most int) Cache { return cacheOf(16, most) }
 
 func cacheOf(length, most int) Cache {
 	return Cache{slots: flat.Make[slot](length), newest: make([]uint32, hashesPerSlot*length), most: most}
-}
-
-// SetMost changes the size up to which the cache grows. The cache forgets all if that is another size.
-func (c *Cache) SetMost(most int) {
-	if most != c.most {
-		*c = cacheOf(min(c.slots.Len(), most), most)
-	}
 }
 
 func (c *Cache) newestLike(name *wire.Name) *uint32 {
@@ -89,13 +85,35 @@ func (c *Cache) Put(name *wire.Name, i dag.Index, id *op.ID) {
 	if name.ID != nil {
 		return
 	}
-	if length := c.slots.Len(); int(c.puts) == length && length < c.most {
-		*c = cacheOf(min(4*length, c.most), c.most)
+	if c.puts > 0 && int(c.puts)&(c.slots.Len()-1) == 0 {
+		c.endLap()
 	}
 	c.puts++
 	newest := c.newestLike(name)
 	*c.slot(c.puts) = slot{prefix: name.Prefix, seq: name.Seq, length: name.Length, earlier: *newest, index: i, id: *id}
 	*newest = c.puts
+}
+
+// Refill is Put for a name that a longer cache might still have had.
+func (c *Cache) Refill(name *wire.Name, i dag.Index, id *op.ID) {
+	if name.ID == nil {
+		c.refills++
+	}
+	c.Put(name, i, id)
+}
+
+// endLap may change the length, which empties the cache. While lists run seconds apart, as after a
+// partition, each would look up every name again. So a cache that is mostly refilled grows beyond its usual length.
+func (c *Cache) endLap() {
+	switch length := c.slots.Len(); {
+	case length < c.most:
+		*c = cacheOf(min(4*length, c.most), c.most)
+	case length < mostStretched && c.refills > length/2:
+		*c = cacheOf(4*length, c.most)
+	case length > c.most && c.refills < length/16:
+		*c = cacheOf(length/4, c.most)
+	}
+	c.refills = 0
 }
 
 // Forget is for a name that has proved to mean something else to some link.

@@ -108,3 +108,32 @@ func TestACacheNeverConfusesNames(t *testing.T) {
 		t.Errorf("only %d recent names were found", hits)
 	}
 }
+
+func TestACacheStretchesOnlyWhileListsRunApart(t *testing.T) {
+	const usual, apart = 64, 500
+	cache, seq := names.NewCache(usual), uint32(3*apart)
+	isCached := func(seq uint32) bool {
+		i, _ := cache.Get(&wire.Name{Length: 3, Seq: seq})
+		return i == dag.Index(seq)
+	}
+	admit := func(count int, lateLists uint32) (misses int) {
+		for range count {
+			seq++
+			cache.Put(&wire.Name{Length: 3, Seq: seq}, dag.Index(seq), &op.ID{})
+			for list := range lateLists {
+				if late := seq - (list+1)*apart; !isCached(late) {
+					cache.Refill(&wire.Name{Length: 3, Seq: late}, dag.Index(late), &op.ID{})
+					misses++
+				}
+			}
+		}
+		return misses
+	}
+	admit(10_000, 3)
+	if misses := admit(100_000, 3); misses > 100_000 {
+		t.Errorf("%d of 300,000 late entries missed", misses)
+	}
+	if admit(100_000, 0); isCached(seq - usual) {
+		t.Error("the cache has not shrunk again")
+	}
+}
