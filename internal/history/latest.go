@@ -53,7 +53,7 @@ func newLatest(end Index) latest {
 	}
 }
 
-// fit keeps more operations while the replica is behind, and for a while afterwards.
+// fit keeps more operations while the replica or a writer is behind, and for a while afterwards.
 func (l *latest) fit(isBehind bool) {
 	if isBehind {
 		l.wideUntil = l.end + backlogOps

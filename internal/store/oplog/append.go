@@ -184,7 +184,7 @@ func (l *Log) stageEntry(e *tipEntry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	}
 	l.tail[number-l.tailAt].entries[place] = e.entry
 	l.len = p
-	l.stamps.set(p, stampOf(&e.entry))
+	l.stamps.set(p, stampOf(&e.entry), l.HasLaggingWriter())
 	if p == 1 {
 		l.db = e.ID
 	}

@@ -228,11 +228,14 @@ const usualTailShare = 8
 // which are the tops of their chains.
 func (l *Log) tailLength() int {
 	most := l.opts.RecentOps
-	if l.len < l.laggingUntil {
+	if l.HasLaggingWriter() {
 		return most
 	}
 	return most / usualTailShare
 }
+
+// HasLaggingWriter reports whether a recent operation has named many old parents.
+func (l *Log) HasLaggingWriter() bool { return l.len < l.laggingUntil }
 
 // noteLag takes in the parents of the last operation. If many of them are near to
 // leaving the usual tail, its writer is lagging, and the next one may be further behind.

@@ -1,6 +1,9 @@
 package oplog
 
-import "tidewatch.example/tidewatch/internal/core/bitmap"
+import (
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/flat"
+)
 
 // A stamp is what Append checks of each parent: its depth, and a part of its id. The stamp of
 // several operations has the greatest of their depths, and the sum of those parts.
@@ -13,24 +16,34 @@ func (s stamp) plus(other stamp) stamp { return stamp{s.word + other.word, max(s
 // stamps has those of the latest operations. An entry is eleven times as large, so reading
 // hundreds of those would cost a cache miss each.
 type stamps struct {
-	byPos [stampedOps]stamp // modulo the length
+	byPos flat.Array[stamp] // modulo the length, which is a power of two
 	// Those from first on have been set, and not overwritten. It is zero until one has been.
 	first Pos
 
 	older [64]stamp // scratch space, for a word whose stamps are gone
 }
 
-const stampedOps = 1 << 13
+// So many are kept as a rule, and while a writer lags.
+const stampedOps, laggingStampedOps = 1 << 13, 1 << 16
+
+func (s *stamps) slot(p Pos) int { return int(p) & (s.byPos.Len() - 1) }
 
 // set takes the stamp of the operation that has just been staged at p.
-func (s *stamps) set(p Pos, st stamp) {
+func (s *stamps) set(p Pos, st stamp, hasLaggingWriter bool) {
+	length := stampedOps
+	if hasLaggingWriter {
+		length = laggingStampedOps
+	}
+	if s.byPos.Len() != length {
+		s.byPos, s.first = flat.Make[stamp](length), 0
+	}
 	if s.first == 0 || s.first > p {
 		s.first = p
 	}
-	if p-s.first == stampedOps {
+	if p-s.first == Pos(length) {
 		s.first++
 	}
-	s.byPos[p%stampedOps] = st
+	s.byPos.Set(s.slot(p), st)
 }
 
 // of returns the stamps of a word's positions, which must be in the log, or nil if it lacks some.
@@ -38,5 +51,5 @@ func (s *stamps) of(word bitmap.Word[Pos]) *[64]stamp {
 	if s.first == 0 || word.First < s.first {
 		return nil
 	}
-	return (*[64]stamp)(s.byPos[word.First%stampedOps:])
+	return (*[64]stamp)(s.byPos.Items()[s.slot(word.First):])
 }
