@@ -108,6 +108,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [intake.md](intake.md): what it costs to turn a frame into a verified operation, and why the sum of points is now ours
 - [cheaper-signatures.md](cheaper-signatures.md): tables for the keys that keep signing, and a hint that spares a square root
 - [parents-as-a-bitmap.md](parents-as-a-bitmap.md): the near parents of a record, taken a word at a time
+- [where-a-peers-operation-goes.md](where-a-peers-operation-goes.md): its cost live, behind and in a join; why parts cost more than their loops; why folders grew under attack
 - [cost-of-an-operation.md](cost-of-an-operation.md): the CPU and memory that it takes to follow the network
 - [a-thousand-for-less.md](a-thousand-for-less.md): the same among a thousand, where an operation has four hundred parents
 - [runtime-settings.md](runtime-settings.md): threads and garbage

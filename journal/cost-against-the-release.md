@@ -33,4 +33,4 @@ The same method, at 349bfa95, with 8 s of calm and 15 to 20 s of attack. Every r
 | `thief --role volunteer` | p99, ms | 447 (463) | 415 (497) |
 | | growth of the folder, MB | 18.8 | 24.5 |
 
-Both builds miss `hostile`'s bar of twice the calm p99 in these short runs. Why the folders grow more is not known.
+Both builds miss `hostile`'s bar of twice the calm p99 in these short runs. The folders grow more by [the checkpoints of the tables](where-a-peers-operation-goes.md).

@@ -4,7 +4,7 @@
 The aim was 30 µs where the whole takes 175. **That was missed.** This part is about a quarter cheaper on the busy machine, and on a quiet one of another make only 4% cheaper, which is within the noise.
 
 Two kinds of figure follow. *Hot* is the least time of a loop, with the variants run in turn, on a shared Xeon. *In the replica* is from `perf` at 5 kHz during `crowd`, on the same machine, one run each.
-The second is about 1.6 times the first for nearly everything. The first guess was that other work caused that, but a quiet EPYC gave much the same figures. Cold caches after each wait for a step are the likelier cause, but that was not tested.
+The second is about 1.6 times the first for nearly everything. The first guess was that other work caused that, but a quiet EPYC gave much the same figures. Cold caches after each wait for a step seemed the likelier cause, but [a later test](where-a-peers-operation-goes.md) points to sibling hyperthreads.
 
 ## The roofline
 
