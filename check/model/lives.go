@@ -40,10 +40,12 @@ type life struct {
 func (m *Model) newFold(r *row) *fold {
 	f := &fold{table: r.table, writes: r.liveWrites(), begun: map[wire.Life]bool{}, kept: map[wire.Life]bool{}}
 	var existing []wire.Life
+	exists := map[wire.Life]bool{}
 	for _, w := range f.writes {
 		switch w.Verb {
 		case wire.Delete:
 			f.deleted, existing = true, nil
+			clear(exists)
 		case wire.Insert:
 			f.inserts = append(f.inserts, w)
 			for _, name := range w.lives {
@@ -52,21 +54,52 @@ func (m *Model) newFold(r *row) *fold {
 				} else {
 					f.kept[name] = true
 				}
-				if !slices.Contains(existing, name) {
-					existing = append(existing, name)
+				if !exists[name] {
+					existing, exists[name] = append(existing, name), true
 				}
 			}
 		}
 	}
+	index := f.indexFor(exists)
 	for _, name := range existing {
 		l := &life{name: name, values: slices.Clone(r.blank), setAt: make([]int, len(r.table.Columns)), names: make([][]wire.Dot, len(r.table.Foreign))}
 		if name == (wire.Life{}) {
 			l.ended = m.ended(f.inserts)
 		}
-		f.live(l)
+		f.live(l, index)
 		f.lives = append(f.lives, l)
 	}
 	return f
+}
+
+// A writeIndex spares each life the writes of which it can have no share, since a liar may give one key thousands of lives.
+type writeIndex struct {
+	naming     map[wire.Life][]int // the places of the writes that name a life
+	general    []int               // those of deletes and orphans
+	lastInsert []*write            // for each place, the last live insert before it, or nil
+}
+
+func (f *fold) indexFor(lives map[wire.Life]bool) writeIndex {
+	index := writeIndex{naming: map[wire.Life][]int{}, lastInsert: make([]*write, len(f.writes))}
+	var lastInsert *write
+	for place, w := range f.writes {
+		index.lastInsert[place] = lastInsert
+		for _, name := range w.lives {
+			if lives[name] {
+				index.naming[name] = append(index.naming[name], place)
+			}
+		}
+		if w.Verb == wire.Insert {
+			lastInsert = w
+		} else if w.Verb == wire.Delete || !f.namesBegun(w) {
+			index.general = append(index.general, place)
+		}
+	}
+	return index
+}
+
+func (f *fold) namesBegun(w *write) bool {
+	return slices.ContainsFunc(w.lives, func(named wire.Life) bool { return f.begun[named] })
 }
 
 // A share is how much of a write belongs to a life.
@@ -83,7 +116,7 @@ func (f *fold) share(w *write, name wire.Life, lastInsert *write) share {
 	if w.Verb == wire.Delete || slices.Contains(w.lives, name) {
 		return everything
 	}
-	if w.Verb == wire.Insert || slices.ContainsFunc(w.lives, func(named wire.Life) bool { return f.begun[named] }) {
+	if w.Verb == wire.Insert || f.namesBegun(w) {
 		return nothing
 	}
 	// The write is an orphan.
@@ -95,24 +128,23 @@ func (f *fold) share(w *write, name wire.Life, lastInsert *write) share {
 }
 
 // live makes a life's writes, one after another.
-func (f *fold) live(l *life) {
+func (f *fold) live(l *life, index writeIndex) {
 	l.isReused = f.deleted
-	for _, w := range f.inserts {
-		if slices.Contains(w.lives, l.name) {
+	for _, place := range index.naming[l.name] {
+		if w := f.writes[place]; w.Verb == wire.Insert {
 			l.isReused = l.isReused || w.Entry == wire.Again
 			l.hasReplace = l.hasReplace || w.Entry == wire.Replace
 		}
 	}
 	var (
-		lastInsert *write
-		opened     bool      // an insert that is not ended has come since the last delete
-		moves      [][8]byte // the sources of such inserts, since the counter last became 0
+		opened bool      // an insert that is not ended has come since the last delete
+		moves  [][8]byte // the sources of such inserts, since the counter last became 0
 	)
-	for place, w := range f.writes {
-		share := f.share(w, l.name, lastInsert)
-		if w.Verb == wire.Insert {
-			lastInsert = w
-		}
+	places := slices.Concat(index.naming[l.name], index.general)
+	slices.Sort(places)
+	for _, place := range slices.Compact(places) {
+		w := f.writes[place]
+		share := f.share(w, l.name, index.lastInsert[place])
 		if share == nothing {
 			continue
 		}
