@@ -277,6 +277,9 @@ func (a *Agent) Serving() bool {
 	return s != nil && s.served.Load()
 }
 
+// IsFilling reports whether the folder began empty or was restored, and has answered no synced read since.
+func (a *Agent) IsFilling() bool { return a.filling.Load() }
+
 // Status is the replica's latest status, or nil.
 func (a *Agent) Status() *replica.Status {
 	if s := a.current.Load(); s != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -174,7 +175,11 @@ func (t *scenario) writeToBackup(a *agent.Agent) (wire.ID, error) {
 	if err := t.restore(a, true); err != nil {
 		return wire.ID{}, err
 	}
-	return t.writeAndStart(a)
+	op, err := t.writeOffline(a)
+	if err != nil && t.disks[a.Index].isBackupPartial && strings.Contains(err.Error(), "has shown a write of this device") {
+		err = nil // Such a backup may know that a write would fork its key.
+	}
+	return op, errors.Join(err, a.Start(t.ctx))
 }
 
 func (t *scenario) writeToFounding(a *agent.Agent) (wire.ID, error) {
@@ -182,13 +187,13 @@ func (t *scenario) writeToFounding(a *agent.Agent) (wire.ID, error) {
 	if err := errors.Join(t.restore(a, false), a.ImportFounding()); err != nil {
 		return wire.ID{}, err
 	}
-	return t.writeAndStart(a)
+	op, err := t.writeOffline(a)
+	return op, errors.Join(err, a.Start(t.ctx))
 }
 
-func (t *scenario) writeAndStart(a *agent.Agent) (wire.ID, error) {
+func (t *scenario) writeOffline(a *agent.Agent) (wire.ID, error) {
 	id := t.unique()
-	op, err := a.WriteOffline(id, fmt.Sprintf("INSERT INTO diary VALUES ('%s', '%s', 'restored')", app.Org(a.Index), id))
-	return op, errors.Join(err, a.Start(t.ctx))
+	return a.WriteOffline(id, fmt.Sprintf("INSERT INTO diary VALUES ('%s', '%s', 'restored')", app.Org(a.Index), id))
 }
 
 // writeCutOff has the clients write to a backup that can reach nobody.

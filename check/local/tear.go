@@ -124,7 +124,7 @@ func (s snapshot) tear(pattern string, rng *rand.Rand) (changed, lost int, err e
 		if err := errors.Join(statErr, readErr); err != nil {
 			return 0, 0, err
 		}
-		old := make([]byte, len(data))
+		old, lostBefore := make([]byte, len(data)), lost
 		if i := slices.IndexFunc(s, func(f heldFile) bool { return os.SameFile(f.info, info) }); i >= 0 {
 			copy(old, s[i].data)
 		}
@@ -138,6 +138,9 @@ func (s snapshot) tear(pattern string, rng *rand.Rand) (changed, lost int, err e
 				copy(data[from:to], old[from:to])
 				lost++
 			}
+		}
+		if lost == lostBefore {
+			continue // Rewriting every file would make the folder look restored, and the replica warier than after a power cut.
 		}
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			return 0, 0, err
