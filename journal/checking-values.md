@@ -3,7 +3,7 @@
 ## The problem
 
 No run of the outside check used a value or an encrypted folder. Sixteen promises (P169 to P184) were taken from the documents, and 22 stories and a lying peer were written before the engine's code was read.
-Whoever wrote them then made the fixes below, so the fixes have had no independent check. Two stories and some steps were added afterwards.
+Whoever wrote them then made the fixes below, which [were reviewed later](last-copies-of-values.md). Two stories and some steps were added afterwards.
 
 ## What the stories found
 
@@ -38,7 +38,7 @@ The author cannot see the delete, and must go by a peer's word, though its copy 
 | the author's sponsor's | safe, since a sponsor can cancel the row anyway, but phones seldom link to their sponsors |
 | that of a peer which may read every group (chosen) | a stolen hub can destroy a last copy, if no honest holder is met in 14 days |
 
-These were weighed by argument. Only the last was built.
+These were weighed by argument. Only the last was built, and [it was taken out again](last-copies-of-values.md).
 
 ## Phones fetch for each other
 

@@ -50,7 +50,7 @@ Longer runs settle it. With `--seconds 480`, each p99 rests on 4,800 writes. Six
 | in memory | 514, 440; 433, 437; 430, 461; 449, 453; 454, 455; 422, 466 |
 | in memory, a later build | 465, 447; 418, 431; 534, 408; 446, 412; 535, 399; 416, 436 |
 
-The first six began together, on the build before [the index](index-of-handles.md), and the machine's load reached 150 while they ran. That they agree so closely suggests one stall that all shared, but that was not proved.
+The first six began together, on the build before [the index](index-of-handles.md), and the machine's load reached 150 while they ran. That they agree so closely suggests one stall that all shared, and [a quiet disk showed no rise](last-copies-of-values.md#do-values-delay-writes).
 Of the other twelve, eleven rise by less than a tenth, and one by 10.4%. The median rises by 11 ms, which is one slice's time on the uplink. The p90 rises by a quarter, most likely since a write waits behind a photo's lost packet. Only a second connection would remove that.
 
 Photos take only half of a lossy uplink, against 83% of the simulated one without loss. Each loss stops the requests for a round trip. More in flight would fill those gaps, with a queue that writes would wait in.

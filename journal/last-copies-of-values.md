@@ -1,0 +1,64 @@
+# Keeping the last copy of a value
+
+## The problem
+
+[The first check of values](checking-values.md) made its own fixes. One let an author erase its value, in a group that it had left, on the word of a peer that may read every group.
+A story with a stolen hub's key destroyed the only copy of a photo that a row named. The earlier liar could not: it followed each `Unnamed` with a `Spare`, which ended the wait, and it read only one group.
+
+## What may erase an author's value in a group that it has left
+
+| | |
+| --- | --- |
+| a hub's word (cf901196) | loses data, as above |
+| a drop | a drop goes ahead on a peer's word, which is why it keeps the device's own operations in a file. Not built |
+| a wait that began before the device left | a value waits from when it is stored until a census sees its row. A kill in between would leave that wait running. Not built |
+| nothing, until the device follows the group again (chosen) | a volunteer who moves keeps what she typed. The manual lists that among what erasure cannot reach |
+
+The author offers each such value until a follower has answered, once on each link.
+
+## What an independent review of the other fixes found
+
+The first three have tests that fail on the earlier code.
+
+| finding | fix |
+| --- | --- |
+| An honest follower that lacked the row said `Unnamed`, and the author that had left stopped counting its only copy as unshared | `Unnamed` says whether the sender has the write. Comparing counts of writes would hang a sync on cancelled ones, which need not travel |
+| After one bad read, a value was mended under a new label. The only copy then counted as shared, and could be evicted if another member's row was the one that named it | a file keeps its label, and a device's own value starts unshared |
+| Errands let one member evict 8 of the 8 photos in a phone's cache | errands have a quarter of the cache, and are evicted first: 2 of 8. A restart forgets which values they brought, so each run can lose a quarter |
+| By reading: a sweep was skipped if the log had not grown, even after a change of verdicts or groups | such a change counts as growth does |
+| Each read of a newly written handle took its own census, which holds up saves | they share one. In 12 pairs the median value came 3 ms sooner, of 55. The writes' p99 did not change beyond the noise |
+
+The index of handles lost nothing. A new story holds four last copies through renames, a dropped column, a stranded update, a drop, following again with no peer, a rebuild and an encryption.
+Reading found no fault in the padding: frames are read by their counts, and commits are found by their salt.
+
+## Wrong clocks
+
+All 25 stories were played against a build whose `time.Now` jumps among −400, 0 and +400 days every 1.3 s, by an overlay of the standard library. Twenty-four held.
+In the story under load, a hub erased a value early. Its liar claims that years pass, and the same story held once the liar stopped claiming that.
+So a wrong clock together with a liar does shorten the wait, as the manual says. A device that has been off has no third source of time. Each way to close that gap leaves honest devices with personal data for months, so none was built:
+
+- counting only a device's own running time, for all values or for its own, fails phones that are mostly off;
+- believing only readers of every group, or only two peers together, fails a group with one hub of its own.
+
+## Do values delay writes?
+
+Six runs of `bench photos` on a busy shared disk had tripled the p99. The guess was the values' fsyncs, but no value is fsynced while that benchmark times writes.
+Sixteen runs at once on an otherwise idle server, with `--seconds 80`, and so 800 writes for each p99:
+
+| folders | p99 without photos, then with them, in ms | means |
+| --- | --- | --- |
+| on the disk | 435, 439; 399, 422; 456, 462; 405, 387; 553, 449; 523, 569; 454, 507; 447, 397 | 459, 454 |
+| in memory | 467, 387; 444, 423; 377, 486; 487, 418; 442, 432; 514, 443; 473, 447; 425, 671 | 454, 463 |
+
+`BenchmarkWritesBesideValues` does time writes during the fsyncs. One run on that server, over loopback:
+
+| writes a second | values a second | p50 and p99 of writes, in ms | p50 of values |
+| --- | --- | --- | --- |
+| 100 | none | 23, 44 | |
+| 100 | one of 3 MB | 23, 44 | 137 |
+| 100 | one of 32 MiB | 24, 47 | 2,401 |
+| 2,000 | none | 19, 44 | |
+| 2,000 | 200 of 300 bytes | 20, 39 | 44 |
+| 2,000 | four of 3 MB | 20, 41 | 141 |
+
+That disk takes 32 MiB in 20 ms. A phone's flash may take half a second, with a save waiting behind it. An fsync after each MiB would bound that. It was not built, since no such disk was at hand to measure.
