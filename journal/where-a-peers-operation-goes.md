@@ -72,6 +72,14 @@ The step's lock is still the limit. The step spends 60% of the time admitting, 7
 The lock takes 12 µs of the processor for each operation: 5.0 to validate and admit, 2.5 to find parents, 2.4 to stage, 1.5 for the lists and 0.6 to commit. No function has over 0.3 µs, and most samples are first touches of memory.
 The changes above did not move the join on the EPYC. The bar needs a third of that work off the lock, and nothing that large is separable. The [second protocol](backlog-pipeline.md) remains the likeliest way.
 
+Two guesses about those first touches were wrong, at least on the loaded Xeon. The three variants ran side by side, three times.
+
+| | thousands of operations a second | MB |
+| --- | --- | --- |
+| as it is | 48.3, 41.2, 43.5 | 196 to 210 |
+| receiving, admitting and staging on one thread, which keeps its caches | 46.5, 41.3, 41.7 | 198 to 209 |
+| huge pages for the heap and the flat arrays | 48.6, 42.6, 43.3 | 255 to 260 |
+
 ## Why `hostile` and `thief` grow the folder more
 
 | `disk_growth_mb` | 4376b9f1, a history that was cached | new, a history that was cached | new, a history built for the run |
