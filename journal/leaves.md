@@ -66,3 +66,7 @@ and from 1,181 to 1,047 with 400 replicas in groups. Becoming thrifty 300 ms soo
 so receipts that had queued for 200 ms passed for prompt. A busy device on a line that is not known to be broad now judges receipts by its nearest link.
 In `sim latency --groups 600 --nodes 400 --rate 2000 --phones 66 --warmup 5s --length 6s`, the p99 on three seeds went from 2,104, 1,576 and 877 ms to 652, 678 and 677.
 The first three seconds of a sudden load are still slow: a phone with 25 links fills its uplink with entries alone.
+
+**Neither bar is shown to be met.** No quiet machine was free for the final build. On a shared one, `field --rate 500 --phones 66` had a p99 of 910 ms over two minutes, against a bar of 800,
+with 246 bytes an operation on a phone. 4376b9f1 had 248 in one run of 25 s on a full machine. A stranded device still has a median of 700 to 900 ms, so two of them decide the p99.
+With 400 replicas in groups, other work filled the machine, and the p99 was 10.5 s. Over half of the starved replicas took themselves for leaves. Both runs were `ok`.
