@@ -172,6 +172,7 @@ func (c *rowCache) write(q *writeQueue, n int) {
 			}
 		}
 		c.db.ok(asDamage(c.tree.Put(entries)))
+		clear(entries) // They would keep the chunks of a dropped segment.
 		c.entries = entries
 	}
 	c.entries = recycle(c.entries)
