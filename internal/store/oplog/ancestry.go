@@ -6,6 +6,7 @@ import "slices"
 //
 // A search goes depth first, and leaps along each author's chain to just after the operation that it seeks.
 // So a yes takes a few reads however old that operation is. A no reads what is concurrent with it, and is remembered.
+// A search that has read a good share of what lies between the two gives way to one pass over all of that, in order.
 type Ancestry struct {
 	lacks map[wordAndChain]lack
 }
@@ -29,6 +30,9 @@ type lack struct {
 // rememberedLacks bounds an Ancestry's memory between searches.
 const rememberedLacks = 1 << 17
 
+// A search makes at least sureVisits, and one more for each sweptPerVisit operations that a sweep would read.
+const sureVisits, sweptPerVisit = 256, 32
+
 // HasSeen reports whether later is earlier, or descends from it. A failure to read is left in log.Err.
 func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 	sought := log.Entry(earlier)
@@ -44,12 +48,15 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		}
 		return 0
 	}
-	for stack := []Pos{later}; len(stack) > 0; {
+	for stack, visits := []Pos{later}, Pos(0); len(stack) > 0; {
 		p := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
 		w, bit := wordOf(p)
 		if p < earlier || spent(w)&bit != 0 {
 			continue
+		}
+		if visits++; visits > sureVisits+(later-earlier)/sweptPerVisit {
+			return a.sweep(log, later, earlier)
 		}
 		e := log.Entry(p)
 		if e.Author == sought.Author && log.isOnChain(p, earlier) {
@@ -81,11 +88,41 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		}
 		slices.Reverse(stack[from:])
 	}
+	a.makeRoom()
+	for w, ops := range visited {
+		a.lacks[wordAndChain{w, sought.Author}] = lack{ops, earlier}
+	}
+	return false
+}
+
+func (a *Ancestry) makeRoom() {
 	if a.lacks == nil || len(a.lacks) > rememberedLacks {
 		a.lacks = map[wordAndChain]lack{}
 	}
-	for w, ops := range visited {
-		a.lacks[wordAndChain{w, sought.Author}] = lack{ops, earlier}
+}
+
+// sweep is HasSeen by way of finding all the descendants of earlier, up to later.
+func (a *Ancestry) sweep(log *Reader, later, earlier Pos) bool {
+	first := earlier &^ 63
+	descendants := make([]uint64, (later-first)/64+1)
+	descendants[0] = 1 << (earlier % 64)
+	isDescendant := func(p Pos) bool { return p >= first && descendants[(p-first)/64]&(1<<(p%64)) != 0 }
+	var parents []Pos
+	swept := earlier
+	for p, record := range log.Skim(earlier+1, later) {
+		parents, _ = record.LatestParents(parents, record.ParentCount)
+		if swept = p; slices.ContainsFunc(parents, isDescendant) {
+			descendants[(p-first)/64] |= 1 << (p % 64)
+		}
+	}
+	if swept < later || isDescendant(later) {
+		return swept == later
+	}
+	a.makeRoom()
+	descendants[len(descendants)-1] |= ^uint64(1) << (later % 64) // Nothing is known of those after later.
+	chain := log.Entry(earlier).Author
+	for i, ops := range descendants {
+		a.lacks[wordAndChain{word(first + 64*Pos(i)), chain}] = lack{^ops, earlier}
 	}
 	return false
 }

@@ -27,7 +27,11 @@ func TestAncestryAgreesWithTheParents(t *testing.T) {
 		for range 3000 {
 			later, earlier := 1+Pos(h.rng.IntN(int(h.len()))), 1+Pos(h.rng.IntN(int(h.len())))
 			want := pasts[later].Bit(int(earlier)) == 1
-			if ancestry.HasSeen(log, later, earlier) != want {
+			hasSeen := ancestry.HasSeen
+			if later >= earlier && h.rng.IntN(8) == 0 { // The history is too short for a search to give way.
+				hasSeen = ancestry.sweep
+			}
+			if hasSeen(log, later, earlier) != want {
 				t.Fatalf("seed %d: that %d has seen %d is %v", seed, later, earlier, want)
 			}
 			if !want && later > earlier {
