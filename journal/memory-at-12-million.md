@@ -57,3 +57,36 @@ The peak was 454, and the run was `ok`.
 
 The largest part that stayed was 7 MB of heap in the window's map of ids, since a Go map never shrinks. That is a flat map since cf405ed8, and the run has not been repeated.
 The tables' pages added 8 MB as the database grew sevenfold, and spare lists of parents kept 1.
+
+## Smaller caches in the tables
+
+[The tables gave up about 9 MB](guides-and-removals.md), for 1 µs an operation. Other work of the same days added about 4. One run each of `crowd --history 12000000 --authors 40000 --seconds 60`, on a busy machine, was `ok`:
+
+| | `rss_mb` | anonymous | bar |
+| --- | --- | --- | --- |
+| `serve` | 137 | 104 | 128, **missed** |
+| embedded | 173 | 125 | 128, **missed** |
+
+Embedding gained nothing. The likely cause is that each new megabyte of heap counts twice there. The guides first lay in the heap, where they saved next to nothing.
+What is left to take: the links' lists 4.5 MB, the map of pages 1.5, the merge states' filters outside the heap 1.8, and the log's latest frames and staged entries about 3.
+
+## What grew was a search
+
+A soak of 37 minutes at peak, from one million, kept near 143 MB from its tenth minute, but for a few peaks that grew: the last was 385 MB. A heap profile that happened to catch one had 73 MB in `Ancestry.HasSeen`.
+The change stream had asked whether a removal had seen one of the device's own writes. `crowd`'s authors never name those, so the answer was no, and the search had met every operation since, with two entries of a map for each.
+A device that returns after days offline asks the same of all that it missed. The stream stands still meanwhile, which the lab reports as a backlog. We had taken those backlogs for a starved machine.
+
+| change | gain by itself |
+| --- | --- |
+| A search keeps a bit for each operation (ccc2ae8f) | A search of some millions adds about 10 MB, not 240. It still took 20 s |
+| Leaps follow the index's jumps, where they had searched by halves (b3cead40) | None on the lab's history, whose chains are short. Leaps were 0.5 µs an operation among 1,000 replicas, which has not been measured again |
+| A search that has met a 32nd of what lies between gives way to one pass over the log | In `crowd --lagging 100 --parents 120`, one pair of runs: 18 µs an operation for the searches, then 2.1. Three other seeds made no such search |
+
+A second soak ran for an hour at peak, from one million to 8.2, with the first of those changes and the smaller caches. It was `ok`.
+
+| minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 55 | 55 to 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| MB, least and most | 105, 127 | 123, 152 | 131, 143 | 134, 150 | up to 335 | 151, 191 |
+
+The whole machine stood still for 200 s in its 43rd minute, so **a level hour is still not shown.** From the 15th minute to the 40th the floor rose by 4 MB, which is about what the map of pages, the guides and the filters grew.
+The backlog of 380,000 operations left 15 MB behind. Of those, 2.3 were chunks of the cache of rows, which a scratch list seems to have kept. That list is now cleared, and the run has not been repeated. Another 3.5 were the page store's pools, which never shrink.
