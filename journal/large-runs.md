@@ -122,3 +122,7 @@ So the longer steps cost 50 ms and save a tenth of the processor, and they stay,
 
 The starving was shorter than the 60 s of the release's run, so those two do not compare. After the partition an operation took 156 to 192 µs, and the machines were full.
 The first ten seconds of every run are its slowest calm ones, with a median of about 700 ms.
+
+## 1,000 replicas: the partition again, and on fewer machines
+
+**The questions.** Catching up has since been made cheaper. Does a partition now heal within its bar? And how do 1,000 replicas do on 48 machines, which has never been tried?
