@@ -126,3 +126,15 @@ The first ten seconds of every run are its slowest calm ones, with a median of a
 ## 1,000 replicas: the partition again, and on fewer machines
 
 **The questions.** Catching up has since been made cheaper. Does a partition now heal within its bar? And how do 1,000 replicas do on 48 machines, which has never been tried?
+
+**The runs** were 40773081, and both were `ok`. The hosts took at most a quarter of a machine in any minute, so these were the best machines so far.
+
+| run | p50, ms | p99 | µs an operation | bytes | bar |
+| --- | --- | --- | --- | --- | --- |
+| 80 machines, two calm minutes | about 410 | 791: by the minute, 871 and 610 | 97 | 1,020 | 600 |
+| 48 of those machines, 90 s | 828 | 4,208 | 107 | 861 | 1,000 |
+
+On 48 machines the mean one was a fifth idle, and about 20 replicas fell steadily behind.
+
+A partition of 30 s followed the calm minutes. **All had recovered 38 s after it healed,** where the bar is 30, and an operation took 132 µs meanwhile.
+By `perf` on six machines, the largest cost that was new in that time was the change stream's search for conflicts, at 9%. That has since been made cheaper. Reading old operations from the log took 6%, and the collector 6%.
