@@ -158,11 +158,16 @@ func (c *crowdRun) play(ctx context.Context) error {
 
 	limited, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	c.problems.Add(cluster.Converge(limited, c.fixture.Replicas, c.fixture.Past.Len()+load.Operations(c.writer.Answers())))
+	all := c.fixture.Past.Len() + load.Operations(c.writer.Answers())
+	c.problems.Add(cluster.Converge(limited, c.fixture.Replicas, all))
 	c.reportCosts(before, costsOf(ctx, c.fixture))
 	machine().report(c.result)
 	for _, query := range c.liveQueries {
 		c.problems.Add(query.Check(ctx))
+	}
+	// Thousands that were held back may have shown at once, and the change stream takes a moment to tell of them.
+	for position := 0; position < all && cluster.Sleep(limited, 10*time.Millisecond); {
+		position, _ = c.watchers[0].Progress()
 	}
 	c.reportShowing()
 	c.reportCommits()
