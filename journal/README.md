@@ -88,6 +88,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [where-the-delay-goes.md](where-the-delay-goes.md): the second round of pulls, lost packets, and when to show
 - [when-to-relay.md](when-to-relay.md): relaying after validation, against after the signature alone
 - [falling-behind.md](falling-behind.md): why releasing 100 starved replicas collapsed 1,000, and showing few heads as the cure
+- [recovery.md](recovery.md): what kept real processes from recovering, and liars against stripes and the frontier
 - [too-many-heads.md](too-many-heads.md): how 40,000 writers recover from a stall
 
 **The first sync protocol,** superseded by [lists-without-routes.md](lists-without-routes.md). Its failures live on as tests.

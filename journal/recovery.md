@@ -44,11 +44,30 @@ Runs marked † shared the machine with other work. That changed what an operati
 | What halves the rate 20 s into a surge? | surge, 12 †, three runs | At 32,768 entries lists were choked. Each was opened again at a guess, every guess was wrong, and the reader sent 400 KB of tips. 3,500 operations a second fell to 1,800 | **No choking while peers are behind each other** |
 | What is left? | surge, 12 †, with 16 and 32 heads | Parents older than 16,384 operations took a tenth. Both runs collapsed through the lab | The ring of ids grows to 131,072 while much is held. Not timed alone |
 | Is that enough? | stall, partition and surge, at full size, quiet machine | No. All but one replica recovered from the stall. After the partition 175 µs against 129. The surge collapsed | |
-| Who is last? | partition of 18 s, 24 † | The replicas that write | |
+| Who is last? | partition of 18 s, 24 † | Most of the last were replicas that write | |
 | Why does the surge still collapse? | surge, 14 † | Late receipts from busy peers shrank the uplink's window. Pulls waited up to 27 s, and the last reader in line got nothing for 8 s | **Every reader keeps a window** then. The next run had 11 merges in place of 50,000, with the gateway's change too |
 | Why do writers take 1,600 a second, and others 2,600? | surge, 10 † | Each slice of 256 went three times through all that was held: 19%. And a write between two slices named up to 1,500 heads | **A stage costs what it stages,** and slices go depth first |
+| What is dear after a partition? | 30 s, 36 replicas for 1,000 writers † | 80 to 95 µs against 71. Signatures are 14%, lists 10 to 15%, the tables 11%, garbage 10%, and old entries of the log 2 to 6% | A larger cache of names, the wide ring of ids and more garbage while behind, and later hedges |
+| What do those gain? | 22 s, 24 †, both builds side by side | 1 to 7% together | Later hedges were taken back, since they also help a liar who answers slowly |
 
-RESULTS
+## Where it stands
+
+At 411be502, on a machine of 32 cores that ran nothing else, one run each, with a shorter calm than usual:
+
+| run | before | `recover_s` | bar | |
+| --- | --- | --- | --- | --- |
+| `overload` | never | **21** | 15 | `ok`. The machine was 9% idle meanwhile, and the healthy replicas' p99 was 1,352 ms. With 16 replicas, two made up 50 s of starving in 8 |
+| `--writers 40000 --stall 5` | never | **no figure** | 15 | The host took up to 9% of the time, and the run fell behind before the stall. So did one on the shared machine. An earlier build took 11 s among 32 †, as the machine grew quieter |
+| `--writers 40000 --partition 30` | not run | **not in 66 s** | 30 | Not `ok`, for want of time. An operation cost 140 µs against 104, so the backlog fell by only 300 a second |
+| `--writers 40000 --surge 4` | out of memory | **not in 94 s** | 60 | Among 14 †, before the last two changes. It no longer collapses, and drained at 400 to 1,300 a second |
+
+**So no bar is shown to hold.** The loops that fed a backlog are gone. What is left is that an operation of a backlog costs 15 to 35% more than one of the calm, in a flat profile.
+The largest part that a design could remove is the lists: a replica that is behind reads and sends all of a dozen or more, each of which names every operation. It would need a way to rest a list, and to take it up again without a guess.
+
+## Writers who are all behind
+
+In `crowd --lagging 100` the replica keeps up, but no author has seen the last 5 to 30 s. Every write of those seconds is then a head. Of 1,000 authors' writes the p99 to show is 3 s, where 4376b9f1 showed 1,000 heads and took 0.34.
+With 40,000 authors the median is 6 s. A write that names no shown head waits for room, and room comes only as heads are named. That is the price of 128 heads: to show them all would have each write name them all.
 
 ## Liars
 
@@ -58,10 +77,11 @@ Both `field` and `sim latency` take them. These are from the simulator, one seed
 | network | p99 with no liars, ms | 20% that never push | 20% that feign |
 | --- | --- | --- | --- |
 | 120 replicas, 500 writes a second | 241 | 274 | 268 |
-| 200 replicas, 2,000 a second | FEIGN0 | not run | 404 |
+| 200 replicas, 2,000 a second | 344 | not run | 404 |
 
 Among 25 replicas the p99 was 324 and 377 ms against 200 and 1,500 chains, at 20 honest writes a second, and 453 against 200 and 3,000, at 500. So nothing needed a defence, but for one attack that a test already had.
-A liar who delivered most of a replica's operations and claimed a backlog held others' writes back for a minute, and 32 heads would have made that cheaper. Chains now make room whatever is claimed, unless over 1,000 tips are held.
+A liar who delivered most of a replica's operations and claimed a backlog held others' writes back for a minute, and 32 heads would have made that cheaper. A chain that replaces its own head now makes room whatever is claimed.
+A liar whose chains replace each other's heads can still do that to its own peers. Counting those too took honest frontiers from 32 heads to 400 after a partition, and was taken back.
 
 ## A power cut of a whole small network
 

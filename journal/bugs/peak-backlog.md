@@ -13,13 +13,15 @@
 **Fix.** In part. Both reproductions now pass.
 - Held operations beyond 8 MiB leave their bytes and their parents in a scratch file (history/paging.go). Each then takes about 600 bytes, so the window holds about 150,000.
 - Among 4,096 chains or more, names have four bytes.
-- The frontier has its full width again once nothing has been admitted for half a second.
+- The frontier has its full width again after a pause of 2 ms for each head, or 8 s at most.
 
 The partition's 108,000 operations take 25 s of the simulated processor, so a much longer one is excused by arithmetic.
 
 **What is left.** The window is still a bound, and so is the minute for which an operation may be held. A surge that passes either has the same end as before. The surge of the reproduction comes
 close to the first, and its writers stop once 140,000 operations are unshown, so it does not show that a network recovers while they go on. When all falls quiet a replica still shows all that it holds, which was 38,000 heads.
 Appending held operations to the log would lift the first bound alone, and the tables, the readers and the writers all take a prefix of the log to be what shows. A cure needs someone to cover the held operations once, for everybody.
+
+**On the new design.** With 128 heads, and 32 while behind, the surge of the benchmark holds about 80,000 operations and needs almost no merges ([recovery.md](../recovery.md)). Both bounds remain, and the test still fails.
 
 **Test.** `TestBugALongSurgeShowsMoreHeadsThanAWriteCanName` in internal/history/bug_peak_backlog_test.go is expected to fail, with "after 180000 writes it shows 10000 heads".
 The reproductions are in internal/testing/sim/peak_test.go, and need `-peak-backlog`. Without the changes they took 68 s and 42 s.
