@@ -57,17 +57,17 @@ At 411be502, on a machine of 32 cores that ran nothing else, one run each, with 
 | run | before | `recover_s` | bar | |
 | --- | --- | --- | --- | --- |
 | `overload` | never | **21** | 15 | `ok`. The machine was 9% idle meanwhile, and the healthy replicas' p99 was 1,352 ms. With 16 replicas, two made up 50 s of starving in 8 |
-| `--writers 40000 --stall 5` | never | **no figure** | 15 | The host took up to 9% of the time, and the run fell behind before the stall. So did one on the shared machine. An earlier build took 11 s among 32 †, as the machine grew quieter |
+| `--writers 40000 --stall 5` | never | **15** † | 15 | `ok`, at 687e8be4 on the shared machine. An earlier build took 11 s among 32 †. Two runs fell behind before the stall and did not recover: on the quiet machine, whose host took up to 9% of the time, and on an overloaded one |
 | `--writers 40000 --partition 30` | not run | **not in 66 s** | 30 | Not `ok`, for want of time. An operation cost 140 µs against 104, so the backlog fell by only 300 a second |
 | `--writers 40000 --surge 4` | out of memory | **not in 94 s** | 60 | Among 14 †, before the last two changes. It no longer collapses, and drained at 400 to 1,300 a second |
 
-**So no bar is shown to hold.** The loops that fed a backlog are gone. What is left is that an operation of a backlog costs 15 to 35% more than one of the calm, in a flat profile.
+**So three bars are missed, and the stall's was met once, with no margin.** The loops that fed a backlog are gone. What is left is that an operation of a backlog costs 15 to 35% more than one of the calm, in a flat profile.
 The largest part that a design could remove is the lists: a replica that is behind reads and sends all of a dozen or more, each of which names every operation. It would need a way to rest a list, and to take it up again without a guess.
 
 ## Writers who are all behind
 
 In `crowd --lagging 100` the replica keeps up, but no author has seen the last 5 to 30 s. Every write of those seconds is then a head. Of 1,000 authors' writes the p99 to show is 3 s, where 4376b9f1 showed 1,000 heads and took 0.34.
-With 40,000 authors the median is 6 s. A write that names no shown head waits for room, and room comes only as heads are named. That is the price of 128 heads: to show them all would have each write name them all.
+With 40,000 authors the median is 6 s, and the p99 is 14. A write that names no shown head waits for room, and room comes only as heads are named. That is the price of 128 heads: to show them all would have each write name them all.
 
 ## Liars
 
