@@ -48,6 +48,9 @@ These are two runs each of `field --nodes 100 --seconds 15`, in turn, with at mo
 **One thread was the largest single gain.** In `crowd` it is worth 3%, and here 8%, and half of the delay. Our reading is that when the system takes the processor from one of two threads, the other soon needs its lock,
 its queue of goroutines or its part in a collection. So the governor takes a second thread only from 0.7 of a core (f8add8e8 and the commit before). The pacer now stretches between shares of 5 and 10%.
 
+Those rows were made with switches. **The product itself met the bars in only one run of three,** at 577a29b5 and for 25 s: p99s of 619, 525 and 604 ms, and commit p99s of 103, 41 and 100, at 109 to 111 µs.
+The cause is not known. The longer runs have more checkpoints of the tables, and a burst can still give a replica a second thread for a second.
+
 **The price.** At peak, a machine with room also takes the longer steps, which adds about 5 ms to each hop and 20 to showing. In three pairs of `storm` on a busy machine, the p99 of reads was 15, 25 and 9 ms against 15, 12 and 8.
 
 ## What else was tried
@@ -61,7 +64,7 @@ its queue of goroutines or its part in a collection. So the governor takes a sec
 ## Where the rest goes
 
 In `crowd`, sending is 7% of a replica, receiving 5, reading sockets and the ciphers 3, the change stream 4 and the scheduler 2.5. The largest single piece is the stream's bookkeeping of who has seen this device's writes, at 2.3% with 390 parents and 0.8% among 1,000 real replicas.
-None was made cheaper for each operation. `field --nodes 160` leaves 90 µs for an operation, so it is still out of reach, and was not run.
+None was made cheaper for each operation. `field --nodes 160` leaves 90 µs for an operation, so it is still out of reach: one run had a p99 of 8.9 s.
 
 ## Wrong guesses
 

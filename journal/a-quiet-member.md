@@ -106,9 +106,9 @@ Whole networks ran side by side on a busy machine, with the same seed.
 | *not kept:* huge pages for the program's text | 1,009 | 1,034 | |
 | *not kept:* timers up to 8 ms late, not 2 | | | 0.5% at 150 a second |
 
-The release took 1,439 and 1,635 beside the fourth row, so **the cost is 0.52 of it, and the bar of 0.4 is still missed.**
+The release took 1,439 and 1,635 beside the fourth row, so **the cost is 0.52 of it, and the bar of 0.4 is still missed.** On a quiet machine it is [0.45](cost-against-the-release.md).
 
-Before these changes, a member among 40 with discovery and 3 operations a second took 7 to 8 ms of each second. With no writes at all, one with 18 peers takes 1.7 ms in its first minute, of which half is steps and a sixth finding and linking to peers.
+The lab cannot make one group of 66. The nearest is `field --nodes 66 --discovery --rate 3 --history 5000`, where a member took 4.4 ms of each second, against 5.2 at 96742fc5, in one pair of runs. The greatest memory rose from 63 to 68 MB. With no writes at all, one with 18 peers takes 1.7 ms in its first minute, of which half is steps and a sixth finding and linking to peers.
 
 **The rest** is flat: admitting 14%, saves 17, local writes 9, streams 6, `Flush` 9, frames 13, the review of peers 4, the scheduler 11 (before the timerfd) and the collector 5. Most samples are at the first instructions of a function, so the code itself is cold.
 These were reasoned about and not built.
