@@ -185,7 +185,7 @@ By reading, the audit in `verify` hashes a table's rows, and does not compare it
 
 ## After the second round of work on cost
 
-Each change to signatures, the wire, the locks, the tables and the log since 96742fc5 was read for wrong answers. None was found. These tests were added:
+The main changes to signatures, the wire, the locks, the tables and the log since 96742fc5 were read for wrong answers. None was found. These tests were added:
 
 | part | test | planted faults that it catches |
 | --- | --- | --- |
@@ -198,6 +198,38 @@ The tests of `sigbatch` also passed as WebAssembly, for 386, without assembly, a
 
 Reading found one hazard. The pager kept a copy of a page that `Tidy` had moved, which was harmless only because a publish always follows. It now drops that copy.
 Our own test of guides missed the fault at 2⁵³ until its numbers were drawn closer together. The rewriting of the browser's module was not reviewed.
+
+### Two full runs
+
+`SEED=511 check/all` ran at be0efd26, on a machine that was busy with other work. Eight runs held, and these did not:
+
+| run | what happened | cause |
+| --- | --- | --- |
+| `raise` | A folder refused a backup after torn writes and a power cut | The check's. Tearing rewrote every file, so the folder passed for a restored one, and had not caught up yet. Only files that lose a sector are now rewritten, so the replica gets no such warning |
+| `restores` | `sql` refused to write to a restored backup | The check's. That backup was made in the middle of catching up, and knew of a write of its own that it lacked. That one refusal is now allowed, and only for such a backup |
+| `floods` | Two replicas did not take their nested forks within 30 s | Probably the disk. In a second run, two replicas spent 52 s each in 864 and 1,625 saves, and missed the 30 s twice. The one in memory spent 1.8 s. So nested forks need too many saves for a slow disk |
+| `eclipse` | The victim had not caught up after 35.8 s | [crowded-row-slows-writes](bugs/crowded-row-slows-writes.md) |
+
+To find the last cause, all three replicas were held to one core, and each build met the liars of its own check:
+
+| build | caught up within 30 s | times |
+| --- | --- | --- |
+| 4376b9f1, which has rules 1 | 5 of 5 | 5.0 to 13.5 s |
+| ad493553 | 0 of 2 | |
+| 96742fc5 | 2 of 7 | 12.3 and 16.2 s |
+| nine commits between that and the next | 0 of 9 | |
+| ec35af83 | 0 of 8 | |
+| ec35af83, under rules 1 | 4 of 4 | 6.0 to 8.1 s |
+| ec35af83, on any core | 4 of 4 | 2.3 to 7.5 s |
+
+Each insert of a liar's one row begins a life. Going over those lives was 29% of a profile on three cores, seven seconds into the attack. These runs are too few to say whether ec35af83 is worse than 96742fc5.
+
+We first blamed a change to choking, since 96742fc5 took 6 s in three runs of three. That comparison was void: the liars used the newer encoding of parents, which that build cannot read.
+
+The same lives kept the check's model busy for over twelve minutes. It now visits only each life's own writes, and takes 18 s. On the record of `raise`, every read and hash still agrees with it.
+
+`SEED=611 check/all` then ran at 32a8f2f5, with the machine to itself, and had 100,653 writes answered. Eleven runs held, and nested forks agreed within 5.1 s. `eclipse` missed again, by about 8 s.
+The runs that destroy disks lost 44 operations of which no other disk had a copy. The three changes to the check have had no second reader.
 
 ## The results at the first release
 

@@ -161,6 +161,8 @@ These are weaker, on purpose:
 | 78bcbc48, the tables' tests | Two calls of `integrity_check` went, but every `expect` now makes one through `Audit`. The race detector no longer watches SQLite's own code in this package |
 | The browsers among liars | A liar that was dropped at once now counts as linked. In return each flooder must have been linked, which nothing checked |
 | The tests of the frontier, the step's length and the threads | Their figures follow rules that changed on purpose. None is a fault test |
+| `TestNoLiarCanKeepAReplicaFromShowing`; 9c078e97, a change that reads no leaf | Stricter. The first allows a second where it allowed a minute, and the second adds deletes |
+| 71ee4653, an author that has left | It follows a changed promise: the author erases its own values only once it follows again. It adds others' values, and a second liar |
 
 ### The tests of 4376b9f1, file by file
 

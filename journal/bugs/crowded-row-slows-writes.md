@@ -40,5 +40,7 @@ A back-dated recount among 40,000 additions takes 6 ms under either rules. Both 
 The two crowds that honest devices make were cured: a key that is used again and again, and a reused row that is replaced again and again. Each went from over 40 ms to 0.08 ms.
 A shortcut for the newest insert was designed and left out, for the reason that the index was: the liar would back-date. `BenchmarkCrowdedRow` in internal/store/tables has all these.
 
+**It also delays catching up.** Each liar of the outside check's eclipse inserts one row again and again. With three replicas on one core, the victim misses the 30 s under rules 2, and takes 6 to 8 s under rules 1. [The journal](../checking-from-outside.md#two-full-runs) has the runs.
+
 **Test.** `TestBugOneInsertReadsAllOfACrowdedRow` in internal/core/merge, which is expected to fail.
 `TestAChangeThatRereadsACrowdedRowIsReported` in internal/store/tables and `TestASponsorPaysForRereadingOnlyItsOwnWrites` in internal/history hold the charge.
