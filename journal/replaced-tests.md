@@ -181,3 +181,6 @@ The names of that release's tests were compared with today's. Each name that is 
 | `planted_test.go`, `invite_test.go`, `action_test.go` | They tested guesses at the right grant and the right cut. A device now uses only grants that it has accepted, and signs only the cut that was shown |
 | `engine_test.go`, `leaf_test.go`, `push_test.go`, `history_test.go` | Stripes, as above |
 | the `bug_…_test.go` files | Fixed bugs and stated limits, as above. They were not compared again |
+
+**Two edits to the outside check** (ec35af83) had a second reader. Tearing only the files that lose a sector is stricter, since the folder no longer looks restored.
+The one refusal that is now allowed is the documented one, and only for a backup that was made during a catch-up.
