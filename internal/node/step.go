@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"runtime"
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -40,6 +41,7 @@ func (n *Node) step() *transport.Mesh {
 	}
 	start := time.Now()
 	wasDue := earlier(start, n.inbox.dueAt())
+	trace.StepAt = start.UnixMilli()
 	heard := n.receive(start)
 	more := n.admit(start, start.Add(limit.Step))
 	n.speculator.reviewCostly()
