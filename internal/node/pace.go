@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -17,7 +18,7 @@ type pacer struct {
 	noted time.Time     // when the last step ended
 	took  time.Duration // how long that step took, with its waits
 	// strainEnds is when the replica will have kept up for long enough. See isStrained.
-	strainEnds time.Time
+	strainEnds, busyEnds time.Time
 }
 
 const (
@@ -52,7 +53,9 @@ func (p *pacer) noteStep(due, now time.Time) {
 func (p *pacer) skip(began, now time.Time) { p.noted, p.took = now, now.Sub(began) }
 
 // interval is the time from the start of one step to the start of the next.
-func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, limit.LongestStep) }
+func (p *pacer) interval() time.Duration {
+	return stretch(p.share, trace.Ms(trace.K.Step), trace.Ms(trace.K.Longest))
+}
 
 // stretch goes from least to most as a share goes from calmShare to crowdedShare.
 func stretch(share float64, least, most time.Duration) time.Duration {
@@ -75,7 +78,9 @@ func (p *pacer) isStrained(now time.Time, behind bool) bool {
 
 // writeInterval is the interval before a step that has a local write to send. Such a step
 // comes early, and splits a batch in two, so it too waits longer as the interval grows.
-func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.interval() - limit.Step }
+func (p *pacer) writeInterval() time.Duration {
+	return limit.LeastStep + p.interval() - trace.Ms(trace.K.Step)
+}
 
 // saveInterval is the least time between two saves of what the peers have sent.
 func (p *pacer) saveInterval() time.Duration {

@@ -41,7 +41,7 @@ func (n *Node) step() *transport.Mesh {
 	}
 	start := time.Now()
 	wasDue := earlier(start, n.inbox.dueAt())
-	trace.StepAt = start.UnixMilli()
+	trace.Step(start.UnixMilli(), n.pacer.share, n.engine.Busy)
 	heard := n.receive(start)
 	more := n.admit(start, start.Add(limit.Step))
 	n.speculator.reviewCostly()
@@ -57,8 +57,12 @@ func (n *Node) step() *transport.Mesh {
 		n.pacer.noteStep(wasDue.Add(gaveWay), time.Now())
 	}
 	cadence := n.engine.Cadence()
-	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
+	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save) - limit.ShowEvery + trace.Ms(trace.K.Show)
 	n.load.noteStep(now, more || n.pacer.isStarved())
+	if int(n.pacer.share*100) > trace.K.Shed {
+		n.pacer.busyEnds = now.Add(3 * time.Second)
+	}
+	n.engine.Busy = now.Before(n.pacer.busyEnds) && trace.K.Shed < 200
 	n.engine.SetStrained(n.pacer.isStrained(now, more && n.history.Lag(now) > 0))
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())
@@ -66,7 +70,7 @@ func (n *Node) step() *transport.Mesh {
 	if heard || more {
 		due = now
 	}
-	next := start.Add(max(n.pacer.interval(), cadence.Step))
+	next := start.Add(max(n.pacer.interval(), cadence.Step-limit.Step+trace.Ms(trace.K.Step)))
 	if more {
 		next = now
 	}

@@ -3,9 +3,9 @@ package trace
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -37,10 +37,36 @@ func Stamp(kind string, id [32]byte, made int64, more ...int64) {
 	out.WriteByte('\n')
 }
 
-// Knob reads a setting.
-func Knob(name string, usual int) int {
-	if n, err := strconv.Atoi(os.Getenv("TW_" + name)); err == nil {
-		return n
-	}
-	return usual
+// Settings are the variant under trial.
+type Settings struct {
+	Heads, Hold, Hard, Grace, Stripes, Share, Step, Longest, Show, Shed, ShedCopies, ShedYoung, Late, Queue, Room int
 }
+
+var usual = Settings{Heads: 128, Hard: 400, Grace: 100, Stripes: 3, Share: 8, Step: 20, Longest: 30, Show: 25, Shed: 200, ShedCopies: 2, Queue: 1, Room: 64}
+
+// K is the present variant.
+var K = usual
+
+var variants []json.RawMessage
+var _ = json.Unmarshal([]byte(os.Getenv("TW_VARIANTS")), &variants)
+var begins, each int64
+var _, _ = fmt.Sscan(os.Getenv("TW_PHASES"), &begins, &each)
+
+// Step moves on to the variant that is due.
+func Step(now int64, share float64, busy bool) {
+	if now/1000 != StepAt/1000 && each > 0 {
+		k := usual
+		json.Unmarshal(variants[int(max(now/1000-begins, 0)/each)%len(variants)], &k)
+		K = k
+		if out != nil {
+			mu.Lock()
+			fmt.Fprintf(out, "P x %d %d %d\n", now%10000000, int(share*100), map[bool]int{true: 1}[busy])
+			out.Flush()
+			mu.Unlock()
+		}
+	}
+	StepAt = now
+}
+
+// Ms is so many milliseconds.
+func Ms(n int) time.Duration { return time.Duration(n) * time.Millisecond }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -179,7 +180,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	case l.crowdedOutAt.IsZero():
 		l.crowdedOutAt = now
 	}
-	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now) || e.Busy, Queued: l.share.Queued(now) && trace.K.Queue > 0, MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
 		return
 	}
@@ -220,6 +221,8 @@ func (l *link) batchDue(now time.Time, leaf bool) time.Time {
 	switch {
 	case leaf || l.feed.Pressing() || l.feed.CanScan():
 		return now
+	case l.engine.Busy && l.out.size() == 0 && !l.feed.Owes():
+		return l.out.sentAt.Add(limit.ListDelay)
 	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= limit.ListBatch:
 		return now
 	}

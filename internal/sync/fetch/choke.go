@@ -58,7 +58,7 @@ type Line struct {
 	Narrow bool
 	// Strained is the same for the device's processor. Such a device may be the hub of a star, so
 	// it goes on reading the peers that depend on it.
-	Strained bool
+	Strained, Busy bool
 }
 
 // A ration says how many of the contending lists are read.

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -17,7 +18,9 @@ type thrift struct {
 }
 
 // Thrifty reports whether the line has no room for more than one copy of each operation.
-func (t *thrift) Thrifty(now time.Time) bool { return now.Sub(t.thriftySince) < t.spell }
+func (t *thrift) Thrifty(now time.Time) bool {
+	return now.Sub(t.thriftySince) < t.spell && trace.K.Queue > 0
+}
 
 // beThrifty begins a spell, unless one is under way. A spell is four times as long as the last, if that ended lately.
 func (t *thrift) beThrifty(now time.Time, least time.Duration) {
