@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -56,7 +57,9 @@ func (p *pacer) noteStep(due, now time.Time) {
 func (p *pacer) skip(began, now time.Time) { p.noted, p.took, p.givenWay = now, now.Sub(began), 0 }
 
 // interval is the time from the start of one step to the start of the next.
-func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, limit.LongestStep) }
+func (p *pacer) interval() time.Duration {
+	return stretch(p.share, limit.Step, trace.Ms(trace.K.Longest))
+}
 
 // stretch goes from least to most as a share goes from calmShare to crowdedShare.
 func stretch(share float64, least, most time.Duration) time.Duration {
@@ -74,7 +77,7 @@ func (p *pacer) strain(now time.Time, behind bool) engine.Strain {
 	if behind {
 		p.behindEnds = now.Add(strainMemory)
 	}
-	if p.share > crowdedShare {
+	if int(100*p.share) > trace.K.Shed {
 		p.busyEnds = now.Add(strainMemory)
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -220,6 +221,11 @@ func (p *projector) chargeRereads(now time.Time) {
 }
 
 func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
+	defer func() {
+		for _, a := range saved.Batch.Ops {
+			trace.Stamp("V", a.Op.ID, a.Op.Time)
+		}
+	}()
 	r := p.node.replica
 	helps := func(speculation *replica.Speculation) bool { return r.Helps(speculation, saved) }
 	if speculation := p.node.speculator.claim(helps); speculation != nil {

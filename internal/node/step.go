@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"runtime"
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -40,6 +41,7 @@ func (n *Node) step() *transport.Mesh {
 	}
 	start := time.Now()
 	wasDue := earlier(start, n.inbox.dueAt())
+	trace.Step(start.UnixMilli(), n.pacer.share, start.Before(n.pacer.busyEnds))
 	heard := n.receive(start)
 	n.giveWay()
 	more := n.admit(start, start.Add(limit.Step))
@@ -57,7 +59,7 @@ func (n *Node) step() *transport.Mesh {
 		n.pacer.noteStep(wasDue, time.Now())
 	}
 	cadence := n.engine.Cadence()
-	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
+	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save, trace.Ms(trace.K.Show))
 	n.load.noteStep(now, more || n.pacer.isStarved())
 	n.engine.SetStrain(n.pacer.strain(now, more && n.history.Lag(now) > 0))
 

@@ -5,6 +5,7 @@ package missing
 
 import (
 	"iter"
+	"tidewatch.example/tidewatch/internal/core/trace"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
@@ -30,7 +31,8 @@ const (
 
 // An Op is what is known of one listed operation.
 type Op struct {
-	Stage Stage
+	ListedAt, CameAt int64
+	Stage            Stage
 	// Paced is set while it is Assembled, and waits for its sponsor's turn.
 	Paced bool
 	// IsStray is set if it was Dropped as a proof in a group of which nothing is known.
@@ -144,7 +146,7 @@ func (t *Table) Add(name wire.Name) *Op {
 		t.byID[o.ID] = o
 		return o
 	}
-	o := &Op{prefix: name.Prefix, seq: name.Seq, length: name.Length}
+	o := &Op{ListedAt: trace.StepAt, prefix: name.Prefix, seq: name.Seq, length: name.Length}
 	t.byName[keyOf(name)] = o
 	t.named[name.Length]++
 	return o

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -139,6 +140,9 @@ func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
 		s.list.WantAgain(d.Number)
 		s.Waste += wasteOf(len(record))
 	default:
+		if d.Op.CameAt == 0 {
+			d.Op.CameAt = trace.StepAt
+		}
 		s.take(arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog, hint: s.hint}, len(record))
 		s.hint = op.Hint{}
 	}

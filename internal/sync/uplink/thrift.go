@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"tidewatch.example/tidewatch/internal/core/trace"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -39,7 +40,7 @@ type queue struct {
 
 func (q *queue) onReceipt(now time.Time, delay time.Duration) {
 	switch {
-	case delay < limit.LinkQueue:
+	case delay < trace.Ms(trace.K.Queue):
 		q.lateSince = time.Time{}
 	case q.lateSince.IsZero():
 		q.lateSince = now
