@@ -60,6 +60,9 @@ func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, l
 // stretch goes from least to most as a share goes from calmShare to busyShare.
 func stretch(share float64, least, most time.Duration) time.Duration {
 	crowding := min(max((share-calmShare)/(busyShare-calmShare), 0), 1)
+	if limit.Phase()&1 != 0 {
+		crowding = min(max((share-0.25)/0.3, 0), 1)
+	}
 	return least + time.Duration(crowding*float64(most-least))
 }
 
