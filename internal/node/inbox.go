@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -30,7 +31,7 @@ type event struct {
 // for that step. Steps are spaced out, since much of what one costs is the same however
 // little it does: waking the process, and a packet on every link.
 type inbox struct {
-	timer *time.Timer // fires when a step is due
+	timer tuning.Alarm // fires when a step is due
 
 	mu     sync.Mutex
 	room   sync.Cond
@@ -50,7 +51,7 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	in := &inbox{timer: time.NewTimer(0), byLink: map[*transport.Link]int{}}
+	in := &inbox{timer: tuning.NewAlarm(), byLink: map[*transport.Link]int{}}
 	in.room.L = &in.mu
 	return in
 }
@@ -157,8 +158,9 @@ func (in *inbox) schedule(began, usual, due time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.inStep, in.began, in.usual, in.due = false, began, usual, time.Time{}
-	in.timer.Stop()
-	if !due.IsZero() && due.Before(usual) {
+	if due.IsZero() {
+		in.timer.Stop()
+	} else if due.Before(usual) {
 		due = usual
 	}
 	in.arm(due)
@@ -170,7 +172,7 @@ func (in *inbox) arm(due time.Time) {
 	}
 	if !due.Equal(in.due) && !in.closed {
 		in.due, in.armed = due, time.Now()
-		in.timer.Reset(due.Sub(in.armed))
+		in.timer.Set(due.Sub(in.armed))
 	}
 }
 
@@ -194,6 +196,6 @@ func (in *inbox) close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.closed = true
-	in.timer.Stop()
+	in.timer.Close()
 	in.room.Broadcast()
 }

@@ -14,12 +14,7 @@ import (
 // loop takes the steps that the engine and the inbox ask for. When idle it sleeps.
 func (n *Node) loop() {
 	var holding *transport.Mesh
-	for {
-		select {
-		case <-n.life.Done():
-			return
-		case <-n.inbox.timer.C:
-		}
+	for n.inbox.timer.Wait() {
 		turn.GiveWay()
 		if holding != nil {
 			holding.Collect(n.inbox.collected)

@@ -17,6 +17,7 @@ func Apply() { once.Do(apply) }
 var once sync.Once
 
 func apply() {
+	isApplied.Store(true)
 	loosenTimers()
 	tunesGarbage := os.Getenv("GOGC") == ""
 	if tunesGarbage {
