@@ -98,6 +98,7 @@ type Watch struct {
 	newerAt            time.Time
 	olderLen, newerLen ledger.Pos // the log's length at those moments
 
+	tally       tally
 	revocations ownRevocations
 }
 
@@ -116,63 +117,26 @@ func (s *spending) take(writers *flat.Array[apitype.Writer]) {
 	}
 }
 
-func (s *spending) of(k op.Key) uint64 {
-	i, found := slices.BinarySearchFunc(s.Items(), word(k), func(e spender, word uint64) int { return cmp.Compare(e.word, word) })
-	if !found {
-		return 0
-	}
-	return s.Get(i).bytes
-}
-
 func word(k op.Key) uint64 { return binary.BigEndian.Uint64(k[:]) }
 
-// sumByKey sorts some writers by their keys, and adds up those that have the same key.
-func sumByKey(writers *flat.Array[apitype.Writer]) {
-	all := writers.Items()
-	slices.SortFunc(all, func(a, b apitype.Writer) int {
-		if first, second := word(a.Key), word(b.Key); first != second {
-			return cmp.Compare(first, second)
-		}
-		return a.Key.Compare(b.Key)
-	})
-	summed := all[:0]
-	for _, writer := range all {
-		if last := len(summed) - 1; last >= 0 && summed[last].Key == writer.Key {
-			summed[last].Spent += writer.Spent
-		} else {
-			summed = append(summed, writer)
-		}
-	}
-	writers.Truncate(len(summed))
-}
-
-// Look goes over every grant that has been used. Unaccepted is this device's grants that wait for its owner. Nothing may be staged.
+// Look makes a report. Unaccepted is this device's grants that wait for its owner. Nothing may be staged.
 func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, now time.Time) Report {
 	if l.Catalog() == nil {
 		return Report{}
 	}
 	s := survey{ledger: l, self: self, unaccepted: unaccepted}
-	spent := flat.Reserve[apitype.Writer](l.Log().Authors())
-	defer spent.Release()
-	var halfSpent []op.Key
-	l.Roster().VisitSpending(func(key op.Key, bytes, allowance uint64) {
-		if key != (op.Key{}) { // the founders' grant has no key
-			spent.Append(apitype.Writer{Key: key, Spent: bytes})
-		}
-		if bytes >= allowance/2 {
-			halfSpent = append(halfSpent, key)
-		}
-	})
-	sumByKey(&spent)
-	s.Writers = w.rank(&spent, now, l.View().Len)
-	s.Keys = spent.Len()
+	if isBusy := w.tally.update(l); isBusy {
+		defer w.tally.release()
+	}
+	s.Writers = w.rank(&w.tally.writers, now, l.View().Len)
+	s.Keys = w.tally.writers.Len()
 	s.Own = s.budget(self)
 	s.checkRules()
 	s.checkSurvivors(&w.revocations, now)
 	s.checkForks()
 	s.checkOwnWork()
 	s.checkUnaccepted()
-	s.checkAllowances(halfSpent)
+	s.checkAllowances(w.tally.halfSpent)
 	s.checkWriters(w.olderLen)
 	s.checkCarriers()
 	return s.Report
@@ -192,10 +156,18 @@ func (w *Watch) rank(spent *flat.Array[apitype.Writer], now time.Time, length le
 	order := func(a, b apitype.Writer) int {
 		return cmp.Or(cmp.Compare(b.Recent, a.Recent), cmp.Compare(b.Spent, a.Spent), a.Key.Compare(b.Key))
 	}
-	for i := range spent.Len() {
-		writer := spent.Get(i)
-		writer.Recent = writer.Spent - min(writer.Spent, w.older.of(writer.Key))
-		if at, _ := slices.BinarySearchFunc(top, writer, order); at < limit.TopWriters && writer.Spent > 0 {
+	older := w.older.Items()
+	for _, writer := range spent.Items() {
+		for len(older) > 0 && older[0].word < word(writer.Key) {
+			older = older[1:]
+		}
+		writer.Recent = writer.Spent
+		if len(older) > 0 && older[0].word == word(writer.Key) {
+			writer.Recent -= min(writer.Spent, older[0].bytes)
+		}
+		isOutranked := len(top) == limit.TopWriters && writer.Recent <= top[len(top)-1].Recent && writer.Spent < top[len(top)-1].Spent
+		if writer.Spent > 0 && !isOutranked {
+			at, _ := slices.BinarySearchFunc(top, writer, order)
 			top = slices.Insert(top, at, writer)
 			top = top[:min(len(top), limit.TopWriters)]
 		}
@@ -317,8 +289,7 @@ func (s *survey) checkAllowances(halfSpent []op.Key) {
 		*Budget
 	}
 	var low []candidate
-	slices.SortFunc(halfSpent, op.Key.Compare)
-	for _, key := range slices.Compact(halfSpent) {
+	for _, key := range halfSpent {
 		if b := s.budget(key); key != s.self && b.isLow() && mayGrant(b.role) {
 			low = append(low, candidate{key, b})
 		}
