@@ -214,8 +214,7 @@ func (n *Node) isWriting() bool { return n.writers.Load() > 0 || n.saves.wroteLa
 type saveCounts struct {
 	since             time.Time // the node's start
 	commits, failures uint64
-	written           int       // the fresh operations that are this device's
-	wrote             time.Time // when the last of those was saved
+	wrote             time.Time // when a fresh operation of this device's was last saved
 	heard             time.Time // when another's fresh row change last was
 	time              time.Duration
 	failing           bool
@@ -249,7 +248,6 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 		case a.Op.Time < freshFrom || a.Op.Time > freshTo:
 			s.lag.noteBacklog(now, len(a.Op.Rest()))
 		case a.Op.Author == n.key:
-			s.written++
 			s.wrote = now
 			n.history.NoteOwnWrite(now)
 		case a.Op.Body.Kind() == op.KindRows: // A flood of barriers goes quickest if none waits for a speculation.

@@ -29,26 +29,27 @@ func (d *Difference) take(start, length int) {
 
 // Diff compares two answers of a live query.
 func Diff(before, after [][]op.Value) Difference {
-	// Most changes leave both ends as they were.
-	shorter := min(len(before), len(after))
-	head, tail := 0, 0
-	for head < shorter && slices.Equal(before[head], after[head]) {
-		head++
-	}
-	for head+tail < shorter && slices.Equal(before[len(before)-1-tail], after[len(after)-1-tail]) {
+	// Most changes leave the end as it was, and most other rows in their places.
+	shorter, tail := min(len(before), len(after)), 0
+	for tail < shorter && slices.Equal(before[len(before)-1-tail], after[len(after)-1-tail]) {
 		tail++
 	}
 	end := len(before) - tail
 
-	unmatched := make(map[string][]int, end-head)
-	for i := head; i < end; i++ {
-		key := rowKey(before[i])
-		unmatched[key] = append(unmatched[key], i)
+	stayed, unmatched := make([]bool, end), map[string][]int{}
+	for i, row := range before[:end] {
+		if stayed[i] = i < shorter-tail && slices.Equal(row, after[i]); !stayed[i] {
+			key := rowKey(row)
+			unmatched[key] = append(unmatched[key], i)
+		}
 	}
 	d := Difference{Added: [][]op.Value{}, Removed: [][]op.Value{}, Order: [][2]int{}}
-	kept := make([]bool, end)
-	d.take(0, head)
-	for _, row := range after[head : len(after)-tail] {
+	kept := slices.Clone(stayed)
+	for i, row := range after[:len(after)-tail] {
+		if i < end && stayed[i] {
+			d.take(i, 1)
+			continue
+		}
 		key := rowKey(row)
 		if same := unmatched[key]; len(same) > 0 {
 			d.take(same[0], 1)
@@ -60,16 +61,16 @@ func Diff(before, after [][]op.Value) Difference {
 		}
 	}
 	d.take(end, tail)
-	for i := head; i < end; i++ {
+	for i, row := range before[:end] {
 		if !kept[i] {
-			d.Removed = append(d.Removed, before[i])
+			d.Removed = append(d.Removed, row)
 		}
 	}
 	return d
 }
 
 func rowKey(row []op.Value) string {
-	var key []byte
+	key := make([]byte, 0, 128)
 	for _, v := range row {
 		key = op.AppendValue(key, v)
 	}

@@ -150,6 +150,9 @@ type frameReader struct {
 
 const maxReadAhead = 256 << 10
 
+// reusedReadAhead is small enough to stay in the processor's cache.
+const reusedReadAhead = 64 << 10
+
 // frame returns the frame at offset, or an error that wraps errCorrupt if none is there.
 func (r *frameReader) frame(offset int64) (frame, error) {
 	f, ok, err := r.try(offset)
@@ -181,10 +184,10 @@ func (r *frameReader) peek(offset, size int64) ([]byte, error) {
 		if r.until >= offset {
 			ahead = min(r.until-offset+frameBytes, maxReadAhead)
 		}
-		want := int(min(max(size, ahead), r.end-offset))
 		if r.reuses {
-			r.spare, r.window = r.window[:0], nil
+			ahead, r.spare, r.window = reusedReadAhead, r.window[:0], nil
 		}
+		want := int(min(max(size, ahead), r.end-offset))
 		b := slices.Grow(r.spare, want)[:want]
 		n, err := r.file.ReadAt(b, offset)
 		if err != nil && !errors.Is(err, io.EOF) {

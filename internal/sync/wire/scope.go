@@ -31,6 +31,9 @@ func (s Scope) Intersect(other Scope) Scope {
 		return other
 	}
 	outside := func(group string) bool { return !other.Has(group) }
+	if !slices.ContainsFunc(s.Groups, outside) {
+		return Scope{Groups: slices.Clip(s.Groups)}
+	}
 	return Scope{Groups: slices.DeleteFunc(slices.Clone(s.Groups), outside)}
 }
 
