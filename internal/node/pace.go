@@ -2,6 +2,7 @@ package node
 
 import (
 	"time"
+"tidewatch.example/tidewatch/internal/core/phase"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -61,6 +62,9 @@ func (p *pacer) interval() time.Duration { return stretch(p.share, limit.Step, l
 // stretch goes from least to most as a share goes from calmShare to crowdedShare.
 func stretch(share float64, least, most time.Duration) time.Duration {
 	crowding := min(max((share-calmShare)/(crowdedShare-calmShare), 0), 1)
+	if crowded {
+		crowding = 1
+	}
 	return least + time.Duration(crowding*float64(most-least))
 }
 
@@ -101,3 +105,4 @@ func (p *pacer) patience() time.Duration { return max(p.interval(), p.took) / 2 
 // quickWriteTime is how long the SQL of the writes that share a save may take. It grows with the
 // steps, or a starved replica would take every write for a slow one, and save each by itself.
 func (p *pacer) quickWriteTime() time.Duration { return max(limit.QuickWriteTime, p.took) }
+var crowded = phase.On("CROWDED")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"errors"
 	"runtime"
 	"time"
@@ -28,6 +29,7 @@ func (n *Node) loop() {
 // While frames keep coming, they are left in the kernel until the next step. It returns the
 // mesh to collect them from.
 func (n *Node) step() *transport.Mesh {
+	defer phase.End("step", time.Now())
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
