@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -171,6 +172,7 @@ func (p *projector) take() *replica.Saved {
 }
 
 func (p *projector) advance(saved replica.Saved) {
+	defer phase.End("show", time.Now())
 	if p.node.life.Err() != nil {
 		return
 	}
@@ -308,6 +310,7 @@ func (p *projector) onTimer() {
 
 // checkpointAfter writes a slice, if asked to, and checkpoints unless there is more.
 func (p *projector) checkpointAfter(slice bool) (more bool) {
+	defer phase.End("tflush", time.Now())
 	n := p.node
 	n.saveMu.Lock()
 	defer n.saveMu.Unlock()

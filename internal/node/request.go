@@ -1,6 +1,8 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
+	"time"
 	"cmp"
 	"context"
 	"sync"
@@ -78,6 +80,7 @@ func (n *Node) once(ctx context.Context, requestID string, prepare func(context.
 // lookUp finds the answer to a request id, and the position of its operation, if any. The caller holds that id's lock, so nothing
 // that is staged carries it, and there is no need to wait for a save to end.
 func (n *Node) lookUp(requestID string) (first replica.Result, at replica.Pos, found bool, err error) {
+	defer phase.End("lookup", time.Now())
 	n.writers.enter()
 	defer n.writers.leave()
 	n.mu.Lock()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"context"
 	"runtime"
 	"time"
@@ -83,6 +84,7 @@ func (n *Node) admitAppending(now time.Time) {
 // nothing if stage fails. When stage runs, nothing is staged and the tables show the whole log,
 // so a write descends from just what it has seen.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
+	defer phase.End("wsave", time.Now())
 	n.writers.enter()
 	defer n.writers.leave()
 	n.saveMu.Lock()
@@ -118,6 +120,7 @@ func (n *Node) saveAgain() error {
 // commit saves what stage stages, with as many due operations as size says, and then shows it.
 // The caller holds saveMu. Stage and size run under the step's lock, and the fsync and the fold outside it.
 func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
+	defer phase.End("commit", time.Now())
 	saved, moreDue, err := n.stageAndSave(stage, size)
 	switch ops := len(saved.Batch.Ops); {
 	case moreDue && ops >= limit.SaveWhileWriting && !isBacklog(saved):
@@ -129,6 +132,7 @@ func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
 }
 
 func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (saved replica.Saved, moreDue bool, err error) {
+	defer phase.End("stagesave", time.Now())
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {

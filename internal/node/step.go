@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"errors"
 	"runtime"
 	"time"
@@ -32,6 +33,7 @@ func (n *Node) loop() {
 // While frames keep coming, they are left in the kernel until the next step. It returns the
 // mesh to collect them from.
 func (n *Node) step() *transport.Mesh {
+	defer phase.End("step", time.Now())
 	gaveWay := n.writers.giveWay(n.pacer.patience())
 	n.mu.Lock()
 	defer n.mu.Unlock()

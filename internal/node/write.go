@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement,
 }
 
 func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string, may func() error) (replica.Result, error) {
+	defer phase.End("write", time.Now())
 	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"context"
 	"errors"
 	"slices"
@@ -167,6 +168,7 @@ func (g group) finish(err error) {
 
 // stageQueued stages the writes at the front of the queue. Nothing may be staged.
 func (q *writeQueue) stageQueued(now time.Time) (g group, err error) {
+	defer phase.End("sql", time.Now())
 	if q.len() == 0 {
 		return nil, nil
 	}

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"os"
@@ -35,6 +36,8 @@ const (
 
 // Pulse notes that the device has written in a folder. If it fails, a restore may go unnoticed until the next.
 func Pulse(dir string) {
+	defer phase.End("pulse", time.Now())
+	if phase.On("NOPULSE") { return }
 	path := filepath.Join(dir, pulseFile)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, renewingMode)
 	if err != nil {

@@ -1,6 +1,8 @@
 package local
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
+	"time"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -115,6 +117,7 @@ func (r *recent) hasRoomFor(payload []byte) bool {
 
 // add makes a commit durable, with one fsync. After a failure, void must succeed before anything else is written.
 func (r *recent) add(serial uint64, payload []byte) error {
+	defer phase.End("fsync", time.Now())
 	commit := record{r.next, serial, payload}
 	r.encoded = commit.encodeIn(r.encoded, r.salt)
 	if err := r.writeTwice(r.encoded, commit.at); err != nil {

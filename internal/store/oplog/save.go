@@ -1,6 +1,8 @@
 package oplog
 
 import (
+	"tidewatch.example/tidewatch/internal/core/phase"
+	"time"
 	"cmp"
 	"fmt"
 	"math/bits"
@@ -68,6 +70,7 @@ func (f FailedSave) Unwrap() error { return f.error }
 // Save makes the sealed operations durable, with one fsync of the journal, on any goroutine. Of the log's
 // fields it changes only those that no lookup reads. Finish reports any failure.
 func (f *Flush) Save() {
+	defer phase.End("disk", time.Now())
 	l := f.log
 	if f.err != nil || !l.HasStaged() {
 		return
