@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -17,6 +18,7 @@ import (
 type Cadence struct {
 	Step time.Duration // from the start of one step to the start of the next, while frames keep coming
 	Save time.Duration // between two saves of what the peers have sent
+	List time.Duration // between two frames on a link that have only entries or credit, unless the peer waits for those
 }
 
 // Cadence is as of the last Flush.
@@ -39,7 +41,6 @@ type traffic struct {
 	bytes    int       // the bytes of this step's frames, both ways
 	served   uint64    // the records served before this step
 	endedAt  time.Time // when the last step ended
-	linkedAt time.Time // when the newest link opened
 }
 
 // endStep takes the number of records that have ever been served. They count if they outnumber
@@ -51,17 +52,29 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 	t.admitted, t.bytes, t.served, t.endedAt = 0, 0, served, now
 }
 
-// cadence is for a replica with that many links. One with few has few frames to gather, and no second path
-// that could make up for a wait. One that is fetching an operation would make it wait for several steps.
-func (t *traffic) cadence(links int, isFetching bool) Cadence {
-	longest := min(time.Duration(1+links)*limit.Step, limit.QuietStep)
+// reviewCadence ends a step.
+func (e *Engine) reviewCadence(now time.Time) {
+	e.traffic.endStep(now, e.feeds.Served)
+	longest := limit.QuietStep
 	switch {
-	case t.endedAt.Sub(t.linkedAt) < openingTime:
+	case now.Sub(e.linkedAt) < openingTime && slices.ContainsFunc(e.links, (*link).isOpening):
 		longest = limit.Step
-	case isFetching:
-		longest = min(longest, limit.FetchingStep)
+	case e.table.Len() > 0: // An operation that is pulled would wait for several steps.
+		longest = limit.FetchingStep
 	}
+	e.cadence = e.traffic.cadence(len(e.links), longest)
+}
+
+// isOpening reports whether either of the link's lists has yet to reach its Level.
+func (l *link) isOpening() bool { return !l.caughtUp || !l.feed.Levelled() }
+
+// cadence is for a replica with that many links, which must not leave more than longest between steps.
+// One with few links has few frames to gather, and no second path that could make up for a wait.
+func (t *traffic) cadence(links int, longest time.Duration) Cadence {
 	byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.StepRate/max(t.rate, 1)))
-	step := max(min(byRate, longest), limit.Step)
-	return Cadence{Step: step, Save: step * limit.ShowEvery / limit.Step}
+	byLinks := time.Duration(1+links) * limit.Step
+	unhurried := max(min(byRate, byLinks, limit.QuietStep), limit.Step)
+	step := min(unhurried, longest)
+	round := unhurried * time.Duration(links) / limit.ListsPerStep
+	return Cadence{Step: step, Save: step * limit.ShowEvery / limit.Step, List: min(max(round, limit.ListDelay), limit.LazyListDelay)}
 }

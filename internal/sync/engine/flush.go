@@ -60,8 +60,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 			e.wakeBy(now.Add(tick)) // others may be asked for what it owed
 		}
 	}
-	e.traffic.endStep(now, e.feeds.Served)
-	e.cadence = e.traffic.cadence(len(e.links), e.table.Len() > 0)
+	e.reviewCadence(now)
 	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
 	if canAdmit || e.pool.Waiting() || e.feeds.Horizon() < e.observed {
 		e.wakeBy(now.Add(tick))
@@ -141,6 +140,7 @@ func (l *link) fill(now time.Time, queued int) {
 		l.leaveNote(now)
 		l.serve(now, queued)
 	}
+	l.list.AckDelay = l.engine.cadence.List
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
 	l.count(false)
 	if l.engine.uplink.WantsPing(now, l.share, l.out.size() > 0) {

@@ -232,5 +232,5 @@ func (l *link) listDelay(now time.Time) time.Duration {
 	if now.Sub(l.pulledAt) < limit.PullMemory {
 		return limit.ListDelay
 	}
-	return max(limit.ListDelay, limit.ListSteps*l.engine.cadence.Step)
+	return l.engine.cadence.List
 }

@@ -175,6 +175,9 @@ func (l *List) OnPush(m *wire.Push) (Delivery, error) {
 		return Delivery{}, errors.New("a push that is repeated, or out of order")
 	}
 	l.credit.nextPush = entry + 1
+	if m.Hops == 1 {
+		l.credit.awaited = entry + 1
+	}
 	l.pushed++
 	return l.delivery(entry), nil
 }
