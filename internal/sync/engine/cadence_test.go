@@ -18,10 +18,10 @@ func TestStepsAndSavesAreSpacedOutOnlyWhileLittleComesOrGoes(t *testing.T) {
 			measured.endStep(now, measured.served+served)
 		}
 	}
-	links, isFetching := 16, false
+	links, longest := 16, limit.QuietStep
 	want := func(when string, wanted time.Duration) {
 		t.Helper()
-		got := measured.cadence(links, isFetching)
+		got := measured.cadence(links, longest)
 		if got.Step.Round(time.Millisecond) != wanted || got.Save <= got.Step || got.Save >= 2*got.Step {
 			t.Errorf("%s, the cadence is %+v, want a step of %v and a save at every other", when, got, wanted)
 		}
@@ -38,14 +38,12 @@ func TestStepsAndSavesAreSpacedOutOnlyWhileLittleComesOrGoes(t *testing.T) {
 	run(20*time.Second, 1, 1)
 	want("at 10 a second", limit.QuietStep)
 
-	measured.linkedAt = now
-	run(time.Second, 1, 1)
-	want("while a link opens", limit.Step)
-	run(openingTime, 1, 1)
-	want("once it is open", limit.QuietStep)
-	isFetching = true
+	longest = limit.FetchingStep
 	want("while an operation is fetched", limit.FetchingStep)
-	links, isFetching = 1, false
+	if many, few := measured.cadence(16, longest).List, measured.cadence(2, longest).List; many != limit.LazyListDelay || few != limit.ListDelay {
+		t.Errorf("bare entries wait for %v with 16 links, and %v with 2", many, few)
+	}
+	links, longest = 1, limit.QuietStep
 	want("with one link", 2*limit.Step)
 	measured.bytes = 4 << 20
 	run(step, 4, 0)
