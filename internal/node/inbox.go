@@ -10,7 +10,7 @@ import (
 )
 
 // unhurried is no shorter than any usual interval between steps.
-const unhurried = max(limit.QuietStep, limit.LongestStep)
+const unhurried = time.Second
 
 type eventKind uint8
 

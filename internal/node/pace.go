@@ -54,8 +54,8 @@ func (p *pacer) skip(began, now time.Time) { p.noted, p.took = now, now.Sub(bega
 func (p *pacer) interval() time.Duration { return intervalAt(p.share) }
 
 func intervalAt(share float64) time.Duration {
-	crowding := min(max((share-calmShare)/(crowdedShare-calmShare), 0), 1)
-	return limit.Step + time.Duration(crowding*float64(limit.LongestStep-limit.Step))
+	crowding := min(max((share-limit.KCalm)/(crowdedShare-calmShare), 0), 1)
+	return limit.Step + time.Duration(crowding*(limit.KLong-20)*1e6)
 }
 
 // isStarved reports whether steps, with their waits for a processor, take most of the time.
@@ -70,12 +70,12 @@ func (p *pacer) isStrained(now time.Time, behind bool) bool {
 	if behind || p.isStarved() || goesOn {
 		p.strainEnds = now.Add(strainMemory)
 	}
-	return now.Before(p.strainEnds)
+	return limit.KStrain > 0 || limit.KStrain == 0 && now.Before(p.strainEnds)
 }
 
 // writeInterval is the interval before a step that has a local write to send. Such a step
 // comes early, and splits a batch in two, so it too waits longer as the interval grows.
-func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.interval() - limit.Step }
+func (p *pacer) writeInterval() time.Duration { return time.Duration(limit.KWrite*1e6) + p.interval() - limit.Step }
 
 // saveInterval is the least time between two saves of what the peers have sent. At its
 // longest it is a little less than the interval, so that every step is followed by one.

@@ -3,6 +3,7 @@ package tuning
 import (
 	"runtime"
 	"time"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A replica that keeps up needs a fraction of one core, in short bursts. The runtime wakes
@@ -55,7 +56,7 @@ func (g *governor) look(used, elapsed time.Duration) {
 // needed is the width that suits a use of so many cores, at the present width.
 func (g *governor) needed(cores float64) width {
 	switch {
-	case cores < oneBelow, g.width == oneThread && cores <= twoAbove:
+	case cores < 0.6*limit.KTwo, g.width == oneThread && cores <= limit.KTwo:
 		return oneThread
 	case g.width == twoThreads && cores > twoFullAbove:
 		return everyCore

@@ -55,12 +55,12 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 // reviewCadence ends a step.
 func (e *Engine) reviewCadence(now time.Time) {
 	e.traffic.endStep(now, e.feeds.Served)
-	longest := limit.QuietStep
+	longest := time.Duration(limit.KQuiet*1e6)
 	switch {
 	case now.Sub(e.linkedAt) < openingTime && slices.ContainsFunc(e.links, (*link).isOpening):
 		longest = limit.Step
 	case e.table.Len() > 0: // An operation that is pulled would wait for several steps.
-		longest = limit.FetchingStep
+		longest = time.Duration(limit.KFetch*1e6)
 	}
 	e.cadence = e.traffic.cadence(len(e.links), longest)
 }
@@ -71,10 +71,10 @@ func (l *link) isOpening() bool { return !l.caughtUp || !l.feed.Levelled() }
 // cadence is for a replica with that many links, which must not leave more than longest between steps.
 // One with few links has few frames to gather, and no second path that could make up for a wait.
 func (t *traffic) cadence(links int, longest time.Duration) Cadence {
-	byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.StepRate/max(t.rate, 1)))
+	byRate := time.Duration(float64(limit.Step) * math.Sqrt(limit.KRate/max(t.rate, 1)))
 	byLinks := time.Duration(1+links) * limit.Step
-	unhurried := max(min(byRate, byLinks, limit.QuietStep), limit.Step)
+	unhurried := max(min(byRate, byLinks, limit.QuietStep), time.Duration(limit.KMin*1e6))
 	step := min(unhurried, longest)
 	round := unhurried * time.Duration(links) / limit.ListsPerStep
-	return Cadence{Step: step, Save: step * limit.ShowEvery / limit.Step, List: min(max(round, limit.ListDelay), limit.LazyListDelay)}
+	return Cadence{Step: step, Save: time.Duration(max(float64(step)*limit.KSave, limit.KSaveMin*1e6)), List: min(max(round, limit.ListDelay), limit.LazyListDelay)}
 }
