@@ -37,12 +37,13 @@ export class Replica extends Tidewatch {
     }
     const replica = `tidewatch-${encodeURIComponent(name)}`;
     const folder = new URL(String(engine).replace(/\/?$/, "/"), document.baseURI);
-    const caller = new Caller(replica);
+    const keeper = new Keeper(new URL("worker.js", folder), { replica, wasm: new URL("tidewatch.wasm", folder).href, follow, tunnels, network: {} });
+    const caller = new Caller(replica); // The keeper must be listening already, for the answer to its hello.
     const connection = { ...retries, url: "http://localhost", token: "", fetch: caller.fetch };
     super(connection);
     this.#transport = new Transport(connection);
     this.#caller = caller;
-    this.#keeper = new Keeper(new URL("worker.js", folder), { replica, wasm: new URL("tidewatch.wasm", folder).href, follow, tunnels, network: {} });
+    this.#keeper = keeper;
   }
 
   /** Says whether this browser has joined a database, and has not lost it since. */

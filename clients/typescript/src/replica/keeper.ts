@@ -23,7 +23,7 @@ export class Keeper {
   constructor(readonly script: URL, readonly start: Start) {
     this.#news = listen<News>(start.replica, (news) => {
       if (news.kind === "network") Object.assign(start.network, news.change);
-      if (news.kind === "hello" && this.isRunning) this.remember(start.network);
+      if (news.kind === "running") Object.assign(start.network, news.network);
     });
     // A frozen tab's Worker is frozen too, so the tab leaves the replica to the others meanwhile.
     const { signal } = this.#closed;

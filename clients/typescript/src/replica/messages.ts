@@ -22,7 +22,7 @@ export type TunnelKind = "websocket" | "webtransport";
 
 export type News =
   | { kind: "hello" } // from a new tab, to which the Worker answers that it is running
-  | { kind: "running"; run: string }
+  | { kind: "running"; run: string; network: Network }
   | { kind: "network"; change: Network }
   | { kind: "stuck" } // the Worker is about to be stopped, since it does not answer
   | { kind: "failed"; reason: string };

@@ -1,6 +1,6 @@
 // Hands the tabs' calls to the engine, and its answers back.
 
-import { type Answer, gone, type Head, hold, listen, type News, type Request } from "../replica/messages.js";
+import { type Answer, gone, type Head, hold, listen, type Network, type News, type Request } from "../replica/messages.js";
 
 /** One call of the API, as the engine sees it. */
 export class Call {
@@ -66,8 +66,8 @@ interface Tab {
   calls: Map<number, Call>;
 }
 
-/** Tells the tabs that this Worker is running, and from then on serves their calls. */
-export async function takeCalls(replica: string, serve: (call: Call) => void) {
+/** Tells the tabs that this Worker is running, and with what network, and from then on serves their calls. */
+export async function takeCalls(replica: string, network: Network, serve: (call: Call) => void) {
   const run = crypto.randomUUID(), tabs = new Map<string, Tab>();
 
   function meet(name: string): Tab {
@@ -90,7 +90,10 @@ export async function takeCalls(replica: string, serve: (call: Call) => void) {
     void call.ended.then(() => calls.delete(request.call));
     serve(call);
   });
-  const announce = () => news.postMessage({ kind: "running", run } satisfies News);
-  const news: BroadcastChannel = listen<News>(replica, ({ kind }) => kind === "hello" && announce());
+  const announce = () => news.postMessage({ kind: "running", run, network } satisfies News);
+  const news: BroadcastChannel = listen<News>(replica, (heard) => {
+    if (heard.kind === "network") Object.assign(network, heard.change);
+    if (heard.kind === "hello") announce();
+  });
   announce();
 }

@@ -19,7 +19,7 @@ async function run({ replica, wasm, follow, tunnels, network }: Start): Promise<
     follow,
     network,
     dial: (address, certificateHashes) => new Tunnel(tunnels, address, certificateHashes),
-    started: (serve) => void takeCalls(replica, serve).catch(reportError),
+    started: (serve) => void takeCalls(replica, network, serve).catch(reportError),
   } satisfies Host;
   const go = new Go();
   await go.run(await instantiate(engine, wasm, go.importObject));
