@@ -62,6 +62,9 @@ type Host struct {
 	nat      natState
 
 	admitting sync.Mutex
+
+	dialsMu sync.Mutex
+	dials   []peer.ID // those that are being dialled
 }
 
 // New returns a host that has no connections until some are adopted or dialled.
@@ -196,9 +199,24 @@ func oldestOfLargest[C comparable](conns []network.Conn, classOf func(network.Co
 func (h *Host) disconnected(_ network.Network, c network.Conn) { h.forget(c.RemotePeer()) }
 
 func (h *Host) forget(id peer.ID) {
-	if id != h.host.ID() && len(h.swarm.ConnsToPeer(id)) == 0 {
+	h.dialsMu.Lock()
+	defer h.dialsMu.Unlock()
+	if id != h.host.ID() && !slices.Contains(h.dials, id) && len(h.swarm.ConnsToPeer(id)) == 0 {
 		h.swarm.Peerstore().RemovePeer(id)
 		h.swarm.Peerstore().ClearAddrs(id)
+	}
+}
+
+// noteDial keeps a peer's addresses until done is called, though an earlier connection may end meanwhile.
+func (h *Host) noteDial(id peer.ID) (done func()) {
+	h.dialsMu.Lock()
+	defer h.dialsMu.Unlock()
+	h.dials = append(h.dials, id)
+	return func() {
+		h.dialsMu.Lock()
+		defer h.dialsMu.Unlock()
+		at := slices.Index(h.dials, id)
+		h.dials = slices.Delete(h.dials, at, at+1)
 	}
 }
 

@@ -241,12 +241,10 @@ func ask(ctx context.Context, conn network.Conn, id protocol.ID, exchange func(n
 
 func (h *Host) dial(ctx context.Context, to peer.AddrInfo) (network.Conn, error) {
 	h.swarm.Backoff().Clear(to.ID) // the caller has its own
+	defer h.forget(to.ID)
+	defer h.noteDial(to.ID)()
 	h.swarm.Peerstore().AddAddrs(to.ID, to.Addrs, peerstore.TempAddrTTL)
-	conn, err := h.swarm.DialPeer(ctx, to.ID)
-	if err != nil {
-		h.forget(to.ID)
-	}
-	return conn, err
+	return h.swarm.DialPeer(ctx, to.ID)
 }
 
 // DialRelayed connects to id at a circuit address. The far end then tries to
